@@ -154,9 +154,12 @@ public final class Raft {
         return member.term();
     }
 
-    /** Whether this replica has held all that its group had committed when it started. */
+    /**
+     * Whether this replica has held all that its group had committed when it started, and its disk has lost any mark of damage.
+     * Only then can the group spare another disk.
+     */
     public boolean joined() {
-        return member.standing() == Standing.JOINED;
+        return member.standing() == Standing.JOINED && !member.log.isBlankOnDisk();
     }
 
     /** Whether it leads, is not handing over, and has room in its uncommitted tail. */
@@ -295,7 +298,7 @@ public final class Raft {
     /** Hears that the settings have a new topology. */
     public void regroup() {
         member.readClock();
-        if (knownVoting > 1 && member.replicas() == 1 && !joined()) {
+        if (knownVoting > 1 && member.replicas() == 1 && member.standing() != Standing.JOINED) {
             // The others left only after it had led alone. Its disk has forgotten that, and they may be back by now.
             member.becomeBlank();
         }

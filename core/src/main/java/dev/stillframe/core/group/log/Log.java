@@ -95,6 +95,11 @@ public final class Log {
         vote = newVote;
     }
 
+    /** Whether a start would find it blank, whatever it has caught up with since. */
+    public boolean isBlankOnDisk() {
+        return durableVote.blank();
+    }
+
     public boolean isVoteDurable() {
         return vote.equals(durableVote);
     }

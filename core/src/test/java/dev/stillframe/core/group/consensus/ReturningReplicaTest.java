@@ -32,6 +32,23 @@ class ReturningReplicaTest {
         assertThat(group.referee.elections()).isOne();
     }
 
+    @Test
+    void onceAWipedReplicaHasJoinedAnotherDiskMayBeLostInAPowerCut() {
+        Group group = Group.running(3);
+        group.work(100);
+        group.machine(2).wipe();
+        group.machine(2).syncMicros = 50_000;
+        group.machine(2).start();
+        group.runUntil(() -> group.raft(2).joined());
+
+        group.machines.forEach(Machine::losePower);
+        group.machine(0).wipe();
+        group.machines.forEach(Machine::start);
+        group.runUntil(group::isSettled);
+
+        assertThat(group.raft(1).term()).isLessThan(Raft.TERMS_IN_ERA);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aReplicaThatForgotAnEntryCannotElectOneThatNeverHadIt(boolean wiped) {
