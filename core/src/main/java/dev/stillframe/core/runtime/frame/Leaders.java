@@ -23,15 +23,15 @@ public final class Leaders {
         if (!topology.isVoter(node)) {
             return false;
         }
-        // A term has two leaders only if its group has gone back to old disks. Nobody can tell which is the present
-        // one,
+        // A term has two leaders if its group has gone back to old disks. Nobody can tell which is the present one,
         // so the term counts as over, and the group elects again once it hears of that.
         boolean repeated = term > 0 && term == terms[group] && node != node(group);
         if (term <= terms[group] && !repeated) {
             return false;
         }
         terms[group] = repeated ? term + 1 : term;
-        replicas[group] = topology.replicaOf(node);
+        // All must guess alike for the next term, or their guesses would end that one too.
+        replicas[group] = repeated ? 0 : topology.replicaOf(node);
         version++;
         return true;
     }
