@@ -8,13 +8,13 @@ while `status` says healthy. Such a group has the bytes of one that was stopped 
 
 ## The rule
 
-Each leader draws a **run** for its term. A message's name is its run and its number, and never changes.
+Each leader draws a **run** for its term. A message's name is its run, its number and a [digest](bug-570-message-swallowed-after-a-snapshot.md), and never changes.
 
 | Who | Does | Only if |
 |---|---|---|
-| The receiver | Skips a message | It has handled that name. It keeps the last number of each run (`NameSet`) |
+| The receiver | Runs a message | It cannot have handled that name. It keeps the last of each run (`NameSet`). One that is in turn and may have run is kept as failed |
 | The receiver | Handles a message | It names the last one handled as the one before it, or it is the first that its sender still keeps |
-| The sender | Forgets a message | The acknowledgement has its name |
+| The sender | Forgets a message | The acknowledgement has its name, or that of a later one which it keeps |
 | The sender | Runs a callback | The outcome names a message that it posted, and is later than the last outcome |
 | A resharding | Ends | Every sender has forgotten all its messages. Receivers' counts may be of a lost history |
 
@@ -43,21 +43,21 @@ also protect ids and the homes of shards.
 
 Four of 600 runs of `OldDisksRun` showed a second cause. The group elected another replica in a term that it had used, and the other groups went on
 sending to the lost history's leader, so its queues stood still. A node that hears of two leaders in one term now counts that term as over (`Leaders`),
-and the group elects again. `RunTest` keeps the four seeds.
+and the group elects again. `RunTest` keeps the four seeds. All nodes guess the same leader for the next term: at first each took the other's, and two whose
+bulletins kept crossing ended one term after another (`LeadersTest`).
 
 ## What is left
 
-- A new message is still taken for an old one if the copy is older than 16 runs of its channel, and the cluster clock is also back
-  before those 16. That takes a group that hears no other, and wrong wall clocks.
-- A machine that is put back with its memory goes on in the same term, and so the same run.
+- A message [waits for the operator](bug-570-message-swallowed-after-a-snapshot.md) if neither end can tell whether it has run. In the same cases, an outcome
+  that is still on its way can reach the callback of a message that its sender has forgotten.
 - A loss shows only when a message crosses it. Ids can repeat, and a lost move, resharding or deployment is not mended.
 
 ## Cost
 
-A message takes 10 more bytes, the first of a run 8 more, and an outcome about 9 more. Each of a channel's two rows takes about 10 bytes for
-each run, so under 200. A backup no longer refuses states whose counts disagree, since they may after a loss. The simulator still does.
+A message takes 26 more bytes, the first of a run 8 more, and an outcome about 17 more. Each of a channel's two rows takes about 18 bytes for
+each run, so under 400. A backup no longer refuses states whose counts disagree, since they may after a loss. The simulator still does.
 
 ## Tests
 
-`OldDisksTest` has a scenario for each rule, and `HistoryBugs` plants ten bugs that they catch. Every fourth seed plays `OldDisksRun`, in which
+`OldDisksTest` has a scenario for each rule, and `HistoryBugs` plants fourteen bugs that they catch. Every fourth seed plays `OldDisksRun`, in which
 groups go back to copies under lossy and slow links, before and after moves, splits and merges. Other seeds demand that no loss is reported.

@@ -46,19 +46,35 @@ final class HistoryBugs {
                     "OldDisksTest",
                     "soTheyDoIfTheCopyIsOlderThanEveryRunThatTheReceiverLists"),
             new ScriptedBug(
-                    new PlantedBug("Names: a digest leaves the letter out", "across/message/MessageName.java", "letter.write(posted);", ""),
+                    new PlantedBug(
+                            "Names: a digest leaves the letter out",
+                            "across/message/MessageName.java",
+                            "letter.write(posted);",
+                            ""),
+                    "OldDisksTest",
+                    "soIsOneThatAlsoHasTheStampOfTheLostOne"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Names: a message in doubt has a callback",
+                            "updates/mail/InboxJob.java",
+                            "message.letter().withoutCallback()",
+                            "message.letter()"),
                     "OldDisksTest",
                     "soIsOneOfAMachineThatWentBackWithItsMemory"),
             new ScriptedBug(
-                    new PlantedBug("Names: a message in doubt has a callback", "updates/mail/InboxJob.java", "message.letter().withoutCallback()", "message.letter()"),
-                    "OldDisksTest",
-                    "soIsOneOfAMachineThatWentBackWithItsMemory"),
-            new ScriptedBug(
-                    new PlantedBug("Names: a receiver acknowledges a name that it only seems to have", "across/message/Acknowledgements.java", "received.last(), endOfRun, stamp", "message.name(), endOfRun, stamp"),
+                    new PlantedBug(
+                            "Names: a receiver acknowledges a name that it only seems to have",
+                            "across/message/Acknowledgements.java",
+                            "received.last(), endOfRun, stamp",
+                            "message.name(), endOfRun, stamp"),
                     "OldDisksTest",
                     "aMessageIsKeptIfTheCopyIsOlderThanEveryListedRunAndSoIsTheClock"),
             new ScriptedBug(
-                    new PlantedBug("Names: the end of a run is not acknowledged", "across/message/Courier.java", "List.of(delivered.last(), delivered.endOfRun())", "List.of(delivered.last())"),
+                    new PlantedBug(
+                            "Names: the end of a run is not acknowledged",
+                            "across/message/Courier.java",
+                            "List.of(delivered.last(), delivered.endOfRun())",
+                            "List.of(delivered.last())"),
                     "OldDisksTest",
                     "thoseOfACopyOfAStoppedGroupNeedNoOperator"),
             new ScriptedBug(

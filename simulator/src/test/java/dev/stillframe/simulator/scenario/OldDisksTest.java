@@ -175,6 +175,22 @@ class OldDisksTest {
     }
 
     @Test
+    void soIsOneThatAlsoHasTheStampOfTheLostOne() {
+        var lost = new OldDisksTest();
+        cut(SENDER, RECEIVER);
+        lost.send(1);
+        send(11);
+        lost.cluster.machine(RECEIVER).kill();
+        goBack(RECEIVER, lost.cluster.machine(RECEIVER).drive().disk());
+
+        cluster.network().heal();
+
+        assertThat(got()).isEqualTo("[1]");
+        retry();
+        assertThat(got()).isEqualTo("[1,11]");
+    }
+
+    @Test
     void noMessageIsInDoubtBecauseItsAcknowledgementTookMoreRunsThanAreListed() {
         cut(RECEIVER, SENDER);
         for (int n = 1; n <= 20; n++) {

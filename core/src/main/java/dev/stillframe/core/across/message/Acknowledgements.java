@@ -30,7 +30,8 @@ public final class Acknowledgements {
         if (stamp - message.stamp() >= Courier.RESEND_MICROS * 3 / 4) {
             rides.distrust();
         }
-        MessageName endOfRun = Objects.requireNonNullElse(received.endOf(message.name().run()), received.last());
+        MessageName endOfRun =
+                Objects.requireNonNullElse(received.endOf(message.name().run()), received.last());
         var delivered = new Delivered(message.channel(), received.last(), endOfRun, stamp);
         owe(message.fromGroup(), delivered, delivered);
     }

@@ -97,8 +97,7 @@ public record Channel(String from, String to) {
         MessageName previous = before.posted().last();
         MessageName name = previous.next(before.sent() + 1, origin, letter);
         Encoder message = new Encoder();
-        new Message(this, name, previous, request, origin.group(), origin.stamp(), letter)
-                .write(message);
+        new Message(this, name, previous, request, origin.group(), origin.stamp(), letter).write(message);
         state.put(outgoingKey(name.sequence()), message.toBytes());
         store(
                 state,

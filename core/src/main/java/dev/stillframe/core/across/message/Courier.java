@@ -125,11 +125,11 @@ public final class Courier {
         for (MessageName name : List.of(delivered.last(), delivered.endOfRun())) {
             if (name.sequence() > progress.delivered && channel.keeps(committed(), name)) {
                 progress.delivered = name.sequence();
-        progress.resendAt = node.now() + RESEND_MICROS;
-        progress.checkedHeight = 0;
-        progress.cause = null;
-        progress.heardAt = node.now();
-        prunable.put(channel, new Delivered(channel, name, name, delivered.stamp()));
+                progress.resendAt = node.now() + RESEND_MICROS;
+                progress.checkedHeight = 0;
+                progress.cause = null;
+                progress.heardAt = node.now();
+                prunable.put(channel, new Delivered(channel, name, name, delivered.stamp()));
                 return false;
             }
         }
@@ -266,7 +266,11 @@ public final class Courier {
         List<Entry> rows = channel.outgoing(state, after, Math.min(backlog.sent(), upTo), SEND_BYTES);
         if (!rows.isEmpty()) {
             var deliver = new Deliver(
-                    rows.stream().map(Entry::value).toList(), backlog.pruned(), backlog.sent(), removed != null, disowned(channel, progress));
+                    rows.stream().map(Entry::value).toList(),
+                    backlog.pruned(),
+                    backlog.sent(),
+                    removed != null,
+                    disowned(channel, progress));
             long bytes = Range.bytesOf(rows);
             sentBytes += bytes;
             rides.send(progress.group, deliver, bytes);

@@ -15,9 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param dropped whether their service has been dropped since they were sent
  * @param disowned a message that the receiver has acknowledged, and that the sender does not keep
  */
-public record Deliver(List<byte[]> messages, long pruned, long sent, boolean dropped, @Nullable MessageName disowned) implements LinkMessage {
+public record Deliver(
+        List<byte[]> messages,
+        long pruned,
+        long sent,
+        boolean dropped,
+        @Nullable MessageName disowned) implements LinkMessage {
     public static Deliver read(Decoder in) {
-        return new Deliver(in.list(Decoder::bytes), in.varint(), in.varint(), in.bool(), in.bool() ? MessageName.read(in) : null);
+        return new Deliver(
+                in.list(Decoder::bytes), in.varint(), in.varint(), in.bool(), in.bool() ? MessageName.read(in) : null);
     }
 
     @Override
@@ -30,7 +36,8 @@ public record Deliver(List<byte[]> messages, long pruned, long sent, boolean dro
         out.list(messages, (message, to) -> to.bytes(message))
                 .varint(pruned)
                 .varint(sent)
-                .bool(dropped).bool(disowned != null);
+                .bool(dropped)
+                .bool(disowned != null);
         if (disowned != null) {
             disowned.write(out);
         }

@@ -62,7 +62,13 @@ public record Message(
 
     Message numbered(long sequence) {
         return new Message(
-                channel, new MessageName(name.run(), sequence, name.digest()), previous, request, fromGroup, stamp, letter);
+                channel,
+                new MessageName(name.run(), sequence, name.digest()),
+                previous,
+                request,
+                fromGroup,
+                stamp,
+                letter);
     }
 
     public Message with(Letter other) {

@@ -71,6 +71,7 @@ public record NameSet(List<MessageName> latest, MessageName older, MessageName l
         MessageName oldest = kept.removeFirst();
         return new NameSet(
                 kept,
-                new MessageName(Math.max(older.run(), oldest.run()), Math.max(older.sequence(), oldest.sequence()), 0), name);
+                new MessageName(Math.max(older.run(), oldest.run()), Math.max(older.sequence(), oldest.sequence()), 0),
+                name);
     }
 }

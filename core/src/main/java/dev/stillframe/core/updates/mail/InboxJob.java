@@ -329,8 +329,9 @@ final class InboxJob implements Job {
     private Failure inDoubt() {
         return new Failure(
                 Code.CONFLICT,
-                "it may have run already, since the group of " + channel.from() + " has lost updates. Look in the data of "
-                        + channel.to() + ": if it has run, drop it, and otherwise retry it. No callback is called for it");
+                "it may have run already, since the group of " + channel.from()
+                        + " has lost updates. Look in the data of " + channel.to()
+                        + ": if it has run, drop it, and otherwise retry it. No callback is called for it");
     }
 
     private Failure strayOutcome() {

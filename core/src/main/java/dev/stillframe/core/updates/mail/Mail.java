@@ -95,7 +95,8 @@ public final class Mail {
             Message message = Message.read(new Decoder(encoded)).nowIn(fromGroup);
             NameSet received = message.channel().received(ledger.tip().state());
             if (received.has(message.name())) {
-                leading.acknowledgements().repeated(message, received, ledger.tip().stamp());
+                leading.acknowledgements()
+                        .repeated(message, received, ledger.tip().stamp());
                 // Unless the sender has lost history, that makes it forget the message.
                 MessageName last = received.last();
                 if (message.sequence() <= last.sequence() && !last.equals(deliver.disowned())) {

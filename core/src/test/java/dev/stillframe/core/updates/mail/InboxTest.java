@@ -30,7 +30,14 @@ class InboxTest {
         var inbox = new Inbox(new InboxRoom(settings));
         for (int sequence = 1; sequence <= 100; sequence++) {
             inbox.offer(
-                    new Message(new Channel("desk", "bills"), new MessageName(1, sequence, 0), MessageName.NONE, null, 0, 0, letter),
+                    new Message(
+                            new Channel("desk", "bills"),
+                            new MessageName(1, sequence, 0),
+                            MessageName.NONE,
+                            null,
+                            0,
+                            0,
+                            letter),
                     sequence == 1);
         }
         return LongStream.rangeClosed(1, 100)
