@@ -174,14 +174,28 @@ public final class Upgrade {
     /** Returns the nodes that are not yet ready. */
     private List<String> tellTheWaiting() {
         List<NodeStatus> nodes = admin.status();
-        nodes.stream().filter(Preparation::isWaiting).forEach(node -> {
-            int number = node.member().node();
-            var request = admin.request(number, Preparation.GO_ON).POST(BodyPublishers.noBody());
-            var _ = AdminClient.succeeds(() -> admin.send(number, request, TELLING));
-        });
+        nodes.stream()
+                .filter(node -> Preparation.isWaiting(node) && !missedAChange(node))
+                .forEach(node -> {
+                    int number = node.member().node();
+                    var request = admin.request(number, Preparation.GO_ON).POST(BodyPublishers.noBody());
+                    var _ = AdminClient.succeeds(() -> admin.send(number, request, TELLING));
+                });
         return nodes.stream()
                 .filter(node -> !hasGoneOn(node) || !node.isReady())
-                .map(node -> node.member().id() + (runsEarlierVersion(node) ? EARLIER : ""))
+                .map(node -> node.member().id() + remedyFor(node))
                 .toList();
+    }
+
+    /** It may take itself for its group's only replica. So it goes on only by reaching a peer, or with the present file. */
+    private boolean missedAChange(NodeStatus node) {
+        return node.epoch() < folder.config().topology().epoch();
+    }
+
+    private String remedyFor(NodeStatus node) {
+        if (Preparation.isWaiting(node) && missedAChange(node)) {
+            return " (it has missed a change of nodes: copy this cluster.toml to its host, and restart it)";
+        }
+        return runsEarlierVersion(node) ? EARLIER : "";
     }
 }
