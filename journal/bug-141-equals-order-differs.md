@@ -45,10 +45,12 @@ Nanoseconds a key for one `put`, two `get`s and one step of an iteration, with t
 | Records of an int and a string | 79-87 | 88-89 | 88-146 | 81-95 |
 | Lists of the same | 95-149 | 104-129 | 111-153 | 130-198 |
 
+[Bug 550](bug-550-identity-in-a-key.md) removed a further source of chance, and mended the price of a large crowd.
+
 ## What is left
 
 - A key whose `equals` claims to equal a string or a number no longer finds it. That breaks Java's contract for `equals`.
-- The JDK replaces a bin's entries when it turns the bin into a tree, which identity hashes can bring about. A `Map.Entry` that is kept while keys are
+- The JDK replaces a bin's entries when it turns the bin into a tree, which the identity hashes of enums and of keys with no `hashCode` can bring about. A `Map.Entry` that is kept while keys are
   added may therefore stop following its map. Java leaves that undefined too.
 
 ## Tests

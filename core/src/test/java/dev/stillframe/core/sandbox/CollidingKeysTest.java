@@ -92,6 +92,30 @@ class CollidingKeysTest {
         assertThat(platform.run("count", null)).isEqualTo(170_000);
     }
 
+    /** With the JVM's identity hashes, about 14 of these lookups would meet a key of their hash. */
+    @Test
+    void anIdentityInsideAKeyMakesNoChanceCollision() throws InvalidApplication {
+        FakeContext platform = FakeContext.of("""
+                static final class Counter {
+                    int calls;
+                    @Override public int hashCode() { return 7; }
+                    @Override public boolean equals(Object o) { calls++; return true; }
+                }
+                public static String calls(Read cx) {
+                    var held = new Counter(); var sought = new Counter(); var last = new Object();
+                    var set = new HashSet<Object>(); var map = new HashMap<Object, Integer>();
+                    for (int i = 0; i < 100_000; i++) {
+                        last = new Object(); var key = Map.entry(held, last); set.add(key); map.put(key, i);
+                    }
+                    for (int i = 0; i < 150_000; i++) {
+                        var key = Map.entry(sought, new Object()); set.contains(key); map.get(key);
+                    }
+                    var key = Map.entry(held, last);
+                    return sought.calls + " " + set.remove(key) + " " + map.remove(key);
+                }""");
+        assertThat(platform.run("calls", null)).isEqualTo("0 true 99999");
+    }
+
     /** The JDK's tree follows an order that disagrees with {@code equals}, and so misses a key that is there. */
     @Test
     void aLogOfTheFirstReleaseStillUsesTheJdksTrees() throws InvalidApplication {

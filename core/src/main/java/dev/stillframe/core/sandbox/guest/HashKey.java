@@ -3,9 +3,10 @@ package dev.stillframe.core.sandbox.guest;
 import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.sandbox.Meter;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,14 @@ import org.jspecify.annotations.Nullable;
  * them in the order in which they were added. The key's {@code hashCode} runs once, and its {@code compareTo} never.
  */
 @SuppressWarnings("ReferenceEquality")
-final class HashKey {
-    /** Chance alone never gives more, so a hash that comes from an identity cannot change a price. */
+final class HashKey implements Comparable<HashKey> {
+    /** Chance alone never gives more, so only a poor hash is charged for. */
     private static final int FREE_COMPARISONS = 8;
+
+    /** Past this many keys of one hash, a lookup also pays for putting each in its order. */
+    private static final int FREELY_ORDERED = 256;
+
+    private static final int ORDERING_STEPS = 2;
 
     /** No caller can choose a string whose lookup would walk, unpaid, past a crowd of these. */
     private static final int SALT = System.identityHashCode(HashKey.class);
@@ -27,14 +33,12 @@ final class HashKey {
     /** The count of a table that a log of 0.1.0 has filled. It holds bare keys, as it did then. */
     private static final int BARE = -1;
 
-    private static final Comparator<HashKey> AS_ADDED = Comparator.comparingInt(each -> each.number);
-
     private final Object key;
     private final int hash;
     private final boolean byIdentity;
 
-    /** How many were added to its table before it. */
-    private int number;
+    /** How many were added to its table before it. Until it is added, it comes after them all. */
+    private int number = Integer.MAX_VALUE;
 
     /** Whether its table may hold another of its hash. If not, a search ends at this one. */
     private boolean shared;
@@ -87,6 +91,12 @@ final class HashKey {
         return this == other;
     }
 
+    /** This keeps the JDK's tree in order too, so that it finds one without a walk, and a search can sort them in one pass. */
+    @Override
+    public int compareTo(HashKey other) {
+        return Integer.compare(number, other.number);
+    }
+
     /** Looking it up in a table shows it every key with its hash, and runs no service code. */
     static final class Search {
         private final Object key;
@@ -95,10 +105,10 @@ final class HashKey {
         private @Nullable HashKey first;
         private @Nullable List<HashKey> crowd;
 
-        Search(Object key) {
+        Search(Object key, ToIntFunction<Object> identities) {
             this.key = key;
             this.byIdentity = Values.hashesByIdentity(key);
-            this.hash = Values.hashOfKey(key) ^ SALT;
+            this.hash = (byIdentity ? System.identityHashCode(key) : Values.hashOfKey(key, identities)) ^ SALT;
         }
 
         /** After that lookup: the table's key that equals this one, or null. */
@@ -108,15 +118,38 @@ final class HashKey {
                 return first != null && matches(first) ? first : null;
             }
             if (crowd.size() > FREE_COMPARISONS) {
-                Meter.charge(crowd.size() * Costs.weigh(key), 0);
+                long ordering = ORDERING_STEPS * Math.max(0L, crowd.size() - FREELY_ORDERED);
+                Meter.charge(crowd.size() * Costs.weigh(key) + ordering, 0);
             }
-            crowd.sort(AS_ADDED);
-            for (HashKey each : crowd) {
+            for (HashKey each : asAdded(crowd)) {
                 if (matches(each)) {
                     return each;
                 }
             }
             return null;
+        }
+
+        /**
+         * A tree shows each key before the later ones below it, and those before the earlier. A stack undoes that, so a sort,
+         * which would take several times as long as the rest of the lookup, is needed only for another order.
+         */
+        private static HashKey[] asAdded(List<HashKey> met) {
+            var keys = new HashKey[met.size()];
+            int stacked = 0;
+            int placed = keys.length;
+            for (HashKey next : met) {
+                while (stacked > 0 && keys[stacked - 1].number > next.number) {
+                    keys[--placed] = keys[--stacked];
+                }
+                keys[stacked++] = next;
+            }
+            for (int i = 1; i < keys.length; i++) {
+                if (keys[i - 1].number > keys[i].number) {
+                    Arrays.sort(keys);
+                    break;
+                }
+            }
+            return keys;
         }
 
         /** The same, or else one that the table may take as its next. */

@@ -9,6 +9,7 @@ import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class MeteredMap<K, V> extends LinkedHashMap<K, V> {
     /** See {@link HashKey#countIn}. */
     private int added;
+
+    private final Identities identities = new Identities();
 
     private @Nullable Keys keys;
     private @Nullable Entries entries;
@@ -44,7 +47,7 @@ public final class MeteredMap<K, V> extends LinkedHashMap<K, V> {
 
     @Override
     public boolean containsKey(Object key) {
-        return isBare(key) ? super.containsKey(key) : search(key).found() != null;
+        return isBare(key) ? super.containsKey(key) : search(key, identities::known).found() != null;
     }
 
     @Override
@@ -74,7 +77,7 @@ public final class MeteredMap<K, V> extends LinkedHashMap<K, V> {
     @Override
     public @Nullable V computeIfPresent(K key, BiFunction<? super K, ? super V, ? extends @Nullable V> change) {
         Objects.requireNonNull(change);
-        return super.computeIfPresent(locate(key), (_, value) -> change.apply(key, value));
+        return super.computeIfPresent(seek(key), (_, value) -> change.apply(key, value));
     }
 
     @Override
@@ -92,22 +95,22 @@ public final class MeteredMap<K, V> extends LinkedHashMap<K, V> {
 
     @Override
     public @Nullable V replace(K key, V value) {
-        return super.replace(locate(key), value);
+        return super.replace(seek(key), value);
     }
 
     @Override
     public boolean replace(K key, V expected, V value) {
-        return super.replace(locate(key), expected, value);
+        return super.replace(seek(key), expected, value);
     }
 
     @Override
     public @Nullable V remove(Object key) {
-        return super.remove(locate(key));
+        return super.remove(seek(key));
     }
 
     @Override
     public boolean remove(Object key, Object value) {
-        return super.remove(locate(key), value);
+        return super.remove(seek(key), value);
     }
 
     /** The JDK's would walk the whole table, however little is in it. */
@@ -164,7 +167,13 @@ public final class MeteredMap<K, V> extends LinkedHashMap<K, V> {
     /** What the superclass holds for a key, or would hold. */
     @SuppressWarnings("unchecked")
     private K locate(Object key) {
-        return (K) (isBare(key) ? key : search(key).foundOrNew());
+        return (K) (isBare(key) ? key : search(key, identities::knownOrNew).foundOrNew());
+    }
+
+    /** The same for a key that will not be added. */
+    @SuppressWarnings("unchecked")
+    private K seek(Object key) {
+        return (K) (isBare(key) ? key : search(key, identities::known).foundOrNew());
     }
 
     private boolean isBare(Object key) {
@@ -172,15 +181,15 @@ public final class MeteredMap<K, V> extends LinkedHashMap<K, V> {
     }
 
     private @Nullable V find(Object key, @Nullable V otherwise) {
-        var search = new HashKey.Search(key);
+        var search = new HashKey.Search(key, identities::known);
         V value = super.get(search);
         boolean only = search.metOnlyKey();
         HashKey found = search.found();
         return found == null ? otherwise : only ? value : super.get(found);
     }
 
-    private HashKey.Search search(Object key) {
-        var search = new HashKey.Search(key);
+    private HashKey.Search search(Object key, ToIntFunction<Object> hashOfPart) {
+        var search = new HashKey.Search(key, hashOfPart);
         var _ = super.containsKey(search);
         return search;
     }
@@ -204,7 +213,7 @@ public final class MeteredMap<K, V> extends LinkedHashMap<K, V> {
 
         @Override
         Object locate(Object key) {
-            return MeteredMap.this.locate(key);
+            return seek(key);
         }
 
         @Override
@@ -237,7 +246,7 @@ public final class MeteredMap<K, V> extends LinkedHashMap<K, V> {
         @Override
         Object locate(Object sought) {
             return sought instanceof Map.Entry<?, ?> entry
-                    ? new AbstractMap.SimpleImmutableEntry<>(MeteredMap.this.locate(entry.getKey()), entry.getValue())
+                    ? new AbstractMap.SimpleImmutableEntry<>(seek(entry.getKey()), entry.getValue())
                     : sought;
         }
 

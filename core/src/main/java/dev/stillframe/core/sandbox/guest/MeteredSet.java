@@ -6,11 +6,14 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.function.ToIntFunction;
 
 /** Every hash set of service code. It pays and holds its members as a {@link MeteredMap} does its keys. */
 public final class MeteredSet<T> extends LinkedHashSet<T> {
     /** See {@link HashKey#countIn}. */
     private int added;
+
+    private final Identities identities = new Identities();
 
     public MeteredSet() {}
 
@@ -48,7 +51,7 @@ public final class MeteredSet<T> extends LinkedHashSet<T> {
 
     @Override
     public boolean contains(Object member) {
-        return isBare(member) ? super.contains(member) : search(member).found() != null;
+        return isBare(member) ? super.contains(member) : search(member, identities::known).found() != null;
     }
 
     @Override
@@ -108,15 +111,15 @@ public final class MeteredSet<T> extends LinkedHashSet<T> {
     /** What the superclass holds for a member, or would hold. */
     @SuppressWarnings("unchecked")
     private T locate(Object member) {
-        return (T) (isBare(member) ? member : search(member).foundOrNew());
+        return (T) (isBare(member) ? member : search(member, identities::knownOrNew).foundOrNew());
     }
 
     private boolean isBare(Object member) {
         return HashKey.isPlain(member) || HashKey.staysBare(added);
     }
 
-    private HashKey.Search search(Object member) {
-        var search = new HashKey.Search(member);
+    private HashKey.Search search(Object member, ToIntFunction<Object> hashOfPart) {
+        var search = new HashKey.Search(member, hashOfPart);
         var _ = super.contains(search);
         return search;
     }

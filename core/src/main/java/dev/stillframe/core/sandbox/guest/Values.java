@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes, text and {@code ==} that depend on what an object holds, and never on its identity. */
@@ -78,11 +79,12 @@ public final class Values {
     }
 
     /**
-     * The hash by which a table keeps a key. It differs between JVMs only if the key holds something that has nothing but its
-     * identity, for which {@link #hash} would make all keys collide.
+     * The hash by which a table keeps a key.
+     *
+     * @param identities hashes a part that has nothing but its identity, for which {@link #hash} would make all keys collide
      */
-    static int hashOfKey(Object key) {
-        return key instanceof Composite ? key.hashCode() : hash(key, true);
+    static int hashOfKey(Object key, ToIntFunction<Object> identities) {
+        return key instanceof Composite ? key.hashCode() : hash(key, identities);
     }
 
     static boolean hashesByIdentity(Object key) {
@@ -177,10 +179,10 @@ public final class Values {
 
     /** Follows the JDK's contracts for collections. An object that has only its identity hashes to 0. */
     private static int hash(@Nullable Object value) {
-        return hash(value, false);
+        return hash(value, null);
     }
 
-    private static int hash(@Nullable Object value, boolean identities) {
+    private static int hash(@Nullable Object value, @Nullable ToIntFunction<Object> identities) {
         if (value == null) {
             return 0;
         } else if (value instanceof Enum<?> constant) {
@@ -190,9 +192,12 @@ public final class Values {
         } else if (value instanceof Map.Entry<?, ?> entry) {
             return hash(entry.getKey(), identities) ^ hash(entry.getValue(), identities);
         }
-        Iterable<?> parts = HAS_HASH.get(value.getClass()) ? parts(value) : null;
+        if (!HAS_HASH.get(value.getClass())) {
+            return identities == null ? 0 : identities.applyAsInt(value);
+        }
+        Iterable<?> parts = parts(value);
         if (parts == null) {
-            return identities ? value.hashCode() : 0;
+            return identities == null ? 0 : value.hashCode();
         }
         boolean unordered = value instanceof Set || value instanceof Map || value instanceof Optional;
         int hash = unordered ? 0 : 1;
