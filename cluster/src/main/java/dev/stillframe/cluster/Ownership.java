@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.attribute.PosixFilePermission.GROUP_WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,7 +11,11 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Gives what a command creates to the owner of its folder, so that a command run as root locks no node or operator out. */
@@ -30,15 +35,26 @@ public final class Ownership {
         }
     }
 
-    /** Opens a file that exists only to be locked. */
+    /** Opens a file that exists only to be locked. If its folder's group may write there, it may also take the lock. */
     public static FileChannel openLock(Path file) throws IOException {
         try {
             Files.newByteChannel(file, CREATE_NEW, WRITE).close();
             inherit(file);
+            shareWithGroup(file);
         } catch (FileAlreadyExistsException _) {
             // An earlier command has made it.
         }
         return FileChannel.open(file, WRITE);
+    }
+
+    private static void shareWithGroup(Path file) throws IOException {
+        Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+        if (Files.getPosixFilePermissions(folder).contains(GROUP_WRITE)) {
+            copy(folder, file);
+            Set<PosixFilePermission> mode = Files.getPosixFilePermissions(file, NOFOLLOW_LINKS);
+            mode.add(GROUP_WRITE);
+            Files.getFileAttributeView(file, PosixFileAttributeView.class, NOFOLLOW_LINKS).setPermissions(mode);
+        }
     }
 
     /** Returns whether the file now has the model's owner and group. */

@@ -43,6 +43,15 @@ class TextFileTest {
     }
 
     @Test
+    void aGroupThatMayWriteInAFolderMayTakeItsLocks() throws IOException {
+        Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxrwx---"));
+
+        Ownership.openLock(dir.resolve("lock")).close();
+
+        assertThat(modeOf(dir.resolve("lock"))).matches("rw-.w-.*");
+    }
+
+    @Test
     void rootLeavesAFileToItsOwnerAndGivesNewOnesToTheFolders() throws IOException {
         assumeRoot();
         Path old = Files.writeString(dir.resolve("old"), "a");
