@@ -28,8 +28,8 @@ bars the call in each of its shards. A service that does not exist is barred in 
 
 | Question | Answer |
 |---|---|
-| Was there a proxy? | Yes, unless the refusal has the node's own URL in `Keep-Alive`, and that is the URL that was called. Proxies drop that header, and one that does not has another address |
-| A wrong key cannot settle | A client checks its key before its first update of a service. A key that is revoked later gives `outcome_unknown` once, and is then checked again |
+| Was there a proxy? | Yes, unless the refusal has the node's own URL in `Keep-Alive`, and that is the URL that was called. A proxy drops that header or has another address, [with one exception](bug-553-proxy-at-a-nodes-address.md) |
+| A wrong key cannot settle | A client checks its key before its first update of a service. A key that is revoked later gives `outcome_unknown` once, and is then checked again. So does one that [a proxy adds](bug-551-proxys-key-denies-commit.md) |
 | A malformed request cannot either | If the settle request gets the same 400, 404, 414 or 431, every node refuses every try alike |
 | A body that is too large | It is settled without the body, since nodes' limits can differ during a restart |
 | Overload | One settle request follows a call's last refusal, and not each one. A leader that sheds updates takes 2,000 a second, and a node an eighth more than its limit of updates |
@@ -58,6 +58,7 @@ Each update of a client also costs its leader two more hashes and two more looku
 ## What is left
 
 - A try that a proxy holds for longer than `idempotency_ms` can run after its bar has expired, as it could run twice.
+- A bar that is made after a final backup does not reach the cluster that is restored from it.
 - The bar of a service that was not deployed does not reach a group that is added later.
 - Behind a proxy, a group with no leader gives `outcome_unknown` and not `unavailable`, since nobody can settle.
 

@@ -23,7 +23,8 @@ export class Settlement {
   /** The services for which no node has refused the key. */
   readonly #checked = new Set<string>();
 
-  constructor(private readonly hasKey: boolean) {}
+  /** @param hasKey whether its requests bear a key: its own, or one that a proxy turns out to add */
+  constructor(private hasKey: boolean) {}
 
   async run(service: string, requests: Requests, deadlineMs: number): Promise<Ending> {
     const end = performance.now() + deadlineMs;
@@ -47,6 +48,7 @@ export class Settlement {
       return { attempt: refusal };
     }
     if (reply.code === "unauthorized") {
+      this.hasKey = true;
       this.#checked.delete(service);
     }
     return ending;
@@ -67,7 +69,10 @@ export class Settlement {
     return undefined;
   }
 
-  /** Nodes may differ on a key while it is added or revoked, but not on whether one is needed. */
+  /**
+   * Nodes may differ on a key while it is added or revoked, but not on whether one is needed. A node that was shown a
+   * key refuses the settle request in other words.
+   */
   #holdsForEveryTry(refusal: Refused, reply: Refused): boolean {
     const alike = reply.code === "unauthorized" ? !this.hasKey : MALFORMED.includes(reply.status);
     return alike && reply.message === refusal.message;

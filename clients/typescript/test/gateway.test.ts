@@ -59,6 +59,14 @@ test("a wrong key is found before any update is sent", async (t) => {
   assert.equal(proxy.seen.length, 2);
 });
 
+test("a key that the proxy adds is checked once it has left a doubt", async (t) => {
+  const unsettled = verdict({ error: { code: "unauthorized", message: "that key cannot settle" } }, 401);
+  const { proxy, update } = await behindProxy(t, [DENIED, unsettled], "");
+  proxy.check = DENIED;
+  assert.deepEqual([await update(), await update()], ["outcome_unknown", "unauthorized"]);
+  assert.equal(proxy.seen.length, 2);
+});
+
 test("a missing key stays unauthorized", async (t) => {
   assert.equal(await (await behindProxy(t, [DENIED], "")).update(), "unauthorized");
 });

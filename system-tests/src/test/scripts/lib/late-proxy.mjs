@@ -1,4 +1,4 @@
-// late-proxy.mjs PORT NODE_PORT: a proxy that passes on every header, and sends each update twice. The second try has a bad token, so
+// late-proxy.mjs PORT NODE_PORT [HEADER]: a proxy that passes on every header but that one, and sends each update twice. The second try has a bad token, so
 // it is refused. With an odd argument the first try goes before it. With an even one it is held until GET /release.
 import http from "node:http";
 import { buffer } from "node:stream/consumers";
@@ -30,6 +30,7 @@ http
       headers = { ...headers, "stillframe-token": "bad" };
     }
     const [reply, text] = await send(request, headers, body);
+    delete reply.headers[process.argv[4]];
     response.writeHead(reply.statusCode, reply.headers).end(text);
   })
   .listen(port, "127.0.0.1");

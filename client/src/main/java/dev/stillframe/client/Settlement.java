@@ -23,7 +23,9 @@ final class Settlement {
     }
 
     private final Nodes nodes;
-    private final boolean hasKey;
+
+    /** Whether its requests bear a key: its own, or one that a proxy has turned out to add. */
+    private volatile boolean hasKey;
 
     /** The services for which no node has refused the key. */
     private final Set<String> checked = ConcurrentHashMap.newKeySet();
@@ -50,6 +52,7 @@ final class Settlement {
         if (reply.equals(Attempt.Refused.NOT_RUN) || holdsForEveryTry(refusal, reply)) {
             update.settle();
         } else if (reply.code() == Code.UNAUTHORIZED) {
+            hasKey = true;
             checked.remove(service);
         }
         return update.conclude(refusal);
@@ -72,7 +75,8 @@ final class Settlement {
         return refusal.status() != 0 && refusal.code() != Code.OUTCOME_UNKNOWN;
     }
 
-    /** Nodes may differ on a key while it is added or revoked, but not on whether one is needed. */
+    /** Nodes may differ on a key while it is added or revoked, but not on whether one is needed. A node that was shown a
+     * key refuses the settle request in other words. */
     private boolean holdsForEveryTry(Attempt.Refused refusal, Attempt.Refused reply) {
         return reply.message().equals(refusal.message())
                 && (reply.code() == Code.UNAUTHORIZED ? !hasKey : MALFORMED.contains(reply.status()));

@@ -84,6 +84,14 @@ class ResendingGatewayTest {
     }
 
     @Test
+    void aKeyThatTheProxyAddsIsCheckedOnceItHasLeftADoubt() throws IOException {
+        start(false, DENIED, refuse(401, "unauthorized", "that key cannot settle"));
+        proxy.check = DENIED;
+        assertThat(List.of(update(), update())).containsExactly("outcome_unknown", "unauthorized");
+        assertThat(proxy.seen).hasSize(2);
+    }
+
+    @Test
     void aProxyThatTakesNoCheckStopsNoUpdate() throws IOException {
         start(true, answer(7, "1"));
         proxy.check = reply(405, "<html>");

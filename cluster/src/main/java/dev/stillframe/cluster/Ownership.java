@@ -53,7 +53,8 @@ public final class Ownership {
             copy(folder, file);
             Set<PosixFilePermission> mode = Files.getPosixFilePermissions(file, NOFOLLOW_LINKS);
             mode.add(GROUP_WRITE);
-            Files.getFileAttributeView(file, PosixFileAttributeView.class, NOFOLLOW_LINKS).setPermissions(mode);
+            Files.getFileAttributeView(file, PosixFileAttributeView.class, NOFOLLOW_LINKS)
+                    .setPermissions(mode);
         }
     }
 

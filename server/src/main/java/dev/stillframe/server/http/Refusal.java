@@ -2,6 +2,8 @@ package dev.stillframe.server.http;
 
 import dev.stillframe.core.runtime.call.Code;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /** Turns a request down on sight of its head, so that its body is never kept. */
 public final class Refusal extends RuntimeException {
@@ -24,6 +26,11 @@ public final class Refusal extends RuntimeException {
     public static Refusal wrongMethod(String allowed, String message) {
         return new Refusal(
                 message, Reply.failure(405, Code.BAD_REQUEST, message).withHeaders(Map.of("allow", allowed)));
+    }
+
+    /** The same refusal in other words. */
+    public Refusal reworded(UnaryOperator<Reply> change) {
+        return new Refusal(Objects.requireNonNull(getMessage()), change.apply(reply));
     }
 
     Reply reply() {

@@ -141,6 +141,16 @@ public final class Access {
         return name -> caller.mayCall(name) || caller.mayCall(catalog.serviceNameOf(name));
     }
 
+    /**
+     * What a settle request that bears a key is told in place of a refusal. A client takes an update's own refusal, given again,
+     * to hold for every try. That is untrue of a key, which other nodes may accept, and which a proxy may have added.
+     */
+    static Reply forSettling(Reply refusal) {
+        return refusal.status() == 401 || refusal.status() == 403
+                ? Reply.failure(refusal.status(), Code.UNAUTHORIZED, "this node does not let that key settle this call")
+                : refusal;
+    }
+
     static Refusal forbidden(String message) {
         return new Refusal(Code.UNAUTHORIZED, message);
     }

@@ -110,7 +110,8 @@ final class CallRoute {
                 crossing.<Optional<Reply>>ask(
                         answer -> replica.run(it ->
                                 answer.accept(Optional.ofNullable(Access.refusalOf(caller, service, it::catalog)))),
-                        refusal -> refusal.ifPresentOrElse(done, allowed));
+                        refusal -> refusal.map(reply -> kind == Kind.SETTLE ? Access.forSettling(reply) : reply)
+                                .ifPresentOrElse(done, allowed));
             }
         });
     }

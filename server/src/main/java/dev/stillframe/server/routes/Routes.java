@@ -10,6 +10,7 @@ import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
 import dev.stillframe.server.lane.HttpLane;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.function.Function;
@@ -68,12 +69,15 @@ public final class Routes implements Function<HttpRequest, Route> {
     }
 
     private Route settle(String target, HttpRequest head) {
-        ClientKey caller = access.caller(head.headers());
         if (head.method().equals(HttpMethod.GET)) {
-            return calls.route(CallRoute.Kind.CHECK, target, head.headers(), caller);
+            return calls.route(CallRoute.Kind.CHECK, target, head.headers(), access.caller(head.headers()));
         }
-        Route settle = calls.route(CallRoute.Kind.SETTLE, target, head.headers(), caller);
-        return post(head, settle.withSideBySide(UPDATES_SIDE_BY_SIDE));
+        try {
+            Route settle = calls.route(CallRoute.Kind.SETTLE, target, head.headers(), access.caller(head.headers()));
+            return post(head, settle.withSideBySide(UPDATES_SIDE_BY_SIDE));
+        } catch (Refusal e) {
+            throw head.headers().contains(HttpHeaderNames.AUTHORIZATION) ? e.reworded(Access::forSettling) : e;
+        }
     }
 
     private Route report(String path, HttpRequest head) {

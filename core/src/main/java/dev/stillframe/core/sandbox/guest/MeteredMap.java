@@ -47,7 +47,9 @@ public final class MeteredMap<K, V> extends LinkedHashMap<K, V> {
 
     @Override
     public boolean containsKey(Object key) {
-        return isBare(key) ? super.containsKey(key) : search(key, identities::known).found() != null;
+        return isBare(key)
+                ? super.containsKey(key)
+                : search(key, identities::known).found() != null;
     }
 
     @Override

@@ -51,7 +51,9 @@ public final class MeteredSet<T> extends LinkedHashSet<T> {
 
     @Override
     public boolean contains(Object member) {
-        return isBare(member) ? super.contains(member) : search(member, identities::known).found() != null;
+        return isBare(member)
+                ? super.contains(member)
+                : search(member, identities::known).found() != null;
     }
 
     @Override
@@ -111,7 +113,10 @@ public final class MeteredSet<T> extends LinkedHashSet<T> {
     /** What the superclass holds for a member, or would hold. */
     @SuppressWarnings("unchecked")
     private T locate(Object member) {
-        return (T) (isBare(member) ? member : search(member, identities::knownOrNew).foundOrNew());
+        return (T)
+                (isBare(member)
+                        ? member
+                        : search(member, identities::knownOrNew).foundOrNew());
     }
 
     private boolean isBare(Object member) {
