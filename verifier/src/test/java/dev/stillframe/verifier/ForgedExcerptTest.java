@@ -93,6 +93,34 @@ class ForgedExcerptTest {
         assertLieFails("the certificate of g1 has 1 of the 2 signatures");
     }
 
+    /** An old format has a quorum of its own, so its signers are counted here too. */
+    @Test
+    void aSignerCountsOnceAndOnlyInItsGroup() {
+        ArrayNode certificate = answer.withArray("/proof/groups/1/certificate");
+        answer.withObject("/proof/groups/1/certificate/1")
+                .set("signature", certificate.get(0).get("signature"));
+        assertLieFails("did not make");
+
+        certificate.set(1, certificate.get(0));
+        assertLieFails("twice");
+
+        certificate.set(1, answer.at("/proof/groups/2/certificate/0"));
+        assertLieFails("which is in another group");
+    }
+
+    @Test
+    void anotherHeight() {
+        answer.withObject("/heights").put("g1", answer.at("/heights/g1").asLong() + 1);
+        assertLieFails("the proof shows the heights");
+    }
+
+    @Test
+    void aGroupLeftOut() {
+        answer.withArray("/proof/groups").remove(2);
+        answer.withObject("/heights").remove("g2");
+        assertLieFails("the read needs g2, which the proof leaves out");
+    }
+
     @Test
     void anOlderHeightOfOneGroup() {
         answer.withArray("/proof/groups").set(1, old.at("/proof/groups/1"));
