@@ -53,7 +53,13 @@ final class Upgrade {
 
     private void compare(ServiceType old, ServiceType next) {
         if (old.shards() != next.shards()) {
-            refuse(old, "would go from " + old.shards() + " to " + next.shards() + " shards, but rows cannot move");
+            String remedy = old.isSharded()
+                    ? "keep its @Service and --spread as they were, and use `stillframe reshard`"
+                    : "add a sharded service, and send it the rows";
+            refuse(
+                    old,
+                    "would go from " + old.shards() + " to " + next.shards()
+                            + " shards, but a deployment moves no rows; " + remedy);
         }
         for (TableType table : next.tables()) {
             TableType stored = old.counterpartOf(table);

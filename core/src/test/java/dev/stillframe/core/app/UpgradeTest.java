@@ -103,7 +103,8 @@ class UpgradeTest {
     @Test
     void theSpreadCannotChange() throws InvalidApplication {
         assertThat(Program.load(TestJars.compile(SHOP), 2).incompatibilities(deployed, false))
-                .containsExactly("prices: would go from 2 to 4 shards, but rows cannot move");
+                .containsExactly(
+                        "prices: would go from 2 to 4 shards, but a deployment moves no rows; keep its @Service and --spread as they were, and use `stillframe reshard`");
     }
 
     private static Program changed(String before, String after) throws InvalidApplication {

@@ -113,9 +113,10 @@ final class Review {
                         || !Collections.disjoint(removed.shards(), placed.shards());
                 if (namesake
                         && !(removed.shards().equals(placed.shards()) && removed.firstGroup() == placed.firstGroup())) {
-                    obstacles.add(service + ": would be " + placeOf(placed) + ", but the removed service "
-                            + removed.name() + " was " + placeOf(removed)
-                            + "; give it that place in @Application's list, or another name");
+                    obstacles.add(
+                            service + ": would be " + placeOf(placed) + ", but the removed service "
+                                    + removed.name() + " was " + placeOf(removed)
+                                    + "; give it that place in @Application's list and that number of shards, which --spread multiplies, or another name");
                 }
             }
         }
