@@ -21,15 +21,11 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 280 | One row whose JSON takes over 4.5 s on a link between nodes stops a follower | Cutting rows would change what nodes exchange, and was not tried | `follower-stuck-on-one-row` |
 | 111 | A node that needs over 6 s to catch up takes calls before it is ready | With `proxy_next_upstream`, 5 of 1,690 calls still failed | `nginx-slow-start-fails-calls` |
 | 293 | A proof is `over_budget` if its keys, once for each replica, do not fit a small or full heap | [Its file](bug-293-long-key-proof-always-overloaded.md) weighs three fixes. None was built | `proof-keys-outgrow-heap` |
-| 409 | With several nodes, `load` fails at 10 to 14 KB/s. In Java, one that has failed still tries every other shard | The fix of bug 373 left the first, since the read is hedged, and caused the second. Found by the tester of the fixes to clients (a model). No fix was tried | `hedged-load-fails-on-slow-link`, `failed-load-tries-every-shard` |
+| 409 | With several nodes, `load` fails at 10 to 14 KB/s | The fix of bug 373 left this, since the read is hedged. Found by the tester of the fixes to clients (a model). No fix was tried | `hedged-load-fails-on-slow-link` |
 | 140 | Beside a flood of wide arguments, small calls take up to 5 s | Not traced. Shown by the tester of the unscripted remainders (a model) | `wide-flood-delays-small-calls` |
 | 259 | Under overload some updates are refused only after up to 3 s, which breaks P11 | Only a run tells an update's cost. Keeping none for over 300 ms was tried, and refused bursts that fit (bug 248) | `excess-refused-late` |
 | 386 | Under overload with short deadlines, some updates end in `outcome_unknown`, though they never ran. It is also the nodes' part of bug 374 | The margin for a verdict is fixed, and a follower's backlog is not. Its fix ended this only for cheap updates | `costly-overload-leaves-doubt`, `client-overload-leaves-doubt` |
 | 80 | The first fivefold burst of long scans that nodes meet can halve the reads that are answered within 300 ms, while it lasts | One run in four. The script's old generator was mostly at fault: see [its file](bug-080-scan-burst.md). No fix was tried | `scan-burst` |
-| 410 | A running Java client fails once the authority is rotated, though its `ca.pem` is up to date | It reads the file once. No fix was tried | `running-client-misses-new-authority` |
-| 411 | After a firewall has silently dropped a client's idle connections, its calls time out | Each attempt takes another dead connection from the pool. No fix was tried | `dead-pool-fails-calls` |
-| 412 | `load` fails as `over_budget` if a batch's reads pass an update's budget, though each row is far within it | It never makes the batch smaller for that. No fix was tried | `load-batch-outgrows-budget` |
-| 413 | `load` names a bad row by its place in a batch, and so blames a sound one | The client passes the node's message on. No fix was tried | `load-names-wrong-row` |
 
 ## Left by a fix, with no script
 

@@ -21,8 +21,8 @@ export interface ClientOptions {
   readonly nodes: readonly string[];
   /** A client key, such as the text of the cluster folder's `client.key`. */
   readonly key?: string;
-  /** The text of the cluster folder's `ca.pem`. Nodes must then show a certificate from it, and no other will do. */
-  readonly authority?: string;
+  /** The cluster's `ca.pem`, as its text or as a file URL, which follows a rotation. No other authority will do. */
+  readonly authority?: string | URL;
   /** Keeps to the given nodes, and does not look for the cluster's readers. */
   readonly onlyGivenNodes?: boolean;
 }

@@ -11,6 +11,13 @@ const SHARDS_AT_ONCE = 16;
 const MOST_TRIES = 5;
 const PAUSE_MS = 100;
 const SHARDS = /the shards of its rows are \[([\d,]*)]$/;
+const PLACE = /^([^:]*: \[)(\d+)]/;
+
+/** `number` is its place among all the rows of the load, from 0. */
+interface Row {
+  readonly number: number;
+  readonly json: string;
+}
 
 /** Calls the method of a service or shard, with an argument that is JSON already. */
 type Update = (target: string, json: string, deadlineMs: number) => Promise<unknown>;
@@ -25,7 +32,7 @@ export class BulkLoad {
   async run(rows: Iterable<unknown> | AsyncIterable<unknown>): Promise<number> {
     let count = 0;
     let bytes = 0;
-    let batch: string[] = [];
+    let batch: Row[] = [];
     for await (const row of rows) {
       const json = stringify(row);
       const size = Buffer.byteLength(json);
@@ -34,7 +41,7 @@ export class BulkLoad {
         batch = [];
         bytes = 0;
       }
-      batch.push(json);
+      batch.push({ number: count, json });
       bytes += size;
       count++;
     }
@@ -44,7 +51,7 @@ export class BulkLoad {
     return count;
   }
 
-  async #send(batch: string[], tries: number): Promise<void> {
+  async #send(batch: Row[], tries: number): Promise<void> {
     let atOnce = SHARDS_AT_ONCE;
     const byShard = await this.#split(batch, DEFAULT_DEADLINE_MS).catch((error) => {
       if (!(error instanceof CallError && error.code === "deadline")) {
@@ -57,7 +64,10 @@ export class BulkLoad {
     const parts = [...byShard];
     const sender = async () => {
       for (let part = parts.pop(); part; part = parts.pop()) {
-        await this.#sendTo(...part, tries);
+        await this.#sendTo(...part, tries).catch((error) => {
+          parts.length = 0;
+          throw error;
+        });
       }
     };
     for (const ended of await Promise.allSettled(Array.from({ length: atOnce }, sender))) {
@@ -68,7 +78,7 @@ export class BulkLoad {
   }
 
   /** By the name of their shard. */
-  async #split(batch: string[], deadlineMs: number): Promise<Map<string, string[]>> {
+  async #split(batch: Row[], deadlineMs: number): Promise<Map<string, Row[]>> {
     const listed = await this.#shardsOf(batch, deadlineMs);
     if (listed === "") {
       return new Map([[this.service, batch]]);
@@ -77,23 +87,23 @@ export class BulkLoad {
     if (shards.length !== batch.length) {
       throw new Error(`a node named ${shards.length} shards for ${batch.length} rows`);
     }
-    const parts = new Map<string, string[]>();
+    const parts = new Map<string, Row[]>();
     for (const [index, shard] of shards.entries()) {
       const rows = parts.get(shard) ?? [];
-      rows.push(batch[index] as string);
+      rows.push(batch[index] as Row);
       parts.set(shard, rows);
     }
     return parts;
   }
 
   /** No service can choose the text of a `not_found`. The list is empty if the service has no shards. */
-  async #shardsOf(batch: string[], deadlineMs: number): Promise<string> {
+  async #shardsOf(batch: Row[], deadlineMs: number): Promise<string> {
     try {
-      await this.read(`[${batch}]`, deadlineMs);
+      await this.read(listOf(batch), deadlineMs);
     } catch (error) {
       const shards = isNotFound(error) ? SHARDS.exec(error.reason)?.[1] : undefined;
       if (shards === undefined) {
-        throw error;
+        throw renumbered(error, batch);
       }
       return shards;
     }
@@ -101,22 +111,47 @@ export class BulkLoad {
   }
 
   /** After a resharding the shard is gone, or the rows are not all its own. Nothing has changed, so they are sorted anew. */
-  async #sendTo(shard: string, rows: string[], tries: number): Promise<void> {
+  async #sendTo(shard: string, rows: Row[], tries: number): Promise<void> {
     try {
-      await this.update(shard, `[${rows}]`, deadlineMsFor(rows));
+      await this.update(shard, listOf(rows), deadlineMsFor(rows));
     } catch (error) {
+      if (error instanceof CallError && error.code === "over_budget") {
+        return this.#sendInHalves(shard, rows, tries, error);
+      }
       if (tries === MOST_TRIES || !isNotFound(error)) {
-        throw error;
+        throw renumbered(error, rows);
       }
       await sleep(PAUSE_MS * tries);
       await this.#send(rows, tries + 1);
     }
   }
+
+  /** A refused update has changed nothing, and its rows may each be far within the budget. */
+  async #sendInHalves(shard: string, rows: Row[], tries: number, refusal: CallError): Promise<void> {
+    if (rows.length === 1) {
+      throw new CallError(refusal.code, `row ${rows[0]?.number}: ${refusal.reason}`, refusal.idempotencyKey);
+    }
+    await this.#sendTo(shard, rows.slice(0, rows.length >> 1), tries);
+    await this.#sendTo(shard, rows.slice(rows.length >> 1), tries);
+  }
+}
+
+/** A node names a bad row by its place in the one list that it got. */
+function renumbered(error: unknown, sent: Row[]): unknown {
+  if (!(error instanceof CallError && error.code === "bad_request")) {
+    return error;
+  }
+  const reason = error.reason.replace(PLACE, (_, start, place) => `${start}${sent[place]?.number ?? place}]`);
+  return new CallError(error.code, reason, error.idempotencyKey);
+}
+
+function listOf(rows: Row[]): string {
+  return `[${rows.map((row) => row.json)}]`;
 }
 
 /** With time for the slowest link. The attempts that prove too short take up to twice as long as the upload. */
-function deadlineMsFor(rows: string[]): number {
-  const uploadMs = Buffer.byteLength(`[${rows}]`) / SLOWEST_BYTES_PER_MS;
+function deadlineMsFor(rows: Row[]): number {
+  const uploadMs = Buffer.byteLength(listOf(rows)) / SLOWEST_BYTES_PER_MS;
   return Math.min(DEFAULT_DEADLINE_MS + 3 * uploadMs, MAX_DEADLINE_MS);
 }
 

@@ -1,6 +1,7 @@
 import http from "node:http";
 import https from "node:https";
 import { json as readJson } from "node:stream/consumers";
+import { Authority } from "./authority.js";
 import type { Code } from "./error.js";
 import { parse } from "./json.js";
 
@@ -70,14 +71,11 @@ export type Attempt =
 /** Makes single attempts. Not with `fetch`, which takes no private authority and hides whether a request has left. */
 export class Transport {
   readonly #plain = new http.Agent({ keepAlive: true });
-  readonly #secure: https.Agent;
+  readonly #secure = new https.Agent({ keepAlive: true, rejectUnauthorized: true });
+  readonly #authority: Authority | undefined;
 
-  constructor(authority: string | undefined) {
-    // Given an empty one, Node would trust every public authority.
-    if (authority !== undefined && !String(authority).includes("CERTIFICATE-----")) {
-      throw new RangeError("the authority must be the text of ca.pem, and this holds no certificate");
-    }
-    this.#secure = new https.Agent({ keepAlive: true, ca: authority, rejectUnauthorized: true });
+  constructor(authority: string | URL | undefined) {
+    this.#authority = authority === undefined ? undefined : new Authority(authority);
   }
 
   get(url: string, headers: Record<string, string>): Promise<unknown> {
@@ -103,7 +101,12 @@ export class Transport {
     return new Promise((resolve) => {
       let sent = false;
       const end = performance.now() + mostMs;
-      const expire = () => lose("deadline", `no answer in ${waitMs} ms`);
+      const expire = () => {
+        if (request.reusedSocket) {
+          this.#dropIdleConnections();
+        }
+        lose("deadline", `no answer in ${waitMs} ms`);
+      };
       let timer = setTimeout(expire, waitMs);
       function lose(code: "deadline" | "unavailable", message: string): void {
         clearTimeout(timer);
@@ -150,9 +153,18 @@ export class Transport {
     this.#secure.destroy();
   }
 
+  /** A firewall may forget all of them at once, and each would then cost an attempt. */
+  #dropIdleConnections(): void {
+    for (const agent of [this.#plain, this.#secure]) {
+      for (const socket of Object.values(agent.freeSockets).flat()) {
+        socket?.destroy();
+      }
+    }
+  }
+
   #request(url: string, options: http.RequestOptions): http.ClientRequest {
     return url.startsWith("https:")
-      ? https.request(url, { ...options, agent: this.#secure })
+      ? https.request(url, { ...options, ca: this.#authority?.text(), agent: this.#secure })
       : http.request(url, { ...options, agent: this.#plain });
   }
 }

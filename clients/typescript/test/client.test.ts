@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import { pathToFileURL } from "node:url";
 import { CallError, StillframeClient } from "../src/index.js";
 import { answer, freeze, hangUp, type MockNode, mockNode, refuse, reply, type Step, verdict } from "./mock.js";
 
@@ -183,6 +184,23 @@ test("sends its key only to a node that the authority vouches for", async (t) =>
   await client.read("cell-0", "get");
 
   assert.deepEqual(node.header("authorization"), ["Bearer secret", "Bearer secret"]);
+});
+
+test("follows its authority's file through a rotation", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "stillframe-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  const command =
+    "req -x509 -newkey rsa:2048 -nodes -subj /CN=node -addext subjectAltName=IP:127.0.0.1 -keyout key.pem";
+  for (const name of ["ca.pem", "next.pem"]) {
+    execFileSync("openssl", `${command} -out ${name}`.split(" "), { cwd: folder, stdio: "pipe" });
+  }
+  const cert = readFileSync(join(folder, "next.pem"), "utf8");
+  const node = await mockNode(t, [answer(1, "7")], { cert, key: readFileSync(join(folder, "key.pem")) });
+  const client = new StillframeClient({ nodes: [node.url], authority: pathToFileURL(join(folder, "ca.pem")) });
+
+  await assert.rejects(client.read("cell-0", "get", null, BRIEF), NOT_SENT);
+  writeFileSync(join(folder, "ca.pem"), cert);
+  assert.equal((await client.read("cell-0", "get")).result, 7);
 });
 
 test("a service's refusal advances the token, and settles any doubt", async (t) => {

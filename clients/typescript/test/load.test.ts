@@ -31,6 +31,19 @@ test("a load sorts rows anew when their shard has gone", async (t) => {
   assert.deepEqual(seen, ["books [1,2]", "books-3 [1,2]", "books [1,2]", "books-1 [1,2]"]);
 });
 
+test("a load sends a batch that is over budget in halves, and names a row that is so by itself", async (t) => {
+  const seen = await load(t, [shards(""), refuse("over_budget"), DONE], [1, 2, 3]);
+  assert.deepEqual(seen.slice(1), ["books [1,2,3]", "books [1]", "books [2,3]"]);
+  await assert.rejects(load(t, [shards(""), refuse("over_budget")], [1, 2]), /over_budget: row 0: /);
+});
+
+test("a load names a bad row by its place in the whole load", async (t) => {
+  const bad = verdict({ error: { code: "bad_request", message: "books: [7].copies: expected [7]" } });
+  await assert.rejects(load(t, [shards(""), DONE, bad], Array(2_010).fill(1)), {
+    reason: "books: [2007].copies: expected [7]",
+  });
+});
+
 test("a load bounds its batches by rows and by bytes", async (t) => {
   assert.equal((await load(t, [unsharded], Array(4_001).fill(1))).length, 2 * 3);
   assert.equal((await load(t, [unsharded], Array(3).fill("x".repeat(300_000)))).length, 2 * 3);

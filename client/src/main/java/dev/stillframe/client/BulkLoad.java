@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +31,11 @@ final class BulkLoad {
     private static final int MOST_TRIES = 5;
     private static final long PAUSE_MS = 100;
     private static final Pattern SHARDS = Pattern.compile("the shards of its rows are \\[([\\d,]*)]$");
+
+    private static final Pattern PLACE = Pattern.compile("^([^:]*: \\[)(\\d{1,4})]");
+
+    /** @param number its place among all the rows of the load, from 0 */
+    private record Row(long number, RawValue json) {}
 
     private final String service;
     private final BiConsumer<List<RawValue>, Options> read;
@@ -57,7 +63,7 @@ final class BulkLoad {
     long run(Iterator<?> rows) {
         long count = 0;
         long bytes = 0;
-        List<RawValue> batch = new ArrayList<>();
+        List<Row> batch = new ArrayList<>();
         for (; rows.hasNext(); count++) {
             byte[] row = Json.write(rows.next());
             if (batch.size() == BATCH_ROWS || (!batch.isEmpty() && bytes + row.length > BATCH_BYTES)) {
@@ -65,7 +71,7 @@ final class BulkLoad {
                 batch = new ArrayList<>();
                 bytes = 0;
             }
-            batch.add(new RawValue(new String(row, StandardCharsets.UTF_8)));
+            batch.add(new Row(count, new RawValue(new String(row, StandardCharsets.UTF_8))));
             bytes += row.length;
         }
         if (!batch.isEmpty()) {
@@ -74,8 +80,8 @@ final class BulkLoad {
         return count;
     }
 
-    private void send(List<RawValue> batch, int tries) {
-        Map<String, List<RawValue>> byShard;
+    private void send(List<Row> batch, int tries) {
+        Map<String, List<Row>> byShard;
         int atOnce = SHARDS_AT_ONCE;
         try {
             byShard = split(batch, Options.DEFAULT);
@@ -84,14 +90,25 @@ final class BulkLoad {
                 throw e;
             }
             // The link may be slow. Uploads that shared it would each be slower than is allowed for.
-            byShard = split(batch, optionsFor(batch));
+            byShard = split(batch, optionsFor(jsonOf(batch)));
             atOnce = 1;
         }
+        AtomicBoolean failed = new AtomicBoolean();
         List<CompletableFuture<Void>> parts = new ArrayList<>();
         try (ExecutorService threads =
                 Executors.newFixedThreadPool(atOnce, Thread.ofVirtual().factory())) {
-            byShard.forEach(
-                    (shard, rows) -> parts.add(CompletableFuture.runAsync(() -> sendTo(shard, rows, tries), threads)));
+            byShard.forEach((shard, rows) -> parts.add(CompletableFuture.runAsync(
+                    () -> {
+                        try {
+                            if (!failed.get()) {
+                                sendTo(shard, rows, tries);
+                            }
+                        } catch (RuntimeException e) {
+                            failed.set(true);
+                            throw e;
+                        }
+                    },
+                    threads)));
         }
         try {
             parts.forEach(CompletableFuture::join);
@@ -101,7 +118,7 @@ final class BulkLoad {
     }
 
     /** By the name of their shard. */
-    private Map<String, List<RawValue>> split(List<RawValue> batch, Options options) {
+    private Map<String, List<Row>> split(List<Row> batch, Options options) {
         String listed = shardsOf(batch, options);
         if (listed.isEmpty()) {
             return Map.of(service, batch);
@@ -110,7 +127,7 @@ final class BulkLoad {
         if (shards.length != batch.size()) {
             throw new IllegalStateException("a node named " + shards.length + " shards for " + batch.size() + " rows");
         }
-        Map<String, List<RawValue>> parts = new TreeMap<>();
+        Map<String, List<Row>> parts = new TreeMap<>();
         for (int row = 0; row < shards.length; row++) {
             parts.computeIfAbsent(service + "-" + shards[row], _ -> new ArrayList<>())
                     .add(batch.get(row));
@@ -119,13 +136,13 @@ final class BulkLoad {
     }
 
     /** No service can choose the text of a {@code not_found}. The list is empty if the service has no shards. */
-    private String shardsOf(List<RawValue> batch, Options options) {
+    private String shardsOf(List<Row> batch, Options options) {
         try {
-            read.accept(batch, options);
+            read.accept(jsonOf(batch), options);
         } catch (CallException e) {
             Matcher shards = SHARDS.matcher(e.reason());
             if (e.code() != Code.NOT_FOUND || !shards.find()) {
-                throw e;
+                throw renumbered(e, batch);
             }
             return Objects.requireNonNull(shards.group(1));
         }
@@ -133,12 +150,16 @@ final class BulkLoad {
     }
 
     /** After a resharding the shard is gone, or the rows are not all its own. Nothing has changed, and they are sorted anew. */
-    private void sendTo(String shard, List<RawValue> rows, int tries) {
+    private void sendTo(String shard, List<Row> rows, int tries) {
         try {
-            update.accept(shard, rows);
+            update.accept(shard, jsonOf(rows));
         } catch (CallException e) {
+            if (e.code() == Code.OVER_BUDGET) {
+                sendInHalves(shard, rows, tries, e);
+                return;
+            }
             if (tries == MOST_TRIES || e.code() != Code.NOT_FOUND) {
-                throw e;
+                throw renumbered(e, rows);
             }
             try {
                 Thread.sleep(PAUSE_MS * tries);
@@ -148,5 +169,34 @@ final class BulkLoad {
             }
             send(rows, tries + 1);
         }
+    }
+
+    /** A refused update has changed nothing, and its rows may each be far within the budget. */
+    private void sendInHalves(String shard, List<Row> rows, int tries, CallException refusal) {
+        if (rows.size() == 1) {
+            throw reworded(refusal, "row " + rows.getFirst().number() + ": " + refusal.reason());
+        }
+        sendTo(shard, rows.subList(0, rows.size() / 2), tries);
+        sendTo(shard, rows.subList(rows.size() / 2, rows.size()), tries);
+    }
+
+    /** A node names a bad row by its place in the one list that it got. */
+    private static CallException renumbered(CallException e, List<Row> sent) {
+        Matcher place = PLACE.matcher(e.reason());
+        if (e.code() != Code.BAD_REQUEST || !place.find() || Integer.parseInt(place.group(2)) >= sent.size()) {
+            return e;
+        }
+        return reworded(
+                e,
+                place.replaceFirst(
+                        "$1" + sent.get(Integer.parseInt(place.group(2))).number() + "]"));
+    }
+
+    private static CallException reworded(CallException e, String reason) {
+        return new CallException(e.code(), reason, e.idempotencyKey(), e.getCause());
+    }
+
+    private static List<RawValue> jsonOf(List<Row> rows) {
+        return rows.stream().map(Row::json).toList();
     }
 }

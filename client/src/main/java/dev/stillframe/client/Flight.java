@@ -23,12 +23,19 @@ final class Flight {
     private final CompletableFuture<HttpResponse<String>> response;
     private final GatedBody body;
     private final long waitMs;
+    private final Runnable whenSilent;
     private final long startNanos = System.nanoTime();
 
     /** When it began, or the last part of its answer came. */
     private final AtomicLong heardNanos;
 
-    Flight(CompletableFuture<HttpResponse<String>> response, GatedBody body, long waitMs, AtomicLong heardNanos) {
+    Flight(
+            CompletableFuture<HttpResponse<String>> response,
+            GatedBody body,
+            long waitMs,
+            AtomicLong heardNanos,
+            Runnable whenSilent) {
+        this.whenSilent = whenSilent;
         this.response = response;
         this.body = body;
         this.waitMs = waitMs;
@@ -67,6 +74,7 @@ final class Flight {
         try {
             return interpret(whileArriving(mostMs));
         } catch (TimeoutException e) {
+            whenSilent.run();
             return new Attempt.Lost(body.close(), true, "no answer in " + waitMs + " ms");
         } catch (ExecutionException e) {
             return new Attempt.Lost(body.close(), false, String.valueOf(e.getCause()));

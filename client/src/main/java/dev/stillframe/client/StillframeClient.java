@@ -288,9 +288,9 @@ public final class StillframeClient implements AutoCloseable {
             return this;
         }
 
-        /** The cluster folder's {@code ca.pem}. Nodes must then show a certificate from it, and no other will do. */
+        /** The cluster folder's {@code ca.pem}. Nodes must then show a certificate from it, and no other will do. It is read again for each new connection. */
         public Builder authority(Path pem) throws IOException {
-            this.tls = Transport.trusting(pem);
+            this.tls = Authority.trusting(pem);
             return this;
         }
 

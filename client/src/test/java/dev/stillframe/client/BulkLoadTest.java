@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -40,6 +41,35 @@ class BulkLoadTest {
 
         assertThat(load.run(List.of(1, 2, 3).iterator())).isEqualTo(3);
         assertThat(updates).containsExactlyInAnyOrder("books-0 [1, 2, 3]", "books-0 [2]", "books-2 [1, 3]");
+    }
+
+    @Test
+    void aBatchThatIsOverBudgetGoesInHalvesAndInOrder() {
+        toReads.add(shards(Code.NOT_FOUND, ""));
+        toUpdates.addAll(List.of(shards(Code.OVER_BUDGET, ""), shards(Code.OVER_BUDGET, "")));
+
+        assertThat(load.run(List.of(1, 2, 3, 4).iterator())).isEqualTo(4);
+        assertThat(updates)
+                .containsExactly("books [1, 2, 3, 4]", "books [1, 2]", "books [1]", "books [2]", "books [3, 4]");
+    }
+
+    @Test
+    void aRowThatIsOverBudgetByItselfEndsTheLoad() {
+        toReads.add(shards(Code.NOT_FOUND, ""));
+        toUpdates.addAll(List.of(shards(Code.OVER_BUDGET, ""), shards(Code.OVER_BUDGET, "")));
+
+        assertThatThrownBy(() -> load.run(List.of(1, 2).iterator())).hasMessageStartingWith("over_budget: row 0: ");
+        assertThat(updates).hasSize(2);
+    }
+
+    @Test
+    void aBadRowIsNamedByItsPlaceInTheWholeLoad() {
+        toReads.addAll(List.of(
+                shards(Code.NOT_FOUND, ""),
+                new CallException(Code.BAD_REQUEST, "books: [7].copies: expected [7]", null, null)));
+
+        assertThatThrownBy(() -> load.run(Collections.nCopies(2_010, 1).iterator()))
+                .hasMessage("bad_request: books: [2007].copies: expected [7]");
     }
 
     @Test
