@@ -32,6 +32,12 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | | What may happen |
 |--:|---|
 | 18 | An added group's `cx.now()` ran 250 ms ahead, which is the manual's limit. With two groups of one replica, a new group's fast clock may stay ahead |
+| 40, 480 | In a cluster that outgrew a size under 0.3.0 or earlier, hosts that go back to their old disks, their old `cluster.toml` and the old release serve alone while no peer reaches them. No code of this release runs there. A final backup and a restore end that |
+| 134 | A majority of one epoch's keys can forge that epoch's frames. A key that `replace --force` retires while no node answers ends only with the next change. Frames from before the upgrade keep the old rule |
+| 393 | If a service returned and was removed again in the lost updates, the group rejoins with its mark, and the service can return only after a `drop` |
+| 500 | A node believes its own `cluster.toml`, so an old file brings a revoked key back there. `status` names the node, from a folder with the newer file. A copy of the folder that has never reached a node looks never started, so a key command there succeeds if no node is in reach, and says that the cluster is not running |
+| 275 | With 16 lanes on four cores and 100 long scans a second, replicas now live, but only about 200 of 4,500 updates were acknowledged. Reads probably starve consensus, which breaks P11 |
+| 560 | After an unfinished `backup --final`, a group that loses its majority cannot rejoin if it needs a jar that a stopped group does not run. It must have lost a move of a removed service, or a deployment's node must have died just as the groups stopped. Only an earlier backup helps |
 | 38 | Four or six voters, of which half restart, wait for the first added replica |
 | 65, 95 | An update that passes an id or the time to calls of over 250 ms can get `conflict` under load |
 | 73, 74 | A change of leader can restart a copy. A rebuild after a differing digest is not paced. A checkpoint's pin is never given up |
@@ -44,7 +50,6 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 204 | Heavy writes are mostly `overloaded` while a replica copies the state over a slow link |
 | 220 | A lost merge is gathered in the lowest group, even if that is full |
 | 218 | A row with two spare releases holds them until another is awaited. Two large lone ones can unload each other |
-| 237, 250 | Static initializers keep the old prices and the old `==`, alike on every node |
 | 248 | As in 0.2.0, a leader that has been 32 blocks behind for 300 ms refuses whatever arrives, however cheap. On a crowded machine `stalled-inboxes-stop-updates` once had a delete refused, perhaps so |
 | 270 | The room for followers is borrowed, and calls that come later do not see that it is taken |
 | 281 | On a small heap, 7 to 12% of a flood of large proofs end in `deadline`. A row that is read many times counts each time. One that waits for a silent group keeps other large ones out until its deadline. Rows of format 1 are built with no room reserved |
@@ -53,7 +58,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 311 | A small update waits behind one page on a slow link. Under about 2 Mbit/s a full page cannot arrive in a request's 4.5 s |
 | 325 | A purge that sends one message of over 64 KiB waits, if it is the first in its queue and the group is 6% past its limit |
 | 342 | A table with an enum key that 0.1.0 removed cannot return with its rows if a jar that ran after its last is lost |
-| 344 | `status` names an unfinished `rotate` or `reshard` only in the folder where it ran, and not with `--json`. During an unfinished `upgrade`, `rotate` is not refused |
+| 344 | `status` names an unfinished `rotate` or `reshard` only in the folder where it ran, and not with `--json`. |
 | 350 | A large read can take four times its upload |
 | 360 | Two drops of one name share a reservation, so one can end the other in `outcome_unknown` |
 | 385, 400 | A copy may end up with the slowest source. Under about 2 Mbit/s it may begin again and again |
