@@ -64,5 +64,7 @@ No login failed.
 ## What checks it
 
 `StoredFieldsTest` has a scenario for each rule, and `FieldBugs` plants bugs in them. The random seeds' wallets roll back with and without `--erase`, and
-hold every amount to be there unless it was erased, and gone if it was. The entries of the bugs in matching name classes, tests and scripts
+hold every amount to be there unless it was erased, and gone if it was. While a field returns they grant every 3 ms, so that a message meets
+old code: a handler planted to drop the field failed 1 seed of 250.
+The entries of the bugs in matching name classes, tests and scripts
 that went with it. Commit `0b03404d` has them.

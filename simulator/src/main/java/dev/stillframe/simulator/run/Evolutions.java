@@ -13,6 +13,7 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -41,6 +42,7 @@ final class Evolutions {
     /** Whether the last refusal has asked for the erasure to be repeated. */
     private boolean toldToErase;
 
+    private boolean rolledBack;
     private boolean stopped;
     private boolean settled;
 
@@ -136,6 +138,10 @@ final class Evolutions {
         erasuresBegun += erases;
         int begun = erasuresBegun;
         deployers.add(by);
+        boolean widens = !Arrays.equals(jar, FIRST);
+        if (widens && rolledBack) {
+            owners.hurry(() -> deployers.contains(by));
+        }
         cluster.submitDeployment(by.node(), jar, 1, erased, response -> {
             deployers.remove(by);
             erasuresOpen -= erases;
@@ -143,6 +149,7 @@ final class Evolutions {
             toldToErase =
                     response instanceof Failure failure && failure.message().contains("which was erased");
             if (response instanceof Answer answer) {
+                rolledBack = !widens;
                 erasure.accept(Json.parse(answer.json()));
                 if (alone && begun == erasuresBegun) {
                     owners.endErasing();

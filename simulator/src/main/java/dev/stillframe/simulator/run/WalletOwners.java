@@ -14,6 +14,7 @@ import dev.stillframe.history.check.Violation;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ final class WalletOwners {
     private static final int WALLETS = 6;
     private static final int NOTES = 2;
     private static final long GAP_MICROS = 25_000;
+    private static final long HURRIED_GAP_MICROS = 3_000;
+    private static final int MOST_HURRIED = 100;
     private static final long RETRY_MICROS = 200_000;
 
     private final SimulatedCluster cluster;
@@ -68,6 +71,20 @@ final class WalletOwners {
 
     void stop() {
         stopped = true;
+    }
+
+    /** Grants in quick turn for a while, so that some gift meets a group that has yet to switch to the amounts. */
+    void hurry(BooleanSupplier deploying) {
+        hurry(deploying, MOST_HURRIED);
+    }
+
+    private void hurry(BooleanSupplier deploying, int left) {
+        cluster.timeline().after(HURRIED_GAP_MICROS, () -> {
+            if (left > 0 && !stopped && deploying.getAsBoolean()) {
+                grant(dice.between(0, WALLETS - 1), ++lastAmount);
+                hurry(deploying, left - 1);
+            }
+        });
     }
 
     /** A deployment that erases the amounts begins. Returns what to tell of its answer, if it succeeds. */

@@ -28,6 +28,11 @@ class PlantedBugsTest {
                     "if (StoredFields.holdsUnknown(type.codec(), value))",
                     "if (value == null)"),
             new PlantedBug(
+                    "An old handler drops a message's new field",
+                    "updates/block/UpdateRun.java",
+                    "known.refusalOf(method, task.letter())",
+                    "null"),
+            new PlantedBug(
                     "An erased field is forgotten before it is swept",
                     "updates/deploy/Erasing.java",
                     "standing.plus(added).store(",
