@@ -8,6 +8,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
+| 553 | A proxy that listens at a node's own address, passes `Keep-Alive` on and resends updates is taken for the node, so a committed update can be reported as refused | Its reply is byte for byte a direct one. [Its file](bug-553-proxy-at-a-nodes-address.md) has the options. This is what is left of bug 56 | `proxy-at-a-nodes-address` |
 | 406 | A deployment ends a node whose application has constants of 22% of the heap, and rows of 12% | By the code, `Deployer` loads the jar beside the running and a spare one, and reserves nothing. Found by the tester of the last fixes (a model). No fix was tried | `deployment-with-constants-ends-leader` |
 | 328 | Two handlers that send large messages fill the handlers' reserve, and a third that adds more than it frees waits for good | Each counts as making room for the other. Bug 325's fix left this part of bug 300, since a purge looks the same. [A smaller reserve](bug-328-two-handlers-fill-the-reserve.md) was tried. Found by the tester of the last fixes (a model) | `two-handlers-fill-the-reserve` |
 | 300 | Many short queues fill the handlers' reserve, and no message runs | Each takes one large message before the bound applies. Shown by the tester of the unscripted remainders (a model). Bounds for [320](bug-320-own-outcomes-fill-their-group.md) and [328](bug-328-two-handlers-fill-the-reserve.md) were tried, and dropped | `short-queues-fill-the-reserve` |
@@ -38,6 +39,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 500 | A node believes its own `cluster.toml`, so an old file brings a revoked key back there. `status` names the node, from a folder with the newer file. A copy of the folder that has never reached a node looks never started, so a key command there succeeds if no node is in reach, and says that the cluster is not running |
 | 275 | With 16 lanes on four cores and 100 long scans a second, replicas now live, but only about 200 of 4,500 updates were acknowledged. Reads probably starve consensus, which breaks P11 |
 | 560 | After an unfinished `backup --final`, a group that loses its majority cannot rejoin if it needs a jar that a stopped group does not run. It must have lost a move of a removed service, or a deployment's node must have died just as the groups stopped. Only an earlier backup helps |
+| 56 | A try that a proxy holds for longer than `idempotency_ms` outlives its bar. A bar does not reach a restored cluster if it was made after the backup, nor a new group if its service is not deployed |
 | 38 | Four or six voters, of which half restart, wait for the first added replica |
 | 65, 95 | An update that passes an id or the time to calls of over 250 ms can get `conflict` under load |
 | 73, 74 | A change of leader can restart a copy. A rebuild after a differing digest is not paced. A checkpoint's pin is never given up |
