@@ -86,7 +86,7 @@ Neither was built. Three cases of `LostMajorityTest` (`soDoesEveryToken…` and 
 `lost-token-outlives-other-groups` fails on 0.3.0. Rejoining takes at least a second, and a marked token has 16 more characters.
 
 Every client that called during the outage is now told, also if it saw nothing that was lost: a token does not say which groups it has seen.
-One that takes a later token from another client or from a follower loses the mark. The clients keep a refused token until `forgetToken`, since dropping it
+One that takes a later token from elsewhere [sends its own too](bug-572-follower-hides-lost-token.md). The clients keep a refused token until `forgetToken`, since dropping it
 in silence would hide the loss.
 
 **A lost run that runs again** shows in the same script, and cannot be mended. The surviving disk holds a timer that has not run. Running it

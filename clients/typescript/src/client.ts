@@ -6,6 +6,7 @@ import { stringify } from "./json.js";
 import { BulkLoad } from "./load.js";
 import { Nodes } from "./nodes.js";
 import { Pace } from "./pace.js";
+import { SeenTokens } from "./seen-tokens.js";
 import { Settlement } from "./settlement.js";
 import { type Answered, type Token, Transport } from "./transport.js";
 
@@ -13,6 +14,7 @@ import { type Answered, type Token, Transport } from "./transport.js";
 const ALTERED_IN_A_HEADER = /^ +| +$|[^ -~]+|%(?=[0-9A-F]{2})/g;
 /** Under such a key, a shard refuses rows that are not its own. */
 const LOAD_KEY_PREFIX = "stillframe-load-";
+const TABLES = "/v1/tables/";
 const HALF_A_PAIR = /\p{Surrogate}/u;
 
 /** A cluster on loopback needs only its nodes. Any other needs a key and its authority too. */
@@ -70,7 +72,7 @@ export class StillframeClient {
   readonly #transport: Transport;
   readonly #authorization: Record<string, string>;
   readonly #settlement: Settlement;
-  #token: Token | undefined;
+  readonly #tokens = new SeenTokens();
   #closed = false;
   #underWay = 0;
 
@@ -139,7 +141,7 @@ export class StillframeClient {
    * @param position that of the last batch that the copy has. With none, it begins with the rows
    */
   follow<K = unknown, V = unknown>(service: string, table: string, position?: string | null): Follower<K, V> {
-    const path = `/v1/tables/${encodeURIComponent(service)}/${encodeURIComponent(table)}/`;
+    const path = `${TABLES}${encodeURIComponent(service)}/${encodeURIComponent(table)}/`;
     // Pages take longer than reads, and must not teach those to wait.
     const pace = new Pace();
     return new Follower(
@@ -153,19 +155,17 @@ export class StillframeClient {
 
   /** The newest token so far. */
   get token(): Token | undefined {
-    return this.#token;
+    return this.#tokens.newest;
   }
 
   /** Makes later calls see all that the token's holder saw. */
   observe(token: Token): void {
-    if (this.#token === undefined || BigInt(token.frame) > BigInt(this.#token.frame)) {
-      this.#token = token;
-    }
+    this.#tokens.observe(token);
   }
 
   /** The way on after `bad_token`, as when the cluster has been restored from a backup. */
   forgetToken(): void {
-    this.#token = undefined;
+    this.#tokens.forget();
   }
 
   /** Refuses new calls, and drops the connections once those under way have ended. */
@@ -197,7 +197,7 @@ export class StillframeClient {
     });
     const headers = defined({
       ...named,
-      "Stillframe-Token": this.#token?.text,
+      "Stillframe-Token": this.#tokens.header,
       "Stillframe-Trace": options.trace ? "true" : undefined,
       traceparent: options.traceparent,
     });
@@ -231,7 +231,11 @@ export class StillframeClient {
         );
       },
       heard: (url, token) => {
-        this.observe(token);
+        if (path.startsWith(TABLES)) {
+          this.#tokens.observe(token);
+        } else {
+          this.#tokens.answered(token);
+        }
         this.#discovery?.reached(url);
       },
     };

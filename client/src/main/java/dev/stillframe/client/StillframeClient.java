@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A call that has no result throws {@link CallException}. So does an interrupt, which stays set.
  */
 public final class StillframeClient implements AutoCloseable {
+    private static final String TABLES = "/v1/tables/";
+
     /** What a header would alter, and what looks like the escape of that. Either would make different keys one. */
     private static final Pattern ALTERED_IN_A_HEADER = Pattern.compile("^ +| +$|[^ -~]+|%(?=[0-9A-F]{2})");
 
@@ -38,7 +40,7 @@ public final class StillframeClient implements AutoCloseable {
     private final Settlement settlement;
     private final UnderWay underWay = new UnderWay();
     private final @Nullable String key;
-    private @Nullable Token token;
+    private final SeenTokens tokens = new SeenTokens();
 
     private StillframeClient(Builder from) {
         this.nodes = new Nodes(from.urls, ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE), System::nanoTime);
@@ -115,7 +117,7 @@ public final class StillframeClient implements AutoCloseable {
      */
     public <K, V> Follower<K, V> follow(
             String service, String table, Class<K> key, Class<V> value, @Nullable String position) {
-        String path = "/v1/tables/" + escape(service) + "/" + escape(table) + "/";
+        String path = TABLES + escape(service) + "/" + escape(table) + "/";
         // Pages take longer than reads, and must not teach those to wait.
         Pace own = new Pace(System::nanoTime);
         return new Follower<>(
@@ -128,20 +130,18 @@ public final class StillframeClient implements AutoCloseable {
     }
 
     /** The newest token so far. */
-    public synchronized Optional<Token> token() {
-        return Optional.ofNullable(token);
+    public Optional<Token> token() {
+        return tokens.newest();
     }
 
     /** Makes later calls see all that the token's holder saw. */
-    public synchronized void observe(Token seen) {
-        if (token == null || seen.frame() > token.frame()) {
-            token = seen;
-        }
+    public void observe(Token seen) {
+        tokens.observe(seen);
     }
 
     /** The way on after {@link Code#BAD_TOKEN}, as when the cluster has been restored from a backup. */
-    public synchronized void forgetToken() {
-        token = null;
+    public void forgetToken() {
+        tokens.forget();
     }
 
     /** Refuses new calls, and waits for those that are under way. */
@@ -204,7 +204,11 @@ public final class StillframeClient implements AutoCloseable {
 
             @Override
             public void heard(Address node, Token seen) {
-                observe(seen);
+                if (path.startsWith(TABLES)) {
+                    tokens.observe(seen);
+                } else {
+                    tokens.answered(seen);
+                }
                 if (discovery != null) {
                     discovery.reached(node);
                 }
@@ -236,7 +240,7 @@ public final class StillframeClient implements AutoCloseable {
     }
 
     private HttpRequest.Builder withOptions(HttpRequest.Builder head, Options options) {
-        token().ifPresent(seen -> head.header("Stillframe-Token", seen.text()));
+        tokens.header().ifPresent(seen -> head.header("Stillframe-Token", seen));
         if (options.proof()) {
             head.header("Stillframe-Proof", "true");
         }

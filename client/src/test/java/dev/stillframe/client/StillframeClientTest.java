@@ -123,7 +123,7 @@ class StillframeClientTest {
         read(client);
         assertThat(node.seen)
                 .extracting(seen -> seen.header("Stillframe-Token"))
-                .containsExactly(null, "t9", "t10", "t10", null, "theirs");
+                .containsExactly(null, "t9", "t10", "t10", null, "theirs~t8");
     }
 
     @Test

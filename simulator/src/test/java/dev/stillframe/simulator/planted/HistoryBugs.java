@@ -134,6 +134,10 @@ final class HistoryBugs {
                     "LostMajorityTest",
                     "soDoesOneFromAGroupThatWasLateToHearOfTheLoss"),
             new ScriptedBug(
+                    new PlantedBug("Losses: a client's own token is passed over", "runtime/call/TokenMark.java", "ofOne(own), frameOf(own)", "ofOne(own)"),
+                    "LostMajorityTest",
+                    "soDoesALaterTokenFromElsewhereWithTheClientsOwnBehindIt"),
+            new ScriptedBug(
                     new PlantedBug(
                             "Losses: a new group hears of none",
                             "group/catalog/Equipment.java",

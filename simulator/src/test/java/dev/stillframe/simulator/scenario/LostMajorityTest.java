@@ -573,6 +573,22 @@ class LostMajorityTest {
     }
 
     @Test
+    void soDoesALaterTokenFromElsewhereWithTheClientsOwnBehindIt() {
+        String[] lost = new String[1];
+        lose(() -> lost[0] = tokenOf("orders.send"), 0);
+        force(0);
+        cluster.awaitReady();
+        String honest = tokenOf("orders.send");
+        String later = tokenOf("orders.send");
+
+        assertThat(stage.readAfter(later + "~" + lost[0], CALLER, "orders.version", "{}").code())
+                .isEqualTo("bad_token");
+        assertThat(codeOfOrdersAfter(later + "~" + lost[0], "audit.get")).isEqualTo("bad_token");
+        assertThat(stage.updateAfter(later + "~" + honest, CALLER, "orders.id", "{}", null).body().get("token").asText())
+                .hasSameSizeAs(honest);
+    }
+
+    @Test
     void soDoesOneFromAGroupThatWasLateToHearOfTheLoss() {
         String[] lost = new String[1];
         lose(() -> lost[0] = tokenOf("orders.send"), 0);

@@ -36,12 +36,13 @@ public record LostTime(long after, long until, boolean elsewhere) {
 
     /** The mark of the token that answers one with this frame and mark. */
     public static long markAfter(List<LostTime> times, long frame, long mark) {
+        long since = mark == TokenMark.NONE ? frame : mark;
         for (LostTime time : times) {
-            if (mark == TokenMark.NONE && time.overlaps(frame, frame)) {
-                return frame;
+            if (time.overlaps(since, frame)) {
+                return since;
             }
         }
-        return mark;
+        return TokenMark.NONE;
     }
 
     public static List<LostTime> union(List<LostTime> some, List<LostTime> others) {

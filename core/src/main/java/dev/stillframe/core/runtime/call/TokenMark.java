@@ -1,11 +1,16 @@
 package dev.stillframe.core.runtime.call;
 
+import dev.stillframe.core.base.wire.Decoder;
+import java.util.Base64;
 import java.util.HexFormat;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The end of a token that descends from one of a lost history. It names that token's frame, so that the group which lost the
  * history can still refuse it. The token's MAC covers it.
+ *
+ * <p>A client whose newest token is from elsewhere sends that of its own calls behind it, which then counts as a mark.
  */
 public final class TokenMark {
     public static final long NONE = 0;
@@ -15,10 +20,46 @@ public final class TokenMark {
 
     private static final int CHARS = 16;
 
+    private static final char BEFORE_OWN = '~';
+
     private TokenMark() {}
 
-    /** The mark that a token claims to have. */
-    public static long of(@Nullable String token) {
+    /** The first of the one or two tokens that a call has sent. */
+    public static String newestOf(String tokens) {
+        int end = tokens.indexOf(BEFORE_OWN);
+        return end < 0 ? tokens : tokens.substring(0, end);
+    }
+
+    /** The mark that a call's tokens claim. A second token needs no check, since it can only get the call refused. */
+    public static long of(@Nullable String tokens) {
+        if (tokens == null || tokens.indexOf(BEFORE_OWN) < 0) {
+            return ofOne(tokens);
+        }
+        String own = tokens.substring(tokens.indexOf(BEFORE_OWN) + 1);
+        return LongStream.of(ofOne(newestOf(tokens)), ofOne(own), frameOf(own))
+                .filter(frame -> frame > 0)
+                .min()
+                .orElse(NONE);
+    }
+
+    /** The frame that a token names, unchecked, or 0 if it is no token. */
+    public static long frameOf(String token) {
+        byte[] bytes = signedPartOf(token);
+        return bytes.length > Long.BYTES ? new Decoder(bytes, 1, Long.BYTES).i64() : 0;
+    }
+
+    /** All of a token but its mark, or nothing if it is no token. */
+    public static byte[] signedPartOf(String token) {
+        try {
+            return token.length() == START || ofOne(token) != NONE
+                    ? Base64.getUrlDecoder().decode(token.substring(0, START))
+                    : new byte[0];
+        } catch (IllegalArgumentException e) {
+            return new byte[0];
+        }
+    }
+
+    private static long ofOne(@Nullable String token) {
         return token != null
                         && token.length() == START + CHARS
                         && token.chars()

@@ -1,7 +1,6 @@
 package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.base.cluster.Secrets;
-import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.runtime.call.Code;
@@ -59,15 +58,16 @@ public final class Tokens {
     }
 
     /** The token's frame, or 0 for no token. */
-    public long frameOf(@Nullable String token) throws Refusal {
-        if (token == null) {
+    public long frameOf(@Nullable String tokens) throws Refusal {
+        if (tokens == null) {
             return 0;
         }
-        byte[] bytes = decode(token);
+        String token = TokenMark.newestOf(tokens);
+        byte[] bytes = TokenMark.signedPartOf(token);
         if (bytes.length != TOKEN_BYTES) {
             throw new Refusal(Code.BAD_TOKEN, "this is not a token: send back the \"token\" of an answer, unchanged");
         }
-        long frame = frameIn(bytes);
+        long frame = TokenMark.frameOf(token);
         long mark = TokenMark.of(token);
         if (!MessageDigest.isEqual(bytes, sign(frame, mark)) && !isOfAnotherSecret(bytes, frame, mark)) {
             throw new Refusal(
@@ -79,8 +79,7 @@ public final class Tokens {
 
     /** The frame that a token names, unchecked, or 0 if it is no token. */
     public static long claimedFrameOf(String token) {
-        byte[] bytes = decode(token);
-        return bytes.length == TOKEN_BYTES ? frameIn(bytes) : 0;
+        return TokenMark.frameOf(token);
     }
 
     /** Writes the fields that every answer has after its result, each after its comma. */
@@ -97,20 +96,6 @@ public final class Tokens {
         out.bare("\",\"token\":\"");
         out.bare(issue(Math.max(frame, seen), mark));
         out.write('"');
-    }
-
-    private static long frameIn(byte[] token) {
-        return new Decoder(token, 1, Long.BYTES).i64();
-    }
-
-    private static byte[] decode(String token) {
-        try {
-            return token.length() == TokenMark.START || TokenMark.of(token) != TokenMark.NONE
-                    ? Base64.getUrlDecoder().decode(token.substring(0, TokenMark.START))
-                    : new byte[0];
-        } catch (IllegalArgumentException e) {
-            return new byte[0];
-        }
     }
 
     private boolean isOfAnotherSecret(byte[] token, long frame, long mark) {
