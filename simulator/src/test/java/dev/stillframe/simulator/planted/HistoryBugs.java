@@ -134,7 +134,11 @@ final class HistoryBugs {
                     "LostMajorityTest",
                     "soDoesOneFromAGroupThatWasLateToHearOfTheLoss"),
             new ScriptedBug(
-                    new PlantedBug("Losses: a client's own token is passed over", "runtime/call/TokenMark.java", "ofOne(own), frameOf(own)", "ofOne(own)"),
+                    new PlantedBug(
+                            "Losses: a client's own token is passed over",
+                            "runtime/call/TokenMark.java",
+                            "ofOne(own), frameOf(own)",
+                            "ofOne(own)"),
                     "LostMajorityTest",
                     "soDoesALaterTokenFromElsewhereWithTheClientsOwnBehindIt"),
             new ScriptedBug(

@@ -581,10 +581,14 @@ class LostMajorityTest {
         String honest = tokenOf("orders.send");
         String later = tokenOf("orders.send");
 
-        assertThat(stage.readAfter(later + "~" + lost[0], CALLER, "orders.version", "{}").code())
+        assertThat(stage.readAfter(later + "~" + lost[0], CALLER, "orders.version", "{}")
+                        .code())
                 .isEqualTo("bad_token");
         assertThat(codeOfOrdersAfter(later + "~" + lost[0], "audit.get")).isEqualTo("bad_token");
-        assertThat(stage.updateAfter(later + "~" + honest, CALLER, "orders.id", "{}", null).body().get("token").asText())
+        assertThat(stage.updateAfter(later + "~" + honest, CALLER, "orders.id", "{}", null)
+                        .body()
+                        .get("token")
+                        .asText())
                 .hasSameSizeAs(honest);
     }
 

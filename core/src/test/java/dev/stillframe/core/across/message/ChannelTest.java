@@ -58,6 +58,7 @@ class ChannelTest {
         assertThat(channel.backlog(state))
                 .extracting(Channel.Backlog::sent, Channel.Backlog::pruned, Channel.Backlog::bytes)
                 .containsOnly(0L);
+        assertThat(channel.backlog(state).group()).isOne();
         assertThat(channel.outgoing(state, 0, MESSAGES, Long.MAX_VALUE)).isEmpty();
     }
 }
