@@ -64,6 +64,18 @@ class ConversionTest {
         assertThat(folder.node(1).data().resolve("prepared")).doesNotExist();
     }
 
+    /** A group of one replica would serve without it, but a larger one could elect two leaders in a term. */
+    @Test
+    void thePreparedFilesKeepTheVote() throws IOException {
+        ClusterFolder folder = Recording.THIRD_RELEASE.copyTo(dir.resolve("cluster"));
+        Path data = folder.node(0).data();
+        try (TestCluster cluster = TestCluster.of(folder)) {
+            startAndAwaitPrepared(cluster, 0);
+
+            assertThat(data.resolve("prepared/vote")).hasSameBinaryContentAs(data.resolve("vote"));
+        }
+    }
+
     /** The earlier release may have run since they were made. */
     @Test
     void filesThatAnotherProcessPreparedAreNeverUsed() throws IOException {
