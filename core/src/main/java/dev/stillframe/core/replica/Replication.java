@@ -112,11 +112,16 @@ final class Replication implements Raft.Events {
 
     /** Applies more of the log, and returns true once that is done, and its code is loaded or cannot be. */
     boolean replay() {
+        long before = ledger.tip().height();
         applier.catchUp();
-        long next = ledger.tip().height() + 1;
-        boolean applied = next > raft.lastIndex() || next < raft.firstIndex();
-        return (applied && catalogs.of(ledger.tip().state()) != null)
-                || catalogs.problems().findAny().isPresent();
+        // Asking for the state applies the blocks. No turn does that yet, and the applier takes only so many unapplied
+        // ones.
+        boolean loaded = catalogs.of(ledger.tip().state()) != null;
+        long height = ledger.tip().height();
+        boolean applied = height >= raft.lastIndex() || height + 1 < raft.firstIndex();
+        // A later block may replace a jar that cannot be loaded.
+        return (applied && loaded)
+                || (height == before && catalogs.problems().findAny().isPresent());
     }
 
     void drain() {
