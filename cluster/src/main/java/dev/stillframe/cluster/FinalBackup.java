@@ -106,10 +106,10 @@ public final class FinalBackup {
         try {
             return copyAfresh(config, admin, path);
         } catch (ClusterException e) {
-            if (!ClusterException.reason(e).contains(Pins.TAKEN)) {
+            if (!Pins.isPassing(ClusterException.reason(e))) {
                 throw e;
             }
-            watch.progress().accept("waiting for the nodes to let go of an earlier try");
+            watch.progress().accept("trying once more, when the nodes have let go of the last try");
             LockSupport.parkNanos((Pins.SILENCE_MICROS + NodeStatus.FRAME_MARGIN_MICROS) * 1000);
             return copyAfresh(config, admin, path);
         }

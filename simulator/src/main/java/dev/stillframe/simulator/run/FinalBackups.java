@@ -96,7 +96,7 @@ final class FinalBackups {
         audit(backup.restore(dice.oneOf(1, 3), dice.random().nextLong()));
     }
 
-    /** Like the command, it tries again only if the pin of an abandoned backup was in its way, once that has lapsed. */
+    /** Like the command, it tries once more, and only after a refusal that passes by itself. */
     private SimulatedBackup backUp(Supplier<List<Machine>> sources) {
         var first = new SimulatedBackup(old, sources.get());
         old.timeline().runFor(500_000);
@@ -104,8 +104,8 @@ final class FinalBackups {
         if (old.timeline().runUntil(first::isFinished, Pins.SILENCE_MICROS + 1_000_000)) {
             return first;
         }
-        if (first.refusals().stream().noneMatch(refusal -> refusal.message().equals(Pins.TAKEN))) {
-            violate("the final backup failed, and no other was in its way: " + first.refusals());
+        if (first.refusals().stream().noneMatch(refusal -> Pins.isPassing(refusal.message()))) {
+            violate("the final backup failed for good: " + first.refusals());
         }
         coverage.add("final_backups_tried_again", 1);
         var second = new SimulatedBackup(old, sources.get());

@@ -27,9 +27,11 @@ import org.jspecify.annotations.Nullable;
  * pin at a time, and it goes when its reader falls silent or it has come to cost too much memory.
  */
 public final class Pins {
-    public static final String TAKEN = "another backup is being copied from this node";
     public static final long SILENCE_MICROS = 10_000_000;
 
+    private static final String TAKEN = "another backup is being copied from this node";
+    private static final String OUT_OF_ORDER =
+            "some groups did not hear each other at that frame, so the order of their updates is unknown";
     private static final long SEAL_PATIENCE_MICROS = 3_000_000;
     private static final int HEAP_PERCENT = 20;
 
@@ -61,6 +63,11 @@ public final class Pins {
         this.ledger = ledger;
         this.frames = frames;
         this.serving = serving;
+    }
+
+    /** Whether a refusal passes by itself, as after a restart, so that a backup at a later frame can succeed. */
+    public static boolean isPassing(String refusal) {
+        return refusal.contains(TAKEN) || refusal.contains(OUT_OF_ORDER);
     }
 
     /**
@@ -130,9 +137,7 @@ public final class Pins {
             frames.seek(wanted.frame, all);
         } else {
             pin = null;
-            wanted.pinned.accept(new Failure(
-                    Code.UNAVAILABLE,
-                    "some groups did not hear each other at that frame, so the order of their updates is unknown"));
+            wanted.pinned.accept(new Failure(Code.UNAVAILABLE, OUT_OF_ORDER));
         }
     }
 
