@@ -41,6 +41,8 @@ a receiver with bounded memory must sometimes run a message twice, lose it, or r
 letter at the same stamp after the same messages, it sends the very bytes that a resend would, and both ends are in the states that a lost
 acknowledgement leaves. No rule can refuse the one and not the other. The sender then remembers one such message, and the receiver has run it once.
 
+A second reader (a model) has checked both arguments.
+
 ## Test
 
 Three cases of `OldDisksTest`: `aMessageIsKeptIf…` and two `soIsOne…`, which get a machine with its memory from a second cluster of the same seed. All failed before.

@@ -33,6 +33,10 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | | What may happen |
 |--:|---|
 | 18 | An added group's `cx.now()` ran 250 ms ahead, which is the manual's limit. With two groups of one replica, a new group's fast clock may stay ahead |
+| 24 | Old copies of all of a group's disks are outside the promises, and show only when a message crosses the loss. Ids can then repeat, tokens are taken, and a lost move, resharding or deployment is not mended. After a snapshot with memory, an outcome that is still on its way can reach the callback of a message that its sender has forgotten. [No rule can decide every message](bug-570-message-swallowed-after-a-snapshot.md#what-no-rule-can-do) |
+| 44 | After a lost majority, a client may not be told that its token is of the lost history, if it got the token from another client or makes concurrent calls |
+| 530 | After an `--erase` that was cut short, the values that other groups still hold cannot be kept. Only finishing the erasure is accepted |
+| 540 to 542 | `upgrade` does not look for stored fields that the running jar lacks, as `upgrade --check` does. From an old copy of `cluster.toml` it misses an unfinished command, and can wake a grown group's old sole disk |
 | 40, 480 | In a cluster that outgrew a size under 0.3.0 or earlier, hosts that go back to their old disks, their old `cluster.toml` and the old release serve alone while no peer reaches them. No code of this release runs there. A final backup and a restore end that |
 | 134 | A majority of one epoch's keys can forge that epoch's frames. A key that `replace --force` retires while no node answers ends only with the next change. Frames from before the upgrade keep the old rule |
 | 393 | If a service returned and was removed again in the lost updates, the group rejoins with its mark, and the service can return only after a `drop` |
@@ -67,6 +71,9 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 390 | A leap of a leader's own clock of just under 300 ms put `cx.now()` up to 384 ms ahead. A larger one may show in a group of one replica |
 | 392 | Under a flood of scans of 100,000 small rows, few are served, and many end in `deadline` |
 
+Rows 116, 220, 305, 342, 360, 18 and 390 were read for a loss or a wrong answer, and have none. The first five end in a refusal or a wait
+that deletes nothing. The last two put `cx.now()` ahead, which cannot make a timer early.
+
 ## Suspected, or excused by the manual, and not yet shown
 
 | | What may happen |
@@ -83,13 +90,15 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 The work toward 0.3.0 also admits that P11 is not met at 120 groups, that 7% of pages timed out in a twenty-fold surge, that the drill fails from cold on 8 cores,
 and that a lagging reader once cost half of all pages for 5 s.
 
-Six of 20,000 seeds from 9,500,000 failed the simulator's rule for P8 at `60b0f768`, and none any other. Four of them fail at `b9a89751` too. None was fixed, or shown on real processes.
+Six of 20,000 seeds from 9,500,000 failed the simulator's rule for P8 at `60b0f768`, and none any other. Four of them fail at `b9a89751` too. None was shown on real processes.
 
 | Seed | What happens |
 |--:|---|
 | 9503435, 9504382 | On a heap of 4 MiB, updates are held back for a slow replica that has copied the state and still trails |
 | 9502873 | Under a partial partition, a proof is relayed to a replica that hears the leader and too few others, and misses its deadline. Bug 391's fix does not cover that |
 | 9506314 | A voter sheds reads that a reader should have taken. The cause is not known |
-| 9500823, 9516166 | By the traces, the checker demands service of a group that is apart, or whose move is cut short. That is inferred |
+| 9516166 | The checker demands service of a shard whose move waits for a group that has lost its majority |
+
+The sixth, 9500823, was bug 571. Seeds replay only on the code that failed them.
 
 The simulator asks nothing of P8 where links inside a group are slow or lossy. `LinkMessageFuzzTest` lets a replica stop if its peers contradict each other.
