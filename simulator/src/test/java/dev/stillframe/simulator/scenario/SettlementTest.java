@@ -233,6 +233,31 @@ class SettlementTest {
         assertThat(Collections.frequency(settled, NOT_RUN)).isEqualTo(settled.size());
     }
 
+    @Test
+    void aBarThatReachedOnlySomeShardsDoesNotStandInForTheCallsOwn() {
+        stage = new Stage(BY_USER, 2);
+        var shards = stage.cluster.machine(0).replica().catalog().service("till");
+        int first = shards.get(0).group();
+        int second = shards.get(1).group();
+        int node = stage.cluster.group(second).getFirst().node();
+        stage.cluster.group(first).forEach(Machine::kill);
+        for (int user = 0; user < CALLS; user++) {
+            Request bodiless = call("app", "add", "", "key " + user).settling();
+            assertThat(outcomeOf(stage.cluster.call(node, bodiless))).isNotEqualTo(NOT_RUN);
+        }
+        stage.cluster.group(first).forEach(Machine::start);
+        stage.cluster.awaitReady();
+        assertThat(together(CALLS, user -> call(user).settling())).containsOnly(NOT_RUN);
+
+        stage.administer(0, second, new Command.MoveShard("till-1", first)).body();
+        stage.runFor(1_000);
+        stage.administer(0, first, new Command.ReshardService("till", 1)).body();
+        stage.runFor(3_000);
+
+        assertThat(stage.cluster.machine(0).replica().catalog().service("till")).hasSize(1);
+        assertThat(together(CALLS, SettlementTest::call)).containsOnly(BARRED);
+    }
+
     private void rearrange() {
         for (int shards : List.of(6, 3)) {
             for (var shard : stage.cluster.machine(0).replica().catalog().service("till")) {

@@ -52,6 +52,10 @@ public final class Bar {
         return new Item.Inherit(shard, bundle);
     }
 
+    public static boolean isInEveryShard(Receipt bar) {
+        return bar.fingerprint().salt() == EVERY_SHARD_SALT;
+    }
+
     static boolean isInEveryShard(byte[] bundle) {
         return ReceiptBatch.saltOf(bundle) == EVERY_SHARD_SALT;
     }

@@ -55,18 +55,21 @@ final class Bars {
 
     /** Bars a call where its shard key, or its lack of one, sends it. */
     void add(BlockBuilder cut, Request call, List<String> shards, OptionalLong shardKeyHash) throws Refusal {
-        addEach(cut, call, shards, shard -> Bar.inOwnShard(call, shard, shardKeyHash, node.group(), cut.run()));
+        addEach(cut, call, shards, false, shard -> Bar.inOwnShard(call, shard, shardKeyHash, node.group(), cut.run()));
     }
 
     void addToEvery(BlockBuilder cut, Request call, List<String> shards) throws Refusal {
-        addEach(cut, call, shards, shard -> Bar.inEveryShard(call, shard, node.group(), cut.run()));
+        addEach(cut, call, shards, true, shard -> Bar.inEveryShard(call, shard, node.group(), cut.run()));
     }
 
-    private void addEach(BlockBuilder cut, Request call, List<String> shards, Function<String, Item> item)
+    /** A resharding treats the two kinds differently, so a bar of one kind never stands in for one of the other. */
+    private void addEach(
+            BlockBuilder cut, Request call, List<String> shards, boolean everywhere, Function<String, Item> item)
             throws Refusal {
         Identity.Key bar = Bar.identityOf(call);
         List<String> open = shards.stream()
-                .filter(shard -> cut.findReceipt(shard, bar) == null)
+                .filter(shard ->
+                        cut.findInherited(shard, bar.key(), found -> Bar.isInEveryShard(found) == everywhere) == null)
                 .toList();
         if (!open.isEmpty() && !hasRoom(cut.run().keyBytes(), (long) open.size() * Bar.BYTES)) {
             throw new Refusal(
