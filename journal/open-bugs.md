@@ -83,6 +83,8 @@ that deletes nothing. The last two put `cx.now()` ahead, which cannot make a tim
 | | The fix of bug 335 may refuse the replacement of a jar that cannot be loaded, or a deployment that is half done across `upgrade`. After that of 338, recurring stalls may keep a long handler from ending |
 | | A replica that reaches too few of its leader's followers serves no proofs, and the simulator excuses all its calls |
 | | A read that stays in one group, sent to a voter of it, can fail while the only reader is overloaded, since it is relayed (seen once) |
+| | On a saturated machine, `follow-starved-by-dead-group` once had a follower wait 12 s, and `relayed-overload-leaves-doubt` left 18 of 4,000 updates in doubt, as in bug 386. Each passed one run on quiet cores, as 0.3.0 did. The cause of the first is not known |
+| | With bugs planted in the conversion of files, the system tests' `ConversionTest` hung instead of failing, so three such bugs have no verdict |
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused |
 | | A deployment may get no answer from a group that is apart and cannot elect again. |
 | | Each follower of a table has its own ration of retries, and only the replica that is asked keeps a followed table's longer past |
