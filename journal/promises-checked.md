@@ -42,7 +42,7 @@ Some clients were behind a proxy that resent their updates unannounced. Each run
 |---|---|
 | 13 honest proofs failed | [Bug 510](bug-510-upgrade-reads-part-of-log.md), which is fixed. In the last run all 175 proofs held |
 | P11: 35 refusals in a flood of updates came after over 1 s | [Bug 259](bug-259-sustained-flood-refused-late.md), which is open |
-| 276 cancels were too late, at a stamp before their timer's time | The machine's own wall clock leapt ahead, by 30 s in three steps, and this rule takes stamps for the time of day. By the clients' clock 269 of those timers were due, and the other 7 were waiting during a leap. Timers follow a majority's clocks, so no promise broke. The leaps also blunted that run's check for early timers |
+| 276 cancels were too late, at a stamp before their timer's time | The machine's own wall clock leapt ahead several times, by at least 30 s under load, and this rule takes stamps for the time of day. By the clients' clock 269 of those timers were due, and the other 7 were waiting during a leap. Timers follow a majority's clocks, so no promise broke. The leaps also blunted that run's check for early timers |
 | Excused: 2 late replies; 5 refusals after 1.0 to 1.1 s; 1 timer 0.18 s early | That node was frozen; the machine was saturated; a whole group had started unheard, with wrong clocks |
 
 A trial on four saturated cores, with a flood just after the upgrade, also broke P11: 14 updates that were sent 3.0 to 3.5 s after the flood took up to 1.2 s.
