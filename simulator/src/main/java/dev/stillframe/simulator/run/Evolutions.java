@@ -3,6 +3,7 @@ package dev.stillframe.simulator.run;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.history.Json;
 import dev.stillframe.history.check.Violation;
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
 final class Evolutions {
     private static final byte[] FIRST = ApplicationJar.of(dev.stillframe.simulator.wallets.first.Wallets.class);
     private static final byte[] SECOND = ApplicationJar.of(Wallets.class);
+    private static final byte[] THIRD = ApplicationJar.of(dev.stillframe.simulator.wallets.third.Wallets.class);
     private static final byte[] STRICTER = ProbeJars.changed(
             SECOND, Wallets.Note.class.getName().replace('.', '/') + ".class", Evolutions::raiseLeastMark);
     private static final String ONLY_IN_SECOND = "wallet.badges";
@@ -41,6 +43,12 @@ final class Evolutions {
 
     /** Whether the last refusal has asked for the erasure to be repeated. */
     private boolean toldToErase;
+
+    /** Whether it has also said what to build if the jar of that erasure is refused. */
+    private boolean toldToRebuild;
+
+    /** Whether the first version was refused when it was last to finish an erasure. */
+    private boolean firstRefused;
 
     private boolean rolledBack;
     private boolean stopped;
@@ -118,7 +126,9 @@ final class Evolutions {
     /** A drop that was cut short keeps the table's version out. */
     private void settle(Machine by) {
         drop(by);
-        if (toldToErase) {
+        if (toldToRebuild && firstRefused) {
+            deploy(by, THIRD, AMOUNTS, _ -> {});
+        } else if (toldToErase) {
             deploy(by, FIRST, AMOUNTS, _ -> {});
         } else {
             deploy(by, SECOND, List.of(), done -> settled |= done);
@@ -138,7 +148,8 @@ final class Evolutions {
         erasuresBegun += erases;
         int begun = erasuresBegun;
         deployers.add(by);
-        boolean widens = !Arrays.equals(jar, FIRST);
+        boolean first = Arrays.equals(jar, FIRST);
+        boolean widens = !first && erased.isEmpty();
         if (widens && rolledBack) {
             owners.hurry(() -> deployers.contains(by));
         }
@@ -148,6 +159,11 @@ final class Evolutions {
             cluster.trace().note(() -> "a deployment of the wallets ends with " + response);
             toldToErase =
                     response instanceof Failure failure && failure.message().contains("which was erased");
+            toldToRebuild =
+                    response instanceof Failure failure && failure.message().contains("build this one without");
+            if (stopped && first && erases > 0) {
+                firstRefused = response instanceof Failure failure && failure.code() == Code.BAD_REQUEST;
+            }
             if (response instanceof Answer answer) {
                 rolledBack = !widens;
                 erasure.accept(Json.parse(answer.json()));

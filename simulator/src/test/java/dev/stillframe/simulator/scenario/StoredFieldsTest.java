@@ -27,7 +27,10 @@ class StoredFieldsTest {
             @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
             record User(int logins /*c , int credit c*/) {}
             record Till(int sales /*t , int credit t*/) {}
+            enum Mood { CALM /*m , CROSS m*/ }
             @Service(name = "front") class Front {
+                static final Table<Integer, Mood> MOODS = Table.of("moods", Integer.class, Mood.class);
+                @Exposed public static void feel(Update cx, Mood mood) { cx.put(MOODS, 0, mood); }
                 static final Table<Integer, User> COPIES = Table.of("copies", Integer.class, User.class);
                 @Exposed public static void send(Update cx, User user) { cx.send(Back::save, user); }
                 @Exposed public static void later(Update cx, User user) { cx.sendAt(cx.now().plusSeconds(40), Back::save, user); }
@@ -353,6 +356,26 @@ class StoredFieldsTest {
         cluster.deploy(OLD, 1, CREDIT);
         cluster.deploy(NEW, 1);
         cluster.deploy(OLD, 1);
+    }
+
+    @Test
+    void anErasureWhoseJarNoLongerFitsIsFinishedByTheNewerJarWithoutTheField() {
+        byte[] moody = jar(100, "t", "c", "m");
+        cluster.deploy(moody, 1);
+        stage.update(0, "back.save", RICH).result();
+        stage.update(0, "front.copy", "{}").result();
+        cutShortAfterGroupOne(OLD, CREDIT);
+        // The first group's fence lapses.
+        stage.runFor(65_000);
+        stage.update(0, "front.feel", "'CROSS'").result();
+
+        assertThat(refusalOf(OLD, CREDIT)).contains("front.moods", "CROSS");
+        assertThat(refusalOf(moody)).contains("If that jar is refused, build this one without what was erased");
+
+        cluster.deploy(jar(100, "t", "m"), 1, CREDIT);
+        cluster.deploy(moody, 1);
+        stage.awaitOutcome(0, "back.user", 0, ERASED);
+        assertThat(refusalOf(OLD)).contains("CROSS");
     }
 
     @Test

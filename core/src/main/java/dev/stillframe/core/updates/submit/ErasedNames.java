@@ -59,7 +59,9 @@ final class ErasedNames {
                                         + Topology.groupName(behind.group())
                                         + ", so only some rows would have their old values."
                                         + " First deploy the jar that lacks it again, with --erase "
-                                        + String.join(" --erase ", erased.returning()))))
+                                        + String.join(" --erase ", erased.returning())
+                                        + ". If that jar is refused, build this one without what was erased,"
+                                        + " and deploy that first, with the same --erase")))
                 .findFirst();
     }
 
