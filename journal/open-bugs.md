@@ -36,6 +36,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 24 | Old copies of all of a group's disks are outside the promises, and show only when a message crosses the loss. Ids can then repeat, tokens are taken, and a lost move, resharding or deployment is not mended. After a snapshot with memory, an outcome that is still on its way can reach the callback of a message that its sender has forgotten. [No rule can decide every message](bug-570-message-swallowed-after-a-snapshot.md#what-no-rule-can-do) |
 | 44 | After a lost majority, a client may not be told that its token is of the lost history, if it got the token from another client or makes concurrent calls |
 | 530 | After an `--erase` that was cut short, the values that other groups still hold cannot be kept. Only finishing the erasure is accepted |
+| 580 | A jar that is refused for a stored enum constant is given no remedy. The advice for an erasure whose jar no longer fits was tried only in the simulator |
 | 540 to 542 | `upgrade` does not look for stored fields that the running jar lacks, as `upgrade --check` does. From an old copy of `cluster.toml` it misses an unfinished command, and can wake a grown group's old sole disk |
 | 40, 480 | In a cluster that outgrew a size under 0.3.0 or earlier, hosts that go back to their old disks, their old `cluster.toml` and the old release serve alone while no peer reaches them. No code of this release runs there. A final backup and a restore end that |
 | 134 | A majority of one epoch's keys can forge that epoch's frames. A key that `replace --force` retires while no node answers ends only with the next change. Frames from before the upgrade keep the old rule |
