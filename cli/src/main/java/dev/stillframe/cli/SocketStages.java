@@ -73,7 +73,7 @@ final class SocketStages {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.find(1));
         Route page = Route.withSmallBody((_, done) -> done.accept(Reply.json(PAGE)));
         server = new HttpServer(lane, tls, budget, _ -> page);
-        new HttpListener(address, List.of(server), () -> 1, budget);
+        new HttpListener(address, List.of(server), () -> 1, budget).listen();
         try (var bare = ServerSocketChannel.open().bind(new InetSocketAddress(address.getAddress(), 0))) {
             for (int i = 0; i < CONNECTIONS; i++) {
                 bareClients.add(SocketChannel.open(bare.getLocalAddress()));
