@@ -34,6 +34,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
+    <httpcore.version>5.4.4</httpcore.version>
     <jackson.version>2.23.0</jackson.version>
     <asm.version>9.11.1</asm.version>
     <bouncycastle.version>1.87</bouncycastle.version>
@@ -130,6 +131,11 @@
         <version>4.2.21.Final</version>
         <type>pom</type>
         <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.httpcomponents.core5</groupId>
+        <artifactId>httpcore5</artifactId>
+        <version>${httpcore.version}</version>
       </dependency>
       <dependency>
         <groupId>com.fasterxml.jackson</groupId>

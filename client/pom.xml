@@ -21,6 +21,10 @@
       <artifactId>jackson-datatype-jsr310</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.apache.httpcomponents.core5</groupId>
+      <artifactId>httpcore5</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.stillframe</groupId>
       <artifactId>stillframe-core</artifactId>
       <scope>test</scope>

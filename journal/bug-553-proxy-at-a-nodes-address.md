@@ -1,12 +1,23 @@
-# Bug 553: a proxy at a node's own address is taken for the node
-
-This is open. The manual says how to set such a proxy up.
+# Bug 553: a proxy at a node's own address was taken for the node
 
 - **Found by** the tester of [settling](settling-refusals.md) (a model).
-- **How it shows.** A proxy listens at the address that a node has in `cluster.toml`, passes on `Keep-Alive`, and resends an update to that node. The client
-  reports that refusal without settling it, though the first try ran. HAProxy passes the header on by default, and nginx does not. Beyond loopback, the
-  proxy also needs a certificate for the node's name.
-- **Cause.** The reply is byte for byte a direct one.
-- **Options.** Settling every refusal would close it, but a group with no leader could then never say `unavailable`, and each refusal would cost a block.
-  A node could name the port that the request came from, but Java's `HttpClient` does not tell a caller its own.
-- **Test.** `proxy-at-a-nodes-address` shows it. With `CONTROL=1` the proxy drops the header, and it passes.
+- **How it showed.** A proxy listened at the address that a node has in `cluster.toml`, passed on `Keep-Alive`, and resent an update to that node. The client
+  reported that refusal without settling it, though the first try ran. HAProxy passes the header on by default.
+- **Cause.** A refusal named the node's URL, which says nothing of the way that the request came.
+- **The rule now.** A refusal names both ends of the TCP connection that the node took the request from. A client settles unless those are the ends of its own.
+  A proxy that sends a request twice has ended the client's connection and made another, so the ends differ.
+
+| Option | Result |
+|---|---|
+| Settle every refusal | A group with no leader could never say `unavailable`, and each refusal under overload would cost a row |
+| A node remembers the tries that it has seen | It forgets them in a restart |
+| Name only the client's end | It would spare clients behind a published port a settling. But one host can use a port for two connections at once |
+| **Name both ends** | Chosen. Address translation now counts as a proxy, which is safe |
+
+The JDK's `HttpClient` does not tell a connection's ends, so the Java client now has its own sockets, with Apache HttpCore for the protocol. That also took
+away the gate on a request's body and the renewal of whole pools, which both worked around that client.
+
+**What no client can tell.** A proxy could forge the client's address and port towards the node, answer from the node's, hold a certificate for the node's
+name, and pass on a header that HTTP tells it to drop. It then is that node to every client, and could as well invent answers. That is outside the promises.
+
+**Tests.** `proxy-at-a-nodes-address` (TypeScript) and `sidecar-resends-to-java-client` both failed before.

@@ -8,7 +8,6 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
-| 553 | A proxy that listens at a node's own address, passes `Keep-Alive` on and resends updates is taken for the node, so a committed update can be reported as refused | Its reply is byte for byte a direct one. [Its file](bug-553-proxy-at-a-nodes-address.md) has the options. This is what is left of bug 56 | `proxy-at-a-nodes-address` |
 | 406 | A deployment ends a node whose application has constants of 22% of the heap, and rows of 12% | By the code, `Deployer` loads the jar beside the running and a spare one, and reserves nothing. Found by the tester of the last fixes (a model). No fix was tried | `deployment-with-constants-ends-leader` |
 | 328 | Two handlers that send large messages fill the handlers' reserve, and a third that adds more than it frees waits for good | Each counts as making room for the other. Bug 325's fix left this part of bug 300, since a purge looks the same. [A smaller reserve](bug-328-two-handlers-fill-the-reserve.md) was tried. Found by the tester of the last fixes (a model) | `two-handlers-fill-the-reserve` |
 | 300 | Many short queues fill the handlers' reserve, and no message runs | Each takes one large message before the bound applies. Shown by the tester of the unscripted remainders (a model). Bounds for [320](bug-320-own-outcomes-fill-their-group.md) and [328](bug-328-two-handlers-fill-the-reserve.md) were tried, and dropped | `short-queues-fill-the-reserve` |

@@ -8,7 +8,7 @@ import { parse } from "./json.js";
 const MAX_ANSWER_BYTES = 256 << 20;
 /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
 const VERDICT = "stillframe-verdict";
-/** A node names its own URL in this on every refusal. It is for one hop, so a proxy drops it. */
+/** On every refusal, a node names in this the two ends of the connection that the request came by. */
 const KEEP_ALIVE = "keep-alive";
 
 /** What a client has seen: a frame in decimal, and the text by which the cluster vouches for it. */
@@ -125,6 +125,7 @@ export class Transport {
       );
       request.on("error", (error) => lose("unavailable", String(error)));
       request.on("response", (response) => {
+        const direct = isDirect(response);
         const chunks: Buffer[] = [];
         let size = 0;
         response.on("error", (error) => lose("unavailable", String(error)));
@@ -142,7 +143,7 @@ export class Transport {
         response.on("end", () => {
           clearTimeout(timer);
           abandon.removeEventListener("abort", giveUp);
-          resolve(interpret(url, response, Buffer.concat(chunks).toString()));
+          resolve(interpret(direct, response, Buffer.concat(chunks).toString()));
         });
       });
     });
@@ -169,7 +170,7 @@ export class Transport {
   }
 }
 
-function interpret(url: string, { statusCode, headers }: http.IncomingMessage, json: string): Attempt {
+function interpret(direct: boolean, { statusCode, headers }: http.IncomingMessage, json: string): Attempt {
   const body = tryParse(json);
   const token =
     typeof body.token === "string" && /^-?\d+$/.test(`${body.frame}`)
@@ -184,7 +185,7 @@ function interpret(url: string, { statusCode, headers }: http.IncomingMessage, j
   }
   if (VERDICT in headers && typeof body.error?.code === "string") {
     const { code, message = "" } = body.error;
-    return { kind: "refused", code, message, token, status: statusCode, proxied: !isDirect(url, headers) };
+    return { kind: "refused", code, message, token, status: statusCode, proxied: !direct };
   }
   // Such as a gateway's error, which says nothing of what the node did.
   return {
@@ -195,11 +196,20 @@ function interpret(url: string, { statusCode, headers }: http.IncomingMessage, j
   };
 }
 
-/** A proxy that passes on every header still has another address than the node's. */
-function isDirect(url: string, headers: http.IncomingHttpHeaders): boolean {
-  const named = /^node="(.*)"$/.exec(`${headers[KEEP_ALIVE]}`)?.[1] ?? "";
-  const originOf = (text: string) => new URL(text).origin.replace("//localhost:", "//127.0.0.1:");
-  return URL.canParse(named) && originOf(named) === originOf(url);
+/** Whether the node took the request from this very connection. A proxy's has other ends. */
+function isDirect({ headers, socket }: http.IncomingMessage): boolean {
+  const named = /^from="(.*)", to="(.*)"$/.exec(`${headers[KEEP_ALIVE]}`);
+  return (
+    named !== null &&
+    isEnd(`${named[1]}`, `${socket.localAddress}`, socket.localPort) &&
+    isEnd(`${named[2]}`, `${socket.remoteAddress}`, socket.remotePort)
+  );
+}
+
+/** A URL gives each address one spelling. */
+function isEnd(named: string, address: string, port: number | undefined): boolean {
+  const [theirs, own] = [`http://${named}`, `http://${address.includes(":") ? `[${address}]` : address}:${port}`];
+  return URL.canParse(theirs) && URL.canParse(own) && new URL(theirs).host === new URL(own).host;
 }
 
 function tryParse(json: string): Partial<AnswerBody> & { ran?: unknown; error?: { code?: Code; message?: string } } {

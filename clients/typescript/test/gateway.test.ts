@@ -1,14 +1,14 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { type CallError, StillframeClient } from "../src/index.js";
-import { answer, mockNode, refuse, reply, type Step, verdict } from "./mock.js";
+import { answer, ends, mockNode, refuse, reply, type Step, verdict } from "./mock.js";
 
 const NOT_RUN = reply(200, '{"ran":false}');
 const BAD = verdict({ error: { code: "bad_request", message: "no such field" } }, 400);
 const TOO_LARGE = verdict({ error: { code: "bad_request", message: "too large" } }, 413);
 const DENIED = verdict({ error: { code: "unauthorized", message: "no such key" } }, 401);
 const REJECTED = verdict({ error: { code: "rejected", message: "taken" }, frame: "12", token: "t12" });
-const PASSED_ON: Step = (response) => BAD(response.setHeader("Keep-Alive", 'node="http://127.0.0.1:7000"'));
+const PASSED_ON: Step = (response) => BAD(response.setHeader("Keep-Alive", ends(response.req.socket, 1)));
 const BUSY: Step = (response) => (response.req.url?.includes("settle") ? NOT_RUN : refuse("overloaded"))(response);
 
 async function behindProxy(t: TestContext, script: Step[], key = "secret") {

@@ -58,7 +58,7 @@ export async function mockNode(t: TestContext, script: Step[], tls?: https.Serve
       return;
     }
     if (node.direct) {
-      response.setHeader("Keep-Alive", `node="${node.url}"`);
+      response.setHeader("Keep-Alive", ends(request.socket));
     }
     seen.push({ path: request.url, headers: request.headers, body: await text(request) });
     script[Math.min(seen.length, script.length) - 1]?.(response);
@@ -84,4 +84,9 @@ async function listen(server: http.Server): Promise<number> {
       }
     }
   }
+}
+
+/** What a node says of a connection, or of one from another port. */
+export function ends(socket: http.IncomingMessage["socket"], fromPort = socket.remotePort): string {
+  return `from="${socket.remoteAddress}:${fromPort}", to="${socket.localAddress}:${socket.localPort}"`;
 }

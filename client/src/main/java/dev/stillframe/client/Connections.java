@@ -1,54 +1,79 @@
 package dev.stillframe.client;
 
-import java.net.http.HttpClient;
-import java.util.ArrayList;
-import java.util.List;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The pool of connections. A firewall may forget all the idle ones at once, and each would then cost an attempt. The JDK cannot
- * empty a pool, so after a silence this begins another.
- */
+/** The idle connections to each node, the last used first. */
 final class Connections implements AutoCloseable {
+    /** Less than a node waits before it hangs up on an idle connection. */
+    private static final long MOST_IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     /** A frozen or overloaded node is silent too, and must not cause a storm of handshakes. */
     private static final long LEAST_LIFE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private final HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    private final List<HttpClient> draining = new ArrayList<>();
-    private volatile HttpClient current;
-    private long renewedAtNanos = System.nanoTime() - LEAST_LIFE_NANOS;
+    private final Map<String, Deque<Connection>> idle = new HashMap<>();
+    private long emptiedAtNanos = System.nanoTime() - LEAST_LIFE_NANOS;
+    private long sweptAtNanos = System.nanoTime();
     private boolean closed;
 
-    Connections(@Nullable SSLContext tls) {
-        current = (tls == null ? builder : builder.sslContext(tls)).build();
-    }
-
-    HttpClient current() {
-        return current;
-    }
-
-    /** A request through that pool got no answer in its time. Those that are under way there go on. */
-    synchronized void wasSilent(HttpClient pool) {
-        if (closed || !pool.equals(current) || System.nanoTime() - renewedAtNanos < LEAST_LIFE_NANOS) {
-            return;
+    /** An idle connection, or else a new one that has yet to connect. */
+    Connection take(URI url) throws IOException {
+        for (Connection next = poll(url); next != null; next = poll(url)) {
+            if (next.isQuiet()) {
+                return next;
+            }
+            next.close();
         }
-        renewedAtNanos = System.nanoTime();
-        current = builder.build();
-        pool.shutdown();
-        draining.removeIf(HttpClient::isTerminated);
-        draining.add(pool);
+        return new Connection();
+    }
+
+    private synchronized @Nullable Connection poll(URI url) {
+        if (System.nanoTime() - sweptAtNanos > TimeUnit.SECONDS.toNanos(1)) {
+            sweptAtNanos = System.nanoTime();
+            closeIdle(MOST_IDLE_NANOS);
+        }
+        Deque<Connection> line = idle.get(originOf(url));
+        return line == null ? null : line.pollFirst();
+    }
+
+    synchronized void giveBack(URI url, Connection connection) {
+        if (closed) {
+            connection.close();
+        } else {
+            idle.computeIfAbsent(originOf(url), _ -> new ArrayDeque<>()).addFirst(connection);
+        }
+    }
+
+    /** A firewall may forget all the idle connections at once, and each would then cost an attempt. */
+    synchronized void wasSilent() {
+        if (System.nanoTime() - emptiedAtNanos >= LEAST_LIFE_NANOS) {
+            emptiedAtNanos = System.nanoTime();
+            closeIdle(0);
+        }
     }
 
     @Override
-    public void close() {
-        List<HttpClient> all;
-        synchronized (this) {
-            closed = true;
-            all = List.copyOf(draining);
+    public synchronized void close() {
+        closed = true;
+        closeIdle(0);
+    }
+
+    private void closeIdle(long leastNanos) {
+        for (Deque<Connection> line : idle.values()) {
+            while (!line.isEmpty() && line.getLast().idleNanos() >= leastNanos) {
+                line.removeLast().close();
+            }
         }
-        current.close();
-        all.forEach(HttpClient::close);
+        idle.values().removeIf(Deque::isEmpty);
+    }
+
+    private static String originOf(URI url) {
+        return url.getScheme() + "://" + url.getRawAuthority();
     }
 }

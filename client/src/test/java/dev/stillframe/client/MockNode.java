@@ -72,7 +72,8 @@ final class MockNode implements AutoCloseable {
                     return;
                 }
                 if (direct) {
-                    exchange.getResponseHeaders().add("Keep-Alive", "node=\"" + url() + "\"");
+                    exchange.getResponseHeaders()
+                            .add("Keep-Alive", ends(exchange.getRemoteAddress().getPort(), exchange));
                 }
                 seen.add(new Seen(exchange.getRequestURI().toString(), exchange.getRequestHeaders(), body));
                 script[Math.min(seen.size(), script.length) - 1].run(exchange);
@@ -81,6 +82,16 @@ final class MockNode implements AutoCloseable {
             }
         });
         server.start();
+    }
+
+    /** What a node says of a connection from that port. */
+    static String ends(int fromPort, HttpExchange exchange) {
+        return "from=\"%s:%d\", to=\"%s:%d\""
+                .formatted(
+                        exchange.getRemoteAddress().getAddress().getHostAddress(),
+                        fromPort,
+                        exchange.getLocalAddress().getAddress().getHostAddress(),
+                        exchange.getLocalAddress().getPort());
     }
 
     private void bind() throws IOException {

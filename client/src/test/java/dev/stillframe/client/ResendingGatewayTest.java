@@ -122,9 +122,10 @@ class ResendingGatewayTest {
     }
 
     @Test
-    void aProxyThatPassesOnTheNodesNameIsNotTakenForIt() throws IOException {
+    void aProxyAtTheNodesAddressThatPassesOnEveryHeaderIsNotTakenForIt() throws IOException {
         Step named = exchange -> {
-            exchange.getResponseHeaders().add("Keep-Alive", "node=\"http://127.0.0.1:7000\"");
+            exchange.getResponseHeaders()
+                    .add("Keep-Alive", MockNode.ends(exchange.getRemoteAddress().getPort() + 1, exchange));
             BAD.run(exchange);
         };
         start(true, named, answer(7, "1"));

@@ -146,7 +146,6 @@ final class NodeLoop {
                 address(self, self.httpPort()),
                 httpBudget,
                 new Lanes.Setup(
-                        config.url(self),
                         tls,
                         replica,
                         loop::wake,

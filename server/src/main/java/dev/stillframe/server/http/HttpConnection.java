@@ -278,8 +278,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             exchange.makeLast();
             takesRequests = false;
         }
-        String hop =
-                reply.status() < 400 ? exchange.connectionHeader() : exchange.connectionHeader() + server.nameHeader();
+        String hop = reply.status() < 400
+                ? exchange.connectionHeader()
+                : exchange.connectionHeader() + Ends.headerOf(channel);
         ByteBuf bytes = reply.encode(channel.alloc(), exchange.wantsBody(), hop);
         unsentReplies++;
         channel.write(bytes).addListener(_ -> {

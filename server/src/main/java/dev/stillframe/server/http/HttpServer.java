@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpRequest;
-import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -42,7 +41,6 @@ public final class HttpServer {
     private final AtomicLong shedCount = new AtomicLong();
     private volatile int connectionCount;
     private volatile int longestQuietSeconds;
-    private String nameHeader = "";
     private boolean shedding;
     private boolean draining;
     private long requestCount;
@@ -58,18 +56,6 @@ public final class HttpServer {
         this.budget = budget;
         this.router = router;
         this.share = budget.share(() -> transport.loop().execute(() -> hold(0)));
-    }
-
-    /**
-     * Has each refusal name the node, in a header that is for one hop only. A client that gets it from the address that it names
-     * knows that no proxy has sent its request twice. Call this before the server takes a connection.
-     */
-    public void nameRefusals(URI own) {
-        nameHeader = "keep-alive: node=\"" + own + "\"\r\n";
-    }
-
-    String nameHeader() {
-        return nameHeader;
     }
 
     /** Any thread may ask. */

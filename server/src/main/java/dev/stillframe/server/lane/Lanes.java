@@ -9,7 +9,6 @@ import dev.stillframe.server.http.Route;
 import dev.stillframe.server.net.Tls;
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,6 @@ public final class Lanes {
      * @param stuck is given each thread that the replica has given up on
      */
     public record Setup(
-            URI url,
             Tls tls,
             Replica replica,
             Runnable wakeReplica,

@@ -1,0 +1,169 @@
+package dev.stillframe.client;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Inet6Address;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketAddress;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection, which carries one exchange at a time. It is not the JDK's client, since that does not tell a connection's
+ * two ends, and those show whether a proxy stands between.
+ */
+final class Connection implements AutoCloseable {
+    private static final int MAX_ANSWER_BYTES = 256 << 20;
+
+    /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
+    private static final String VERDICT = "Stillframe-Verdict";
+
+    /** @param direct whether a node says that it took the request from this very connection */
+    record Reply(int status, String body, boolean isVerdict, boolean direct) {}
+
+    private final SocketChannel channel = SocketChannel.open();
+    private final DefaultBHttpClientConnection http = new DefaultBHttpClientConnection(null);
+    private final byte[] part = new byte[8 << 10];
+    private String ends = "";
+    private long idleSinceNanos;
+
+    Connection() throws IOException {}
+
+    /** Does nothing if it is connected already. No request has left when this returns. */
+    void connect(URI url, @Nullable SSLContext tls) throws IOException {
+        if (channel.isConnected()) {
+            return;
+        }
+        boolean secure = url.getScheme().equals("https");
+        int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
+        Socket plain = channel.socket();
+        plain.setTcpNoDelay(true);
+        plain.connect(new InetSocketAddress(url.getHost(), port));
+        ends = "from=\"" + text(channel.getLocalAddress()) + "\", to=\"" + text(channel.getRemoteAddress()) + "\"";
+        http.bind(secure ? secured(plain, url.getHost(), tls) : plain);
+    }
+
+    private static Socket secured(Socket plain, String host, @Nullable SSLContext tls) throws IOException {
+        var factory = tls == null ? (SSLSocketFactory) SSLSocketFactory.getDefault() : tls.getSocketFactory();
+        var socket = (SSLSocket) factory.createSocket(plain, host, plain.getPort(), true);
+        SSLParameters checked = socket.getSSLParameters();
+        checked.setEndpointIdentificationAlgorithm("HTTPS");
+        socket.setSSLParameters(checked);
+        socket.startHandshake();
+        return socket;
+    }
+
+    private static String text(SocketAddress end) {
+        var address = (InetSocketAddress) end;
+        String host = address.getAddress().getHostAddress().replaceFirst("%.*", "");
+        return (address.getAddress() instanceof Inet6Address ? "[" + host + "]" : host) + ":" + address.getPort();
+    }
+
+    /** With no body it is a GET. {@code heard} runs as each part of the answer comes. */
+    Reply exchange(HttpRequest head, byte @Nullable [] body, Runnable heard) throws IOException, HttpException {
+        URI url = head.uri();
+        String target = url.getRawQuery() == null ? url.getRawPath() : url.getRawPath() + "?" + url.getRawQuery();
+        var request = new BasicClassicHttpRequest(body == null ? "GET" : "POST", null, null, target);
+        request.addHeader("Host", url.getRawAuthority());
+        head.headers().map().forEach((name, values) -> values.forEach(value -> request.addHeader(name, value)));
+        if (body != null) {
+            request.addHeader("Content-Length", body.length);
+            request.setEntity(new ByteArrayEntity(body, null));
+        }
+        boolean sentWhole = send(request);
+        ClassicHttpResponse response = finalHead();
+        String text = bodyOf(response, heard);
+        if (!sentWhole
+                || !DefaultConnectionReuseStrategy.INSTANCE.keepAlive(request, response, HttpCoreContext.create())) {
+            close();
+        }
+        idleSinceNanos = System.nanoTime();
+        boolean direct =
+                Arrays.stream(response.getHeaders("Keep-Alive")).anyMatch(named -> ends.equals(named.getValue()));
+        return new Reply(response.getCode(), text, response.containsHeader(VERDICT), direct);
+    }
+
+    private boolean send(BasicClassicHttpRequest request) throws HttpException {
+        try {
+            http.sendRequestHeader(request);
+            if (request.getEntity() != null) {
+                http.sendRequestEntity(request);
+            }
+            http.flush();
+            return true;
+        } catch (IOException _) {
+            // A node may refuse a request by its head, and hang up. Reading finds that refusal, or fails too.
+            return false;
+        }
+    }
+
+    private ClassicHttpResponse finalHead() throws IOException, HttpException {
+        while (true) {
+            ClassicHttpResponse response = http.receiveResponseHeader();
+            if (response.getCode() >= 200) {
+                return response;
+            }
+        }
+    }
+
+    private String bodyOf(ClassicHttpResponse response, Runnable heard) throws IOException, HttpException {
+        if (response.getCode() == 204 || response.getCode() == 304) {
+            return "";
+        }
+        http.receiveResponseEntity(response);
+        InputStream arriving = response.getEntity().getContent();
+        var whole = new ByteArrayOutputStream();
+        for (int length = arriving.read(part); length >= 0; length = arriving.read(part)) {
+            heard.run();
+            whole.write(part, 0, length);
+            if (whole.size() > MAX_ANSWER_BYTES) {
+                throw new IOException("the answer has no end");
+            }
+        }
+        return whole.toString(StandardCharsets.UTF_8);
+    }
+
+    long idleNanos() {
+        return System.nanoTime() - idleSinceNanos;
+    }
+
+    /** Whether the other end has neither hung up nor spoken since the last answer. It does not wait. */
+    boolean isQuiet() {
+        try {
+            channel.configureBlocking(false);
+            int read = channel.read(ByteBuffer.wrap(part, 0, 1));
+            channel.configureBlocking(true);
+            return read == 0;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** Any thread may call this. It does not wait, and ends an exchange that is under way. */
+    @Override
+    public void close() {
+        try {
+            channel.close();
+        } catch (IOException _) {
+            // It is of no more use either way.
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package dev.stillframe.client;
+
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import org.apache.hc.core5.http.HttpException;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its reply. It runs on a thread of its own, so that its caller can give it up at any step. */
+final class Exchange {
+    private final CompletableFuture<Connection.Reply> reply = new CompletableFuture<>();
+
+    /** When it began, or the last part of its answer came. */
+    private volatile long heardNanos = System.nanoTime();
+
+    private @Nullable Connection held;
+    private boolean sent;
+    private boolean abandoned;
+
+    void run(Connections pool, @Nullable SSLContext tls, HttpRequest head, byte @Nullable [] body) {
+        try {
+            Connection connection = pool.take(head.uri());
+            hold(connection, false);
+            connection.connect(head.uri(), tls);
+            hold(connection, true);
+            Connection.Reply answer = connection.exchange(head, body, () -> heardNanos = System.nanoTime());
+            if (release()) {
+                pool.giveBack(head.uri(), connection);
+            }
+            reply.complete(answer);
+        } catch (IOException | HttpException | RuntimeException e) {
+            reply.completeExceptionally(e);
+        } finally {
+            abandon();
+        }
+    }
+
+    private synchronized void hold(Connection connection, boolean sending) throws IOException {
+        held = connection;
+        if (abandoned) {
+            throw new ClosedChannelException();
+        }
+        sent = sending;
+    }
+
+    private synchronized boolean release() {
+        held = null;
+        return !abandoned;
+    }
+
+    /** Returns whether the request may have left. If not, it never will, and so is certain to have no effect. */
+    synchronized boolean abandon() {
+        abandoned = true;
+        if (held != null) {
+            held.close();
+        }
+        return sent;
+    }
+
+    CompletableFuture<Connection.Reply> reply() {
+        return reply;
+    }
+
+    long heardNanos() {
+        return heardNanos;
+    }
+}

@@ -1,0 +1,29 @@
+package dev.stillframe.server.http;
+
+import io.netty.channel.Channel;
+import java.net.Inet6Address;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each refusal names the two ends of the connection that its request came by, in a header that is for one hop only. A client
+ * that finds its own connection there knows that no proxy has sent its request twice.
+ */
+final class Ends {
+    private Ends() {}
+
+    static String headerOf(Channel channel) {
+        return "keep-alive: from=\"" + text(channel.remoteAddress()) + "\", to=\"" + text(channel.localAddress())
+                + "\"\r\n";
+    }
+
+    private static String text(@Nullable SocketAddress end) {
+        if (!(end instanceof InetSocketAddress address)) {
+            return "";
+        }
+        String host = address.getAddress().getHostAddress();
+        return (address.getAddress() instanceof Inet6Address ? "[" + host.replaceFirst("%.*", "") + "]" : host) + ":"
+                + address.getPort();
+    }
+}
