@@ -204,7 +204,7 @@ public final class Replica {
         }
         protocols.updates.submit(request, parsed, response -> {
             switch (response) {
-                case Failure failure -> node.counters().failed(failure.code());
+                case Failure failure -> node.counters().failed(failure);
                 case Answer _ -> node.counters().increment(Counter.UPDATES);
             }
             done.accept(response);

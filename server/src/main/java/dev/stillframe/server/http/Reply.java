@@ -61,6 +61,10 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
     private static Reply failure(int status, Failure failure) {
         var body = new StringBuilder("{\"error\":{\"code\":\"")
                 .append(failure.code().label())
+                .append(
+                        failure.overload() == null
+                                ? ""
+                                : "\",\"reason\":\"" + failure.overload().label())
                 .append("\",\"message\":\"");
         JsonStringEncoder.getInstance().quoteAsString(failure.message(), body);
         String position = failure.position();

@@ -1,6 +1,7 @@
 package dev.stillframe.server.routes;
 
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.server.http.Reply;
 import java.io.IOException;
 import java.util.concurrent.Executor;
@@ -30,7 +31,7 @@ final class Aside {
     /** Refuses if there is no room. Ask this before gathering anything for a report. */
     boolean admits(Consumer<Reply> done) {
         if (pending >= MAX_PENDING) {
-            done.accept(Reply.failure(Code.OVERLOADED, MAX_PENDING + " reports are already being made"));
+            done.accept(Reply.of(Overload.OPERATORS.failure(MAX_PENDING + " reports are already being made")));
             return false;
         }
         return true;

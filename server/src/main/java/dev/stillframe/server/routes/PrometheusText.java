@@ -3,6 +3,7 @@ package dev.stillframe.server.routes;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.server.http.Reply;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -17,6 +18,7 @@ import io.prometheus.metrics.model.snapshots.PrometheusNaming;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The body of {@code /metrics}. */
@@ -72,7 +74,13 @@ final class PrometheusText {
                 status.warnings().size());
         status.gauges().forEach((name, value) -> gauge("stillframe_" + name, name.replace('_', ' '), (double) value));
         reading.counters().forEach((it, count) -> counter("stillframe_" + it.label(), it.meaning(), (double) count));
-        failures(reading.failures());
+        counts("stillframe_failures", "calls that failed", "code", reading.failures(), Code::label);
+        counts(
+                "stillframe_overloads",
+                "calls that were refused as overloaded",
+                "reason",
+                reading.overloads(),
+                Overload::label);
     }
 
     private void add(ProcessUsage usage) {
@@ -100,11 +108,10 @@ final class PrometheusText {
                 .build());
     }
 
-    private void failures(Map<Code, Long> counts) {
-        CounterSnapshot.Builder family =
-                CounterSnapshot.builder().name("stillframe_failures").help("calls that failed");
-        counts.forEach((code, count) -> family.dataPoint(CounterDataPointSnapshot.builder()
-                .labels(Labels.of("code", code.label()))
+    private <K> void counts(String name, String help, String label, Map<K, Long> counts, Function<K, String> labelOf) {
+        CounterSnapshot.Builder family = CounterSnapshot.builder().name(name).help(help);
+        counts.forEach((key, count) -> family.dataPoint(CounterDataPointSnapshot.builder()
+                .labels(Labels.of(label, labelOf.apply(key)))
                 .value((double) count)
                 .build()));
         metrics.metricSnapshot(family.build());

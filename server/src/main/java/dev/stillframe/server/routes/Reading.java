@@ -5,6 +5,7 @@ import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.replica.ShardFigures;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.server.lane.CallStats;
 import java.util.EnumMap;
@@ -19,6 +20,7 @@ record Reading(
         Footing footing,
         Map<Counter, Long> counters,
         Map<Code, Long> failures,
+        Map<Overload, Long> overloads,
         CallStats.Totals calls,
         List<ShardFigures> shards,
         Map<String, Long> shardCalls) {
@@ -30,6 +32,10 @@ record Reading(
         var failures = new EnumMap<Code, Long>(Code.class);
         for (Code code : Code.values()) {
             failures.put(code, replica.counters().failures(code));
+        }
+        var overloads = new EnumMap<Overload, Long>(Overload.class);
+        for (Overload reason : Overload.values()) {
+            overloads.put(reason, replica.counters().overloads(reason));
         }
         Status live = replica.status();
         var gauges = new TreeMap<>(live.gauges());
@@ -52,6 +58,7 @@ record Reading(
         replica.catalog().shards().stream()
                 .filter(shard -> shard.calls() > 0)
                 .forEach(shard -> shardCalls.put(shard.name(), shard.calls()));
-        return new Reading(id, copy, replica.footing(), counters, failures, calls, replica.shardFigures(), shardCalls);
+        return new Reading(
+                id, copy, replica.footing(), counters, failures, overloads, calls, replica.shardFigures(), shardCalls);
     }
 }

@@ -6,6 +6,7 @@ import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.ShardFigures;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.server.http.Reply;
 import java.io.ByteArrayOutputStream;
@@ -55,6 +56,7 @@ final class StatusJson {
             write(out, "gauges", status.gauges(), Function.identity());
             write(out, "counters", reading.counters(), Counter::label);
             write(out, "failures", reading.failures(), Code::label);
+            write(out, "overloads", reading.overloads(), Overload::label);
             out.writeFieldName("warnings");
             out.writeArray(
                     status.warnings().toArray(String[]::new),

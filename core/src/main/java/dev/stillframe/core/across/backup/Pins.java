@@ -12,6 +12,7 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.frame.Verdict;
@@ -77,7 +78,7 @@ public final class Pins {
     public void pin(long frame, Consumer<Response> done) {
         node.timers().refresh();
         if (pin != null) {
-            done.accept(new Failure(Code.OVERLOADED, TAKEN));
+            done.accept(Overload.OPERATORS.failure(TAKEN));
         } else {
             pin = new Pin(frame, done, node.now() + SEAL_PATIENCE_MICROS);
         }

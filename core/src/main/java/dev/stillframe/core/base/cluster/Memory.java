@@ -5,7 +5,7 @@ import dev.stillframe.core.base.wire.HeapBytes;
 import java.util.stream.Stream;
 
 /**
- * Divides a node's heap. A replica cannot refuse what its group has committed, so the state comes first, and then the
+ * Divides one budget of the {@link MemoryLedger}. A replica cannot refuse what its group has committed, so the state comes first, and then the
  * standing shares of the snapshots, the caches and the log. Calls, which it can refuse, share the rest: the room.
  *
  * <p>Each kind of call also has a bound of its own, so that it leaves some room for the others. Owned by the replica's
@@ -79,6 +79,7 @@ public final class Memory {
     }
 
     private final Owner owner = Owner.current();
+    private final MemoryLedger ledger;
     private final long heapBytes;
     private final long besideStateBytes;
     private final long recentShareBytes;
@@ -89,8 +90,15 @@ public final class Memory {
     private long stateBytes;
     private long recentBytes;
     private long codeBytes;
+    private long borrowedBytes;
 
+    /** For a budget that is its node's only one. */
     public Memory(Settings settings) {
+        this(settings, new MemoryLedger());
+    }
+
+    Memory(Settings settings, MemoryLedger ledger) {
+        this.ledger = ledger;
         heapBytes = settings.heapBytes();
         besideStateBytes = settings.heapBytes() - standingBytes(settings);
         recentShareBytes = recentShareBytes(settings);
@@ -141,6 +149,27 @@ public final class Memory {
         owner.check();
         heldBytes += bytes - held[holder.ordinal()];
         held[holder.ordinal()] = bytes;
+        long beyondBytes = Math.max(0, Math.min(heldBytes, LEAST_LARGE_BYTES) - partOfRoom(LARGE_PERCENT_OF_ROOM, 0));
+        if (beyondBytes != borrowedBytes) {
+            ledger.borrow(beyondBytes - borrowedBytes);
+            borrowedBytes = beyondBytes;
+        }
+    }
+
+    /** Records that a holder has taken more, or given some back. */
+    public void add(Holder holder, long moreBytes) {
+        long bytes = held[holder.ordinal()] + moreBytes;
+        if (bytes < 0) {
+            throw new IllegalStateException(holder + " gave back more memory than it had taken");
+        }
+        holds(holder, bytes);
+    }
+
+    /** Takes room if there is some. The holder gives it back with {@link #add}. */
+    public boolean reserve(Holder holder, long bytes) {
+        boolean hasRoom = mayGrow(0, bytes);
+        add(holder, hasRoom ? bytes : 0);
+        return hasRoom;
     }
 
     public long heldBytes() {
@@ -199,7 +228,8 @@ public final class Memory {
 
     /** What all holders may have together, before only small calls are taken. */
     public long largeBytes() {
-        return partOfRoom(LARGE_PERCENT_OF_ROOM, LEAST_LARGE_BYTES);
+        return partOfRoom(
+                LARGE_PERCENT_OF_ROOM, Math.max(0, LEAST_LARGE_BYTES - ledger.borrowedBytes() + borrowedBytes));
     }
 
     long smallBytes() {

@@ -2,6 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.base.cluster.HeapShare;
 import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.group.catalog.LoadedReleases.Loaded;
 import dev.stillframe.core.group.ledger.Ledger;
@@ -31,7 +32,6 @@ public final class Catalogs {
     /** Part of each of the {@link #problems}. */
     public static final String UNLOADABLE = " cannot be loaded, so deploy one that can: ";
 
-    private static final int SPARE_HEAP_PERCENT = 5;
     private static final int MOST_CATALOGS = 64;
     /** Equals no deployment's row. */
     private static final byte[] NO_ROW = {};
@@ -76,7 +76,7 @@ public final class Catalogs {
         this.loader = loader;
         this.node = node;
         this.newest = newest;
-        this.loaded = new LoadedReleases(node.settings().heapBytes() / 100 * SPARE_HEAP_PERCENT);
+        this.loaded = new LoadedReleases(HeapShare.SPARE_CODE.of(node.settings().heapBytes()));
     }
 
     /** Another, for the same jars, that shares no code with this one. */

@@ -1,8 +1,10 @@
 package dev.stillframe.core.reads.chain;
 
+import dev.stillframe.core.base.cluster.HeapShare;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -10,8 +12,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * their sum. A small read that never waits is not counted, since a thread runs only one at a time.
  */
 public final class Footprint {
-    private static final int HEAP_PERCENT = 20;
-    private static final long LEAST_SHARE_BYTES = 16 << 20;
 
     /** What the node's other holders leave for reads, and for one answer. */
     private record Room(long largeBytes, long smallBytes, long answerBytes) {}
@@ -21,7 +21,7 @@ public final class Footprint {
     private volatile Room room = new Room(Long.MAX_VALUE, Long.MAX_VALUE, Memory.LEAST_ANSWER_BYTES);
 
     public Footprint(long heapBytes) {
-        this.shareBytes = Math.max(LEAST_SHARE_BYTES, heapBytes / 100 * HEAP_PERCENT);
+        this.shareBytes = HeapShare.READS.of(heapBytes);
     }
 
     /** Has room for whatever any node could answer. */
@@ -108,8 +108,7 @@ public final class Footprint {
                         path + " alone needs more than the " + (shareBytes >> 20)
                                 + " MiB that this node's reads may hold: read less at a time, or give the nodes a larger heap");
             }
-            return new Failure(
-                    Code.OVERLOADED,
+            return Overload.MEMORY.failure(
                     "this node has no memory for " + path + ": its reads may hold " + (shareBytes >> 20)
                             + " MiB together, and its state and other calls leave "
                             + (Math.max(0, room.largeBytes()) >> 20) + " MiB for large ones");

@@ -4,6 +4,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Choice;
@@ -93,7 +94,7 @@ public final class Exports {
         for (Open each : List.copyOf(open)) {
             long bytes = each.export().bytes();
             if (keptBytes + bytes > roomBytes) {
-                end(each, new Failure(Code.OVERLOADED, "this node has no room for more of any table at present"));
+                end(each, Overload.FOLLOWERS.failure("this node has no room for more of any table at present"));
             } else {
                 keptBytes += bytes;
             }
@@ -166,11 +167,10 @@ public final class Exports {
 
     private void requireRoomFor(List<String> table) throws Refusal {
         if (counts.getOrDefault(table, 0) >= MOST_OPEN) {
-            throw new Refusal(
-                    Code.OVERLOADED, "this node is already reading this table for " + MOST_OPEN + " requests");
+            throw Overload.FOLLOWERS.refusal("this node is already reading this table for " + MOST_OPEN + " requests");
         }
         if (!counts.containsKey(table) && counts.size() >= MOST_TABLES) {
-            throw new Refusal(Code.OVERLOADED, "this node is already reading " + MOST_TABLES + " other tables");
+            throw Overload.FOLLOWERS.refusal("this node is already reading " + MOST_TABLES + " other tables");
         }
     }
 

@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.LinkedHashMap;
@@ -192,7 +193,8 @@ final class Upstream {
             return failed(Code.UNAVAILABLE, "the cluster no longer has " + name);
         }
         if (trip.busy > 0 && (trip.busy >= Math.min(2, topology.voting()) || credit < REPEAT_COST)) {
-            return failed(Code.OVERLOADED, "the replicas of " + name + " are too busy to serve more rows");
+            return new Fetched.Failed(
+                    Overload.FETCHES.failure("the replicas of " + name + " are too busy to serve more rows"));
         }
         if (trip.tooOld >= topology.majority()) {
             // The group has answered, and the fault is the frame's.

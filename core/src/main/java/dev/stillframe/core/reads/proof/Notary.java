@@ -46,7 +46,6 @@ final class Notary {
     private final List<Taken> waiting = new ArrayList<>();
 
     private boolean working;
-    private long heldBytes;
 
     Notary(Node node, Ledger ledger, Signer signer, BooleanSupplier serving) {
         this.node = node;
@@ -150,14 +149,11 @@ final class Notary {
     }
 
     private boolean reserve(long bytes) {
-        boolean hasRoom = node.memory().mayGrow(0, bytes);
-        hold(hasRoom ? bytes : 0);
-        return hasRoom;
+        return node.memory().reserve(Memory.Holder.ATTESTATIONS, bytes);
     }
 
     private void hold(long moreBytes) {
-        heldBytes += moreBytes;
-        node.memory().holds(Memory.Holder.ATTESTATIONS, heldBytes);
+        node.memory().add(Memory.Holder.ATTESTATIONS, moreBytes);
     }
 
     private Done extract(Attest attest, long height, Snapshot state, int mostKept) {

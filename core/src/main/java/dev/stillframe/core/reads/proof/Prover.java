@@ -14,6 +14,7 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
@@ -301,10 +302,10 @@ final class Prover {
     }
 
     private static Failure signersBusy() {
-        return new Failure(Code.OVERLOADED, "the replicas that must sign have too many proofs under way");
+        return Overload.PROOFS.failure("the replicas that must sign have too many proofs under way");
     }
 
     private static Failure overloaded() {
-        return new Failure(Code.OVERLOADED, "this node has too many proofs under way");
+        return Overload.PROOFS.failure("this node has too many proofs under way");
     }
 }

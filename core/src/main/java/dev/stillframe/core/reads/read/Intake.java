@@ -1,8 +1,8 @@
 package dev.stillframe.core.reads.read;
 
 import dev.stillframe.core.reads.read.OpenRead.State;
-import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import java.util.ArrayDeque;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Intake {
     public static final Failure TOO_BUSY =
-            new Failure(Code.OVERLOADED, "this node is too busy: the read would have waited too long");
+            Overload.READ_QUEUE.failure("this node is too busy: the read would have waited too long");
 
     static final int MOST_READS = 4096;
 
@@ -206,8 +206,8 @@ public final class Intake {
     private void shed(OpenRead read, long now) {
         delay.overflowed(now);
         Failure why = slow
-                ? new Failure(
-                        Code.OVERLOADED, read.name() + " runs long, and this node has too many such reads under way")
+                ? Overload.LONG_CALLS.failure(
+                        read.name() + " runs long, and this node has too many such reads under way")
                 : TOO_BUSY;
         answer(read, Outcome.refused(why));
     }

@@ -21,6 +21,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Json;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
@@ -48,15 +49,14 @@ final class ReadTask extends Task {
 
     private static final int SMALL_ARGUMENT_BYTES = 1024;
 
-    private static final Failure NO_TIME_TO_FETCH = new Failure(
-            Code.OVERLOADED,
+    private static final Failure NO_TIME_TO_FETCH = Overload.FETCHES.failure(
             "this node lacks the read's rows, and is fetching as many as it can: try a reader that is ready");
 
     private static final Failure NO_ROOM_TO_WAIT =
-            new Failure(Code.OVERLOADED, "this node has too many reads that wait for a frame");
+            Overload.WAITING_CALLS.failure("this node has too many reads that wait for a frame");
 
     private static final Failure NO_TIME_TO_PROVE =
-            new Failure(Code.OVERLOADED, "this node has too many proofs under way for one of so many rows");
+            Overload.PROOFS.failure("this node has too many proofs under way for one of so many rows");
 
     /** What this node is doing about it. */
     private enum State {
@@ -495,7 +495,7 @@ final class ReadTask extends Task {
             argumentMemory = reads.footprint.share();
             if (!argumentMemory.add((long) PARSED_PER_ARGUMENT_BYTE * request.argument().length)
                     || !argumentMemory.settle()) {
-                throw new Refusal(Code.OVERLOADED, "this node has too many large reads under way");
+                throw Overload.MEMORY.refusal("this node has too many large reads under way");
             }
         }
     }

@@ -233,7 +233,7 @@ public final class Reads {
     Response countResponse(Outcome outcome) {
         Response response = ((Outcome.Replied) outcome).response();
         switch (response) {
-            case Failure failure -> node.counters().failed(failure.code());
+            case Failure failure -> node.counters().failed(failure);
             case Answer _ -> node.counters().increment(Counter.READS);
         }
         return response;

@@ -2,6 +2,7 @@ package dev.stillframe.core.reads.read;
 
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,7 @@ final class StalledCalls {
                 .filter(Stall::givenUp)
                 .count();
         return read.state == OpenRead.State.HELD && stuck >= MOST_OF_ONE_METHOD
-                ? new Failure(Code.OVERLOADED, stuck + " other calls of " + read.name() + " are stuck on this node")
+                ? Overload.LONG_CALLS.failure(stuck + " other calls of " + read.name() + " are stuck on this node")
                 : null;
     }
 

@@ -2,6 +2,7 @@ package dev.stillframe.core.runtime.call;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.codec.JsonOutput;
 import org.jspecify.annotations.Nullable;
 
@@ -10,25 +11,46 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position if a service's verdict on some state is on its way to a client, a JSON object with the heights, frame
  *     and token of that state. It belongs to the {@link Response}, and is never stored with a {@link Result}
+ * @param overload what was full, if that is why
  */
-public record Failure(Code code, String message, @Nullable String position) implements Response, Result {
+public record Failure(
+        Code code,
+        String message,
+        @Nullable String position,
+        @Nullable Overload overload) implements Response, Result {
     private static final Code[] CODES = Code.values();
+    private static final Overload[] OVERLOADS = Overload.values();
+
+    /** From this number on, a written code stands for {@link Code#OVERLOADED} with a reason. */
+    private static final int FIRST_OVERLOAD = 64;
 
     public Failure(Code code, String message) {
         this(code, message, null);
     }
 
+    public Failure(Code code, String message, @Nullable String position) {
+        this(code, message, position, null);
+    }
+
     public static Failure read(Decoder in) {
-        return new Failure(in.oneOf(CODES), in.string());
+        int number = in.below(FIRST_OVERLOAD + OVERLOADS.length);
+        if (number >= FIRST_OVERLOAD) {
+            return OVERLOADS[number - FIRST_OVERLOAD].failure(in.string());
+        }
+        if (number >= CODES.length) {
+            throw new MalformedException("no failure has the code " + number);
+        }
+        return new Failure(CODES[number], in.string());
     }
 
     public void write(Encoder out) {
-        out.varint(code.ordinal()).string(message);
+        out.varint(overload == null ? code.ordinal() : FIRST_OVERLOAD + overload.ordinal())
+                .string(message);
     }
 
     /** This failure, with the fields that an answer from the same state would have, each after its comma. */
     public Failure at(JsonOutput.Text fields) {
-        return new Failure(code, message, "{" + Json.text(fields).substring(1) + "}");
+        return new Failure(code, message, "{" + Json.text(fields).substring(1) + "}", overload);
     }
 
     /** Whether a service threw this. Its caller may handle it, which is never so with the platform's refusals. */

@@ -10,7 +10,7 @@ public sealed interface Response permits Answer, Failure {
             return new Answer(in.bytes());
         }
         Failure failure = Failure.read(in);
-        return new Failure(failure.code(), failure.message(), in.optionalString());
+        return new Failure(failure.code(), failure.message(), in.optionalString(), failure.overload());
     }
 
     static void write(Response response, Encoder out) {

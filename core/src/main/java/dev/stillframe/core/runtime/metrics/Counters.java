@@ -1,6 +1,8 @@
 package dev.stillframe.core.runtime.metrics;
 
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -10,6 +12,7 @@ import java.util.stream.Stream;
 public final class Counters {
     private final LongAdder[] counts = adders(Counter.values().length);
     private final LongAdder[] failures = adders(Code.values().length);
+    private final LongAdder[] overloads = adders(Overload.values().length);
 
     /** By shard. Only one that has been deployed can have an update, which bounds this. */
     private final Map<String, LongAdder> updates = new ConcurrentHashMap<>();
@@ -22,8 +25,11 @@ public final class Counters {
         add(counter, 1);
     }
 
-    public void failed(Code code) {
-        failures[code.ordinal()].increment();
+    public void failed(Failure failure) {
+        failures[failure.code().ordinal()].increment();
+        if (failure.overload() != null) {
+            overloads[failure.overload().ordinal()].increment();
+        }
     }
 
     public long get(Counter counter) {
@@ -32,6 +38,10 @@ public final class Counters {
 
     public long failures(Code code) {
         return failures[code.ordinal()].sum();
+    }
+
+    public long overloads(Overload reason) {
+        return overloads[reason.ordinal()].sum();
     }
 
     public void updated(String shard) {

@@ -16,6 +16,7 @@ import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.app.ReadBack;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.cluster.HeapShare;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Memory;
@@ -56,9 +57,6 @@ final class UpdateRun extends Run implements Update {
     /** Its block must cross a link in one batch. The default limit on allocation allows no more either. */
     private static final long MOST_LOGGED_BYTES = 64 << 20;
 
-    /** For the rows and answers that it decodes. A node runs one update at a time. */
-    private static final int HEAP_PERCENT = 20;
-
     private final Task task;
     private final Transaction transaction;
     private final KnownFields known;
@@ -89,7 +87,7 @@ final class UpdateRun extends Run implements Update {
         this.time = time;
         this.topology = settings.topology();
         this.limits = limits;
-        this.mostBuiltBytes = settings.heapBytes() / 100 * HEAP_PERCENT;
+        this.mostBuiltBytes = HeapShare.RUNNING_UPDATE.of(settings.heapBytes());
         // A replay's limit on values is so high that its own heap has no say.
         this.mostAddedBytes = Math.max(
                 settings.heapShareBytes(Limit.WRITE_HEAP_PERCENT),

@@ -1,13 +1,12 @@
 package dev.stillframe.core.updates.lead;
 
+import dev.stillframe.core.base.cluster.HeapShare;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.wire.HeapBytes;
 
 /** The bytes that a leader's waiting jobs hold. Each sender bounds its own, but a leader has many senders. */
 public final class Backlog {
-    private static final int HEAP_PERCENT = 5;
-    private static final long LEAST_SHARE_BYTES = 4 << 20;
 
     /** The number of jobs bounds these well enough, and large ones must not crowd them out. */
     static final long SMALL_BYTES = 4 << 10;
@@ -33,7 +32,7 @@ public final class Backlog {
 
     public Backlog(Settings settings, Memory memory) {
         this.memory = memory;
-        this.shareBytes = Math.max(LEAST_SHARE_BYTES, settings.heapBytes() / 100 * HEAP_PERCENT);
+        this.shareBytes = HeapShare.JOBS.of(settings.heapBytes());
     }
 
     /**

@@ -6,7 +6,7 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.state.Snapshot;
-import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.updates.block.ReceiptTable;
@@ -99,8 +99,7 @@ public final class KeyRoom {
     }
 
     private Refusal full(String shard) {
-        return new Refusal(
-                Code.OVERLOADED,
+        return Overload.IDEMPOTENCY_KEYS.refusal(
                 run.catalog().serviceNameOf(shard) + " holds too many idempotency keys in "
                         + Topology.groupName(settings.group()) + " ("
                         + settings.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT) + ")");

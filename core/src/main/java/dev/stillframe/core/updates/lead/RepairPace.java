@@ -3,7 +3,7 @@ package dev.stillframe.core.updates.lead;
 import dev.stillframe.core.group.consensus.Laggard;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.Ledger;
-import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Execution;
@@ -87,7 +87,7 @@ public final class RepairPace {
                         * (execution.transaction().addedBytes()
                                 + Objects.requireNonNull(execution.result()).size());
         if (creditBytes < (double) (CREDIT_MULTIPLE * bytes)) {
-            throw new Refusal(Code.OVERLOADED, known);
+            throw Overload.REPAIR.refusal(known);
         }
         creditBytes -= (double) bytes;
     }

@@ -13,6 +13,7 @@ import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.ledger.StateKeys.Space;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.Transaction;
 import dev.stillframe.core.updates.submit.Deployer;
@@ -62,7 +63,7 @@ public final class StateQuota {
     public static void checkCall(LeaderContext leading, BlockBuilder cut, UpdateAttempt.Ready ready) throws Refusal {
         if (!leading.backlog()
                 .mayCarry(Objects.requireNonNull(ready.execution().result()).size())) {
-            throw new Refusal(Code.OVERLOADED, "the leader has no memory for so long a reply now");
+            throw Overload.MEMORY.refusal("the leader has no memory for so long a reply now");
         }
         checkMemory(leading, cut, ready, passingBytes(cut, ready, true), CLIENT_RESERVE, 0);
         checkQueues(leading, cut, ready, Sender.CLIENT);
@@ -125,11 +126,9 @@ public final class StateQuota {
         if (!Memory.isSmall(jar.length)
                 && Jars.find(cut.run().state(), release) == null
                 && !isWithinReserve(leading, cut, HeapBytes.of(jar.length))) {
-            throw new Refusal(
-                    Code.OVERLOADED,
-                    group + " is at its memory limit ("
-                            + leading.node().limits().describe(Limit.STATE_HEAP_PERCENT)
-                            + "), and has no room to keep so large a jar");
+            throw Overload.DISK.refusal(group + " is at its memory limit ("
+                    + leading.node().limits().describe(Limit.STATE_HEAP_PERCENT)
+                    + "), and has no room to keep so large a jar");
         }
     }
 
@@ -223,8 +222,7 @@ public final class StateQuota {
         String setting = " (" + settings.limits().describe(Limit.STATE_HEAP_PERCENT) + ")";
         throw growth > limit
                 ? new Refusal(Code.OVER_BUDGET, "this update alone adds more than " + group + " may hold" + setting)
-                : new Refusal(
-                        Code.OVERLOADED,
+                : Overload.DISK.refusal(
                         group + " is at its memory limit" + setting + ", and takes no update that would grow it");
     }
 
@@ -242,8 +240,7 @@ public final class StateQuota {
                 settings.heapShareBytes(Limit.STATE_HEAP_PERCENT) / QUEUES_PART,
                 2 * settings.limits().get(Limit.QUEUED_MESSAGE_BYTES));
         if (cut.run().bytesBefore(Space.OUTGOING) > mostBytes) {
-            throw new Refusal(
-                    Code.OVERLOADED,
+            throw Overload.MESSAGE_QUEUE.refusal(
                     "the queues of " + Topology.groupName(settings.group()) + " are full, and the one from "
                             + channel.from() + " to " + channel.to() + " is long: its receiver is down or slow");
         }
@@ -258,8 +255,8 @@ public final class StateQuota {
                     "this update alone sends more than " + queue + " holds (" + limits.describe(limit) + ")");
         }
         if (Math.ceilDiv(queued + more, slack) > limits.get(limit)) {
-            throw new Refusal(
-                    Code.OVERLOADED, queue + " is full (" + limits.describe(limit) + "): its receiver is down or slow");
+            throw Overload.MESSAGE_QUEUE.refusal(
+                    queue + " is full (" + limits.describe(limit) + "): its receiver is down or slow");
         }
     }
 }

@@ -15,6 +15,7 @@ import dev.stillframe.core.reads.read.Inquiries;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Execution;
@@ -201,8 +202,8 @@ final class Try {
             if (memory.hasRoom(bytes)) {
                 memory.hold(bytes);
             } else {
-                refuse(new Failure(
-                        Code.OVERLOADED, "the leader has no room for what " + pathOf(task) + " has read and asks"));
+                refuse(Overload.MEMORY.failure(
+                        "the leader has no room for what " + pathOf(task) + " has read and asks"));
             }
         });
     }
@@ -326,7 +327,7 @@ final class Try {
     }
 
     private static Failure noRoomForAnswers(Task task) {
-        return new Failure(Code.OVERLOADED, "the leader has no room for the answers that " + pathOf(task) + " read");
+        return Overload.MEMORY.failure("the leader has no room for the answers that " + pathOf(task) + " read");
     }
 
     private static String pathOf(Task task) {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.mail;
 
+import dev.stillframe.core.base.cluster.HeapShare;
 import dev.stillframe.core.base.cluster.Settings;
 
 /**
@@ -7,15 +8,13 @@ import dev.stillframe.core.base.cluster.Settings;
  * belongs to whoever has the jobs.
  */
 final class InboxRoom {
-    private static final int HEAP_PERCENT = 3;
-    private static final long LEAST_SHARE_BYTES = 4 << 20;
 
     private final long shareBytes;
     private long bytes;
     private int holders;
 
     InboxRoom(Settings settings) {
-        this.shareBytes = Math.max(LEAST_SHARE_BYTES, settings.heapBytes() / 100 * HEAP_PERCENT);
+        this.shareBytes = HeapShare.INBOXES.of(settings.heapBytes());
     }
 
     long shareBytes() {

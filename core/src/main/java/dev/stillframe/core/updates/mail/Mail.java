@@ -21,7 +21,7 @@ import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.call.Answer;
-import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.node.Node;
@@ -142,8 +142,7 @@ public final class Mail {
 
     private Answer skip(BlockBuilder cut, String queue) throws Refusal {
         if (!StateQuota.admitsSkipped(leading, cut)) {
-            throw new Refusal(
-                    Code.OVERLOADED,
+            throw Overload.DISK.refusal(
                     Topology.groupName(node.group()) + " has no memory left to keep the messages that would fail: "
                             + "first drop failed messages, or delete rows");
         }

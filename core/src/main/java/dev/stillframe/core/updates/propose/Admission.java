@@ -1,7 +1,7 @@
 package dev.stillframe.core.updates.propose;
 
-import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.Job;
@@ -16,10 +16,10 @@ import java.util.Set;
  * that is new, and only after a last chance to prove cheaper than those ahead of it.
  */
 final class Admission {
-    static final Failure TOO_MANY = new Failure(Code.OVERLOADED, "the leader has more updates than it can run");
+    static final Failure TOO_MANY = Overload.UPDATE_QUEUE.failure("the leader has more updates than it can run");
 
-    private static final Failure TOO_MANY_WAIT = new Failure(
-            Code.OVERLOADED, "too many updates already wait for a slow group, a busy row or a paused shard");
+    private static final Failure TOO_MANY_WAIT = Overload.WAITING_CALLS.failure(
+            "too many updates already wait for a slow group, a busy row or a paused shard");
 
     /** When its last block had no room for this many, a saturated leader refuses updates, which would only grow late. */
     private static final int MOST_LEFT_OVER = 1_000;

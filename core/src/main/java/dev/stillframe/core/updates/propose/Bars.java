@@ -2,7 +2,7 @@ package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.node.Node;
@@ -72,8 +72,7 @@ final class Bars {
                         cut.findInherited(shard, bar.key(), found -> Bar.isInEveryShard(found) == everywhere) == null)
                 .toList();
         if (!open.isEmpty() && !hasRoom(cut.run().keyBytes(), (long) open.size() * Bar.BYTES)) {
-            throw new Refusal(
-                    Code.OVERLOADED,
+            throw Overload.IDEMPOTENCY_KEYS.refusal(
                     Topology.groupName(node.group()) + " holds too many idempotency keys to settle this call ("
                             + node.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT) + ")");
         }

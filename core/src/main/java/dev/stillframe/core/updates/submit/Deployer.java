@@ -15,6 +15,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.call.Json;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Tokens;
 import dev.stillframe.core.runtime.node.Node;
@@ -54,10 +55,8 @@ public final class Deployer {
     private record Reserved(ErasureReport erasures, long attempt, boolean runsAny, List<String> knownFields) {}
 
     public static Failure noMemoryFor(byte[] jar, String who) {
-        return new Failure(
-                Code.OVERLOADED,
-                who + " has no memory now to pass on a jar of " + (jar.length >> 10)
-                        + " KiB: try again, make the jar smaller, or give the nodes a larger heap");
+        return Overload.MEMORY.failure(who + " has no memory now to pass on a jar of " + (jar.length >> 10)
+                + " KiB: try again, make the jar smaller, or give the nodes a larger heap");
     }
 
     /**

@@ -12,7 +12,7 @@ import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.DecodingRoom;
 import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.runtime.call.Code;
-import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import java.util.HexFormat;
@@ -65,11 +65,9 @@ public record Parsed(String shard, int group, long code, byte[] argument) {
         return DecodingRoom.within(
                 (_, allBytes) -> allBytes <= mostBytes
                         ? null
-                        : new Failure(
-                                Code.OVERLOADED,
-                                "once decoded, the argument of "
-                                        + subjectOf(request).path() + " takes more than the " + (mostBytes >> 20)
-                                        + " MiB that a node's state leaves for large calls"),
+                        : Overload.MEMORY.failure("once decoded, the argument of "
+                                + subjectOf(request).path() + " takes more than the " + (mostBytes >> 20)
+                                + " MiB that a node's state leaves for large calls"),
                 parse);
     }
 

@@ -7,8 +7,8 @@ import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.work.Guard;
 import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.group.work.Subject;
-import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.node.Node;
@@ -95,8 +95,8 @@ final class Parser {
                 update.catalog = catalog;
                 try {
                     if (!jobs.quarantine().check(subject, catalog)) {
-                        throw new Refusal(
-                                Code.OVERLOADED, "another node is still busy with this call of " + subject.path());
+                        throw Overload.LONG_CALLS.refusal(
+                                "another node is still busy with this call of " + subject.path());
                     }
                     update.parsed = guard.run(
                             subject,

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.submit;
 
+import dev.stillframe.core.base.cluster.HeapShare;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -7,6 +8,7 @@ import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
@@ -24,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class Updates {
     private static final int LEAST_MOST_OPEN = 2048;
     private static final int HEAP_BYTES_PER_OPEN = 128 << 10;
-    private static final int MOST_OPEN_HEAP_PERCENT = 10;
 
     /** These are bounded by their number alone, so that large ones cannot crowd them out. */
     private static final int SMALL_ARGUMENT_BYTES = 1024;
@@ -211,8 +212,7 @@ public final class Updates {
         // Each update that waits holds a connection, of which a node has no more than it has room for updates.
         long share = mostOpen / 2 / node.topology().groupNumbers().size();
         if (submissions.count(group) >= share && submissions.isStalled(group)) {
-            throw new Refusal(
-                    Code.OVERLOADED,
+            throw Overload.WAITING_CALLS.refusal(
                     share + " updates already wait here for " + Topology.groupName(group) + ", which does not reply");
         }
     }
@@ -225,7 +225,7 @@ public final class Updates {
 
     private long mostBytes() {
         return Math.min(
-                node.settings().heapBytes() / 100 * MOST_OPEN_HEAP_PERCENT,
+                HeapShare.OPEN_UPDATES.of(node.settings().heapBytes()),
                 node.memory().largeBytes() / 3);
     }
 
@@ -247,7 +247,7 @@ public final class Updates {
 
     private static void refuseIf(boolean full) throws Refusal {
         if (full) {
-            throw new Refusal(Code.OVERLOADED, "this node has too many updates under way");
+            throw Overload.UPDATE_QUEUE.refusal("this node has too many updates under way");
         }
     }
 }

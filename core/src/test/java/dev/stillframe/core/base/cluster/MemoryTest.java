@@ -86,6 +86,19 @@ class MemoryTest {
         assertThat(memory.hasRoomForSmall(MIB)).isTrue();
     }
 
+    @Test
+    void smallBudgetsShareOneReserveAndKeepTheirOwnRoom() {
+        var ledger = new MemoryLedger();
+        Settings settings = lastOf(3, 40 * MIB);
+        Memory greedy = ledger.open(settings);
+        Memory neighbour = ledger.open(settings);
+        assertThat(greedy.reserve(Holder.JOBS, 16 * MIB)).isTrue();
+        assertThat(neighbour.hasRoom(16 * MIB)).isFalse();
+        assertThat(neighbour.hasRoomForSmall(MIB)).isTrue();
+        ledger.close(greedy);
+        assertThat(neighbour.hasRoom(16 * MIB)).isTrue();
+    }
+
     /** The last replica of a group logs the most between its checkpoints. */
     private static Settings lastOf(int replicas, long heapBytes) {
         return new Settings(

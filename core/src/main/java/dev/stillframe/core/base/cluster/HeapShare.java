@@ -1,0 +1,32 @@
+package dev.stillframe.core.base.cluster;
+
+/**
+ * The most that each use may take of a budget of heap, beside the shares that a {@link Limit} sets. They add up to more than
+ * the whole, since {@link Memory} also bounds their sum.
+ */
+public enum HeapShare {
+    /** What all reads hold. */
+    READS(20, 16),
+    /** The rows and answers that the one running update has decoded. */
+    RUNNING_UPDATE(20, 0),
+    /** Updates that a node has taken from its clients. */
+    OPEN_UPDATES(10, 0),
+    /** Updates that wait at a leader. */
+    JOBS(5, 4),
+    /** Messages that have reached a leader. */
+    INBOXES(3, 4),
+    /** Releases that are loaded, and that the newest state does not run. */
+    SPARE_CODE(5, 0);
+
+    private final int percent;
+    private final long leastBytes;
+
+    HeapShare(int percent, long leastMebibytes) {
+        this.percent = percent;
+        this.leastBytes = leastMebibytes << 20;
+    }
+
+    public long of(long budgetBytes) {
+        return Math.max(leastBytes, budgetBytes / 100 * percent);
+    }
+}
