@@ -19,7 +19,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "simulate",
         description = "Runs whole clusters under faults, each from one seed, and checks every promise.",
-        subcommands = SimulateOverloadCommand.class,
+        subcommands = {SimulateOverloadCommand.class, SimulateBystandersCommand.class},
         showDefaultValues = true)
 final class SimulateCommand implements Callable<Integer> {
     private static final int SEEDS_PER_PROGRESS_LINE = 5_000;
