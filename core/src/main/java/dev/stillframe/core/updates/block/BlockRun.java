@@ -23,6 +23,7 @@ import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.ledger.Tally;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Code;
@@ -234,7 +235,12 @@ public final class BlockRun {
 
     /** Runs an update on the state so far, and changes nothing. */
     public Execution execute(Task task, long time, Answers answers, Limits limits) {
-        return new UpdateRun(task, new Transaction(draft, ids), answers, time, settings, limits)
+        return execute(draft, task, time, answers, limits);
+    }
+
+    /** The same, through a view of that state. */
+    public Execution execute(Rows view, Task task, long time, Answers answers, Limits limits) {
+        return new UpdateRun(task, new Transaction(view, ids), answers, time, settings, limits)
                 .run()
                 .keyedBy(task.shardKeyHash());
     }
