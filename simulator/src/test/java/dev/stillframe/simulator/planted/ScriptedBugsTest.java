@@ -27,6 +27,7 @@ class ScriptedBugsTest {
                     FrameBugs.ALL,
                     GroupBugs.ALL,
                     HistoryBugs.ALL,
+                    JournalBugs.ALL,
                     LegacyBugs.ALL,
                     MessageBugs.ALL,
                     ReadBugs.ALL,

@@ -11,6 +11,7 @@ import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.log.Log;
+import dev.stillframe.core.group.log.LogWriter;
 import dev.stillframe.core.group.log.Vote;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.Worker;
@@ -132,7 +133,8 @@ final class FirstRelease {
         for (Machine machine : cluster.machines()) {
             long term = termOfGroup.applyAsLong(machine.group());
             try {
-                Log log = Log.open(machine.drive(), AT_ONCE, 0, 0, Long.MAX_VALUE, machine.node(), false);
+                Log log = Log.open(
+                        machine.drive(), LogWriter.single(AT_ONCE), 0, 0, Long.MAX_VALUE, machine.node(), false);
                 log.setVote(new Vote(term, Vote.NOBODY, false));
                 logs.get(machine.group()).forEach(payload -> log.append(term, payload));
                 while (log.durableIndex() < log.entries().lastIndex()) {

@@ -7,6 +7,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.log.Entries;
 import dev.stillframe.core.group.log.Log;
+import dev.stillframe.core.group.log.LogWriter;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import java.io.IOException;
@@ -65,7 +66,7 @@ public final class Raft {
         long salt = host.random().nextLong();
         Log log = Log.open(
                 host.disk(),
-                host.logWorker(),
+                LogWriter.single(host.logWorker()),
                 base.index(),
                 base.term(),
                 budget.segmentBytes(),

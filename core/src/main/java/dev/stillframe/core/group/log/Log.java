@@ -2,7 +2,6 @@ package dev.stillframe.core.group.log;
 
 import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.runtime.host.Disk;
-import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,8 +14,7 @@ public final class Log {
     private static final long MAX_WRITE_BYTES = 8 << 20;
 
     private final Owner owner = Owner.current();
-    private final Disk disk;
-    private final Worker worker;
+    private final LogWriter writer;
     private final long segmentBytes;
     private final Entries entries;
     private final Segments segments;
@@ -31,9 +29,8 @@ public final class Log {
 
     private boolean compacted;
 
-    private Log(Disk disk, Worker worker, long segmentBytes, Recovery recovered) {
-        this.disk = disk;
-        this.worker = worker;
+    private Log(LogWriter writer, long segmentBytes, Recovery recovered) {
+        this.writer = writer;
         this.segmentBytes = segmentBytes;
         this.entries = recovered.entries();
         this.segments = recovered.segments();
@@ -78,9 +75,9 @@ public final class Log {
      * @param alone whether the replica has its group's only vote
      */
     public static Log open(
-            Disk disk, Worker worker, long baseIndex, long baseTerm, long segmentBytes, long salt, boolean alone)
+            Disk disk, LogWriter writer, long baseIndex, long baseTerm, long segmentBytes, long salt, boolean alone)
             throws IOException {
-        return new Log(disk, worker, segmentBytes, Recovery.run(disk, baseIndex, baseTerm, salt, alone));
+        return new Log(writer, segmentBytes, Recovery.run(disk, writer, baseIndex, baseTerm, salt, alone));
     }
 
     public Entries entries() {
@@ -157,27 +154,11 @@ public final class Log {
         writing = true;
         writingIndex = slice.lastIndex();
         compacted = false;
-        worker.submit(
-                () -> {
-                    if (writeVote) {
-                        VoteFile.write(disk, newVote);
-                    }
-                    if (slice.size() > 0) {
-                        segments.append(slice, segmentBytes);
-                        if (alone) {
-                            segments.syncEnd();
-                        }
-                    }
-                    if (dropThrough >= 0) {
-                        segments.dropThrough(dropThrough);
-                    }
-                    return newVote;
-                },
-                written -> {
-                    writing = false;
-                    durableVote = written;
-                    durableIndex = writingIndex;
-                    done.run();
-                });
+        writer.add(new LogWrite(segments, writeVote ? newVote : null, slice, segmentBytes, alone, dropThrough, () -> {
+            writing = false;
+            durableVote = newVote;
+            durableIndex = writingIndex;
+            done.run();
+        }));
     }
 }

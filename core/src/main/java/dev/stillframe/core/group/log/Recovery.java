@@ -11,7 +11,8 @@ import org.slf4j.LoggerFactory;
 
 /** What a start makes of the disk. If anything that was synced and is still needed has gone, the vote says blank. But a replica that is alone refuses to start, and leaves its files as they are: it has nobody to catch up from. */
 record Recovery(Vote vote, Entries entries, Segments segments) {
-    static Recovery run(Disk disk, long baseIndex, long baseTerm, long salt, boolean alone) throws IOException {
+    static Recovery run(Disk disk, LogWriter writer, long baseIndex, long baseTerm, long salt, boolean alone)
+            throws IOException {
         disk.syncFolder();
         VoteFile.spendFirst(disk);
         Optional<Vote> stored = VoteFile.read(disk);
@@ -27,6 +28,10 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
             whole = replayed.isPresent() && run.getLast().end() == End.OPEN;
         }
         whole &= LogEnd.read(disk).map(end -> end.isReachedBy(found)).orElse(true);
+        whole &= !JournalMark.isOn(disk)
+                || JournalMark.read(disk)
+                        .filter(mark -> writer.isRun(mark.run()))
+                        .isPresent();
         if (!entries.holds(baseIndex, baseTerm)) {
             entries.reset(baseIndex, baseTerm);
         }
@@ -57,10 +62,11 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
         Segments segments = resumes && found.getFirst().number() != Segments.FIRST
                 ? Segments.resume(disk, salt, found)
                 : Segments.rewrite(disk, salt, entries, whole);
+        JournalMark.remove(disk);
         return new Recovery(vote, entries, segments);
     }
 
-    private static List<Contents> readSegments(Disk disk) throws IOException {
+    static List<Contents> readSegments(Disk disk) throws IOException {
         List<Contents> found = new ArrayList<>();
         for (long number : Segment.list(disk)) {
             found.add(Segment.read(disk, number));
@@ -80,7 +86,7 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
                 && last.number() == before.number() + 1;
     }
 
-    private static List<List<Contents>> unbrokenRuns(List<Contents> found) {
+    static List<List<Contents>> unbrokenRuns(List<Contents> found) {
         List<List<Contents>> runs = new ArrayList<>();
         for (Contents each : found) {
             if (runs.isEmpty() || !leadsTo(runs.getLast().getLast(), each)) {
@@ -95,9 +101,12 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
         return before.end() == End.CONTINUED && next.number() == before.number() + 1;
     }
 
+    static List<Slice> slicesOf(List<Contents> segments) {
+        return segments.stream().flatMap(each -> each.slices().stream()).toList();
+    }
+
     private static Optional<Entries> replay(List<Contents> run) {
-        List<Slice> slices =
-                run.stream().flatMap(each -> each.slices().stream()).toList();
+        List<Slice> slices = slicesOf(run);
         Entries entries = new Entries();
         for (Slice slice : slices) {
             if (entries.holds(slice.previousIndex(), slice.previousTerm())) {

@@ -9,12 +9,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * One file of the log: an envelope, then batches, then zeros. A batch holds a slice, or is empty to say that the log
- * goes on in the next segment. Each batch is synced before the next is written, so only the last can be torn.
+ * goes on in the next segment. Each batch is durable, here or in the node's {@link Journal}, before the next is written, so only the last can be torn.
  */
 final class Segment implements Closeable {
     private static final String PREFIX = "log-";
@@ -104,13 +105,40 @@ final class Segment implements Closeable {
     }
 
     void append(Slice slice) throws IOException {
-        Encoder batch = newBatch();
-        slice.write(batch);
+        write(batchOf(slice));
+        sync();
+    }
+
+    Placed appendUnsynced(Slice slice, long log, long number) throws IOException {
+        int position = Math.toIntExact(size);
+        Encoder batch = batchOf(slice);
         write(batch);
+        return new Placed(log, number, salt, position, Arrays.copyOf(batch.buffer(), (int) (size - position)));
     }
 
     void markContinued() throws IOException {
         write(newBatch());
+        sync();
+    }
+
+    void sync() throws IOException {
+        file.sync();
+    }
+
+    /** Makes these batches of a segment durable in it, and puts back those that it has lost. */
+    static void mend(Disk disk, long number, List<Placed> batches) throws IOException {
+        if (batches.isEmpty()) {
+            return;
+        }
+        byte[] bytes = Envelope.readFile(disk, name(number));
+        int end = batches.getLast().position() + batches.getLast().batch().length;
+        bytes = Arrays.copyOf(bytes, Math.max(bytes.length, end));
+        for (Placed each : batches) {
+            if (!isBatch(bytes, each.position(), each.salt())) {
+                System.arraycopy(each.batch(), 0, bytes, each.position(), each.batch().length);
+            }
+        }
+        Envelope.replace(disk, DRAFT, name(number), bytes, bytes.length);
     }
 
     @Override
@@ -120,6 +148,12 @@ final class Segment implements Closeable {
 
     private static Encoder newBatch() {
         return new Encoder(512).raw(new byte[HEADER_BYTES]);
+    }
+
+    private static Encoder batchOf(Slice slice) {
+        Encoder batch = newBatch();
+        slice.write(batch);
+        return batch;
     }
 
     private void write(Encoder batch) throws IOException {
@@ -135,7 +169,6 @@ final class Segment implements Closeable {
             batch.raw(new byte[(int) Math.min(end, MAX_PADDING_BYTES)]);
         }
         file.write(size, batch.buffer(), 0, batch.size());
-        file.sync();
         allocated = Math.max(allocated, size + batch.size());
         size = end;
     }

@@ -6,7 +6,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -32,6 +31,10 @@ final class Segments implements Closeable {
 
     private final DiskFile end;
     private boolean endIsListed;
+
+    /** Its name in the node's journal, or 0 while it has not relied on that. */
+    private long markedAs;
+
     private Segment newest;
     private long newestNumber;
 
@@ -94,8 +97,42 @@ final class Segments implements Closeable {
         }
     }
 
+    Disk disk() {
+        return disk;
+    }
+
     /** Makes a slice durable, in a new segment if the newest has reached {@code segmentBytes}. */
     void append(Slice slice, long segmentBytes) throws IOException {
+        makeRoom(slice, segmentBytes);
+        newest.append(slice);
+    }
+
+    boolean isMarked() {
+        return markedAs != 0;
+    }
+
+    /** Comes before the first slice that only the journal makes durable. */
+    void mark(JournalMark mark) throws IOException {
+        mark.write(disk);
+        markedAs = mark.log();
+    }
+
+    Placed appendUnsynced(Slice slice, long segmentBytes) throws IOException {
+        makeRoom(slice, segmentBytes);
+        return newest.appendUnsynced(slice, markedAs, newestNumber);
+    }
+
+    /** Each segment before the newest was synced when it was left. */
+    void sync() throws IOException {
+        newest.sync();
+    }
+
+    /** Call this only when every slice is durable. */
+    void noteEnd() throws IOException {
+        newest.end(newestNumber).write(end);
+    }
+
+    private void makeRoom(Slice slice, long segmentBytes) throws IOException {
         if (newest.size() >= segmentBytes) {
             Segment next = Segment.create(disk, newestNumber + 1, salt);
             newest.markContinued();
@@ -103,9 +140,16 @@ final class Segments implements Closeable {
             newest = next;
             newestNumber++;
         }
-        newest.append(slice);
-        newest.end(newestNumber).write(end);
         starts.putIfAbsent(newestNumber, slice.previousIndex());
+    }
+
+    /** The index that the newest segment's first slice follows. */
+    long newestStart() {
+        return starts.lastEntry().getValue();
+    }
+
+    boolean canDropThrough(long index) {
+        return starts.size() > 1 && starts.higherEntry(starts.firstKey()).getValue() <= index;
     }
 
     /** Deletes the segments that are not needed for the entries after {@code index}. */
@@ -115,14 +159,8 @@ final class Segments implements Closeable {
                 disk.delete(name);
             }
         }
-        while (starts.size() > 1) {
-            long oldest = starts.firstKey();
-            Map.Entry<Long, Long> next = starts.higherEntry(oldest);
-            if (next.getValue() > index) {
-                return;
-            }
-            starts.remove(oldest);
-            delete(oldest);
+        while (canDropThrough(index)) {
+            delete(starts.pollFirstEntry().getKey());
         }
     }
 

@@ -395,7 +395,7 @@ class LogTest {
                 });
             }
         };
-        return Log.open(from, worker, baseIndex, baseTerm, SEGMENT_BYTES, 42, alone);
+        return Log.open(from, LogWriter.single(worker), baseIndex, baseTerm, SEGMENT_BYTES, 42, alone);
     }
 
     /** Writes each entry in a batch of its own. */

@@ -1,0 +1,58 @@
+package dev.stillframe.core.group.log;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one log has to write in a round.
+ *
+ * @param vote null if the one on disk stands
+ * @param alone whether the replica has its group's only vote
+ * @param dropThrough negative if no segment is to go
+ * @param done runs on the replica's thread, once all of it is durable
+ */
+record LogWrite(
+        Segments segments,
+        @Nullable Vote vote,
+        Slice slice,
+        long segmentBytes,
+        boolean alone,
+        long dropThrough,
+        Runnable done) {
+    /** Beyond this, writing a slice twice costs more than a sync of its own. */
+    private static final long MOST_SHARED_BYTES = 128 << 10;
+
+    /** A log with no copy elsewhere never depends on a file outside its folder. */
+    boolean mayShareSync() {
+        long bytes = 0;
+        for (byte[] payload : slice.payloads()) {
+            bytes += payload.length;
+        }
+        return !alone && slice.size() > 0 && bytes <= MOST_SHARED_BYTES;
+    }
+
+    /** The vote is durable before the entries are written. With a journal, those are durable only at its next sync. */
+    void begin(@Nullable Journal journal) throws IOException {
+        if (vote != null) {
+            VoteFile.write(segments.disk(), vote);
+        }
+        if (journal != null) {
+            journal.append(segments, slice, segmentBytes);
+        } else if (slice.size() > 0) {
+            segments.append(slice, segmentBytes);
+        }
+    }
+
+    /** Follows once the entries are durable. */
+    void finish() throws IOException {
+        if (slice.size() > 0) {
+            segments.noteEnd();
+            if (alone) {
+                segments.syncEnd();
+            }
+        }
+        if (dropThrough >= 0) {
+            segments.dropThrough(dropThrough);
+        }
+    }
+}

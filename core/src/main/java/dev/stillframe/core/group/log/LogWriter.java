@@ -1,0 +1,91 @@
+package dev.stillframe.core.group.log;
+
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.Worker;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the logs of one node, in rounds. A round takes every write that has gathered, and its {@link Journal} makes them durable
+ * with one sync. Owned by the replicas' thread.
+ */
+public final class LogWriter {
+    private final Worker worker;
+    private final @Nullable Journal journal;
+    private List<LogWrite> gathered = new ArrayList<>();
+    private boolean writing;
+
+    private LogWriter(Worker worker, @Nullable Journal journal) {
+        this.worker = worker;
+        this.journal = journal;
+    }
+
+    /** For a node with one log. Each write starts at once. */
+    public static LogWriter single(Worker worker) {
+        return new LogWriter(worker, null);
+    }
+
+    /**
+     * For a node that may hold several replicas. Writes start at {@link #flush}. It blocks, and comes before any of their logs is opened.
+     *
+     * @param own the node's own folder, which is no replica's
+     * @param replicas the folders of all the replicas that it holds. One that is left out, and is opened later, may start blank
+     * @param run a random number, new at each start
+     * @param segmentBytes the size of the journal's files
+     */
+    public static LogWriter shared(
+            Worker worker, Disk own, Collection<? extends Disk> replicas, long run, long segmentBytes)
+            throws IOException {
+        settle(own, replicas);
+        return new LogWriter(worker, Journal.begin(own, run, segmentBytes));
+    }
+
+    /** Makes each folder of a stopped node's replicas whole by itself, so that it can be read or moved. It blocks. */
+    public static void settle(Disk own, Collection<? extends Disk> replicas) throws IOException {
+        JournalReplay.run(own, replicas);
+    }
+
+    /** Starts a round, unless one is under way or nothing has gathered. Call it at the end of each turn. */
+    public void flush() {
+        if (writing || gathered.isEmpty()) {
+            return;
+        }
+        List<LogWrite> round = gathered;
+        gathered = new ArrayList<>();
+        writing = true;
+        worker.submit(() -> write(round), written -> {
+            writing = false;
+            written.forEach(write -> write.done().run());
+        });
+    }
+
+    void add(LogWrite write) {
+        gathered.add(write);
+        if (journal == null) {
+            flush();
+        }
+    }
+
+    /** Whether that is the journal of this very process, whose writes are all still there to be read. */
+    boolean isRun(long run) {
+        return journal != null && journal.run() == run;
+    }
+
+    private List<LogWrite> write(List<LogWrite> round) throws IOException {
+        boolean shares = round.size() > 1
+                && round.stream().filter(LogWrite::mayShareSync).count() > 1;
+        for (LogWrite write : round) {
+            write.begin(shares && write.mayShareSync() ? journal : null);
+        }
+        if (journal != null) {
+            journal.sync();
+        }
+        for (LogWrite write : round) {
+            write.finish();
+        }
+        return round;
+    }
+}

@@ -1,0 +1,207 @@
+package dev.stillframe.core.group.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.FallibleDisk;
+import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.core.runtime.host.Worker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class JournalTest {
+    private static final int SEEDS = Integer.getInteger("seeds", 200);
+    private static final Worker AT_ONCE = new Worker() {
+        @Override
+        public <T> void submit(Job<T> job, Consumer<T> done) {
+            try {
+                done.accept(job.run());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    };
+
+    @Test
+    void noConfirmedEntryIsLostAtAFullDiskAKillOrALossOfPower() throws IOException {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var node = new Machine(seed, 4);
+            for (int life = 0; life < 8; life++) {
+                node.stepsLeft = node.random.nextInt(life % 2 == 0 ? 900 : 80);
+                try {
+                    node.start();
+                    node.work(Integer.MAX_VALUE);
+                } catch (FusedDisk.Blown | UncheckedIOException _) {
+                    if (node.random.nextInt(4) > 0) {
+                        node.losePower();
+                    }
+                }
+            }
+            node.stepsLeft = Long.MAX_VALUE;
+            node.start();
+            assertThat(node.replicas).as("seed %d", seed).allMatch(each -> each.isWhole() && !each.isBlank());
+        }
+    }
+
+    @Test
+    void aReplicaWhoseJournalIsLostStartsBlankAndStaysSo() throws IOException {
+        var node = busyUntilPowerFails(1);
+        for (String name : node.own.list()) {
+            node.own.delete(name);
+        }
+        node.start();
+        node.start();
+        assertThat(node.replicas).allMatch(Held::isBlank);
+    }
+
+    @Test
+    void damageBeforeTheLastRoundLosesNothingUnnoticed() throws IOException {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var node = busyUntilPowerFails(seed);
+            List<Long> files = Segment.list(node.own);
+            String oldest = Segment.name(files.getFirst());
+            if (seed % 2 == 0) {
+                node.own.delete(oldest);
+            } else if (files.size() > 1
+                    || Segment.read(node.own, files.getFirst()).slices().size() > 1) {
+                node.own.open(oldest).write(Envelope.BYTES, new byte[16], 0, 16);
+            }
+            node.start();
+            assertThat(node.replicas).as("seed %d", seed).allMatch(each -> each.isWhole() || each.isBlank());
+        }
+    }
+
+    @Test
+    void aReplicaCanBeOpenedAgainWhileItsNodeRuns() throws IOException {
+        var node = new Machine(1, 4);
+        node.start();
+        node.work(20);
+        node.open(node.replicas.getFirst());
+        node.work(5);
+        node.losePower();
+        node.start();
+        assertThat(node.replicas).allMatch(each -> each.isWhole() && !each.isBlank());
+    }
+
+    @Test
+    void twelveLogsTakeLittleMoreThanOneSyncARoundAndTheJournalStaysShort() throws IOException {
+        var node = new Machine(1, 12);
+        node.segmentBytes = 64 << 10;
+        node.start();
+        node.syncs = 0;
+        node.work(2_000);
+        assertThat(node.syncs).isBetween(1_900L, 2_400L);
+        assertThat(Segment.list(node.own)).hasSizeLessThanOrEqualTo(2);
+    }
+
+    private static Machine busyUntilPowerFails(int seed) throws IOException {
+        var node = new Machine(seed, 4);
+        node.start();
+        node.work(node.random.nextInt(20, 60));
+        node.losePower();
+        return node;
+    }
+
+    private static final class Held {
+        final MemoryDisk disk = new MemoryDisk();
+        final List<byte[]> confirmed = new ArrayList<>();
+        Log log;
+
+        boolean isBlank() {
+            return log.vote().blank();
+        }
+
+        boolean isWhole() {
+            return log.entries().lastIndex() >= confirmed.size()
+                    && LongStream.rangeClosed(1, confirmed.size())
+                            .allMatch(index ->
+                                    Arrays.equals(log.entries().payload(index), confirmed.get((int) index - 1)));
+        }
+
+        void confirm() {
+            while (confirmed.size() < log.durableIndex()) {
+                confirmed.add(log.entries().payload(confirmed.size() + 1L));
+            }
+        }
+    }
+
+    private static final class Machine {
+        final SplittableRandom random;
+        final MemoryDisk own = new MemoryDisk();
+        final List<Held> replicas;
+        long segmentBytes = 600;
+        long stepsLeft = Long.MAX_VALUE;
+        long syncs;
+        LogWriter writer;
+
+        Machine(int seed, int count) throws IOException {
+            random = new SplittableRandom(seed);
+            replicas = Stream.generate(Held::new).limit(count).toList();
+            for (Held each : replicas) {
+                Log.format(each.disk, 0, 0);
+            }
+        }
+
+        void start() throws IOException {
+            List<Disk> disks = replicas.stream().map(each -> fused(each.disk)).toList();
+            writer = LogWriter.shared(AT_ONCE, fused(own), disks, random.nextLong(), segmentBytes);
+            for (Held each : replicas) {
+                open(each);
+            }
+        }
+
+        void open(Held replica) throws IOException {
+            replica.log = Log.open(fused(replica.disk), writer, 0, 0, segmentBytes, random.nextLong(), false);
+            replica.confirm();
+        }
+
+        void work(int rounds) {
+            for (int round = 0; round < rounds; round++) {
+                for (Held each : replicas) {
+                    if (random.nextInt(4) > 0) {
+                        byte[] payload = new byte[random.nextInt(8, 40)];
+                        random.nextBytes(payload);
+                        each.log.append(0, payload);
+                        each.log.flush(false, each::confirm);
+                    }
+                }
+                writer.flush();
+            }
+        }
+
+        void losePower() {
+            own.crash(random);
+            replicas.forEach(each -> each.disk.crash(random));
+        }
+
+        private Disk fused(Disk disk) {
+            return new FallibleDisk() {
+                @Override
+                protected Disk disk() {
+                    return disk;
+                }
+
+                @Override
+                protected void beforeChange() throws IOException {
+                    if (stepsLeft-- <= 0) {
+                        throw new FusedDisk.Blown();
+                    }
+                }
+
+                @Override
+                protected void beforeSync(boolean ofFile) throws IOException {
+                    beforeChange();
+                    syncs += ofFile ? 1 : 0;
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** The scripted bugs in the one sync for all of a node's logs. */
+final class JournalBugs {
+    private static final String CRASHES = "noConfirmedEntryIsLostAtAFullDiskAKillOrALossOfPower";
+
+    static final List<ScriptedBug> ALL = List.of(
+            bug(
+                    "a file goes before its logs are synced",
+                    "Journal",
+                    "pollFirstEntry().getKey().sync()",
+                    "pollFirstEntry()",
+                    CRASHES),
+            bug("a log is not marked", "Segments", "mark.write(disk);", "", CRASHES),
+            bug("a replay mixes the logs", "JournalReplay", "each.log() == mark.log()", "true", CRASHES),
+            bug(
+                    "a lost journal is not noticed",
+                    "Recovery",
+                    "!JournalMark.isOn(disk)",
+                    "true",
+                    "aReplicaWhoseJournalIsLostStartsBlankAndStaysSo"),
+            bug(
+                    "a lost first file is not noticed",
+                    "JournalReplay",
+                    "rounds.getFirst().previousIndex() <=",
+                    "0 <=",
+                    "damageBeforeTheLastRoundLosesNothingUnnoticed"));
+
+    private JournalBugs() {}
+
+    private static ScriptedBug bug(String name, String file, String right, String wrong, String method) {
+        return new ScriptedBug(
+                new PlantedBug("Journal: " + name, "group/log/" + file + ".java", right, wrong),
+                "dev.stillframe.core.group.log.JournalTest",
+                method);
+    }
+}
