@@ -3,10 +3,19 @@ package dev.stillframe.core.base.cluster;
 /**
  * What one node number stands for. A number is never given out again, so a seat that is given up stays in the list.
  *
+ * <p>A seat is a process of its own, unless it is a replica that a shared node holds. A shared node has a seat too, with no
+ * group, so that it outlasts any of its replicas.
+ *
  * @param group its group, or {@link Topology#NO_GROUP} for a node with no vote
- * @param index its replica number, or else its number among the nodes with no vote
+ * @param index its replica number, or else its number among the readers apart, or among the shared nodes
+ * @param holder the number of the shared node that holds it, or else {@link #ALONE} or {@link #SHARED}
  */
-public record Seat(int group, int index, Kind kind) {
+public record Seat(int group, int index, Kind kind, int holder) {
+    /** For a seat that has a process to itself. */
+    public static final int ALONE = -1;
+    /** For a shared node's own seat. */
+    public static final int SHARED = -2;
+
     public enum Kind {
         PLAIN,
         READER,
@@ -14,11 +23,24 @@ public record Seat(int group, int index, Kind kind) {
     }
 
     public static Seat replica(int group, int replica) {
-        return new Seat(group, replica, Kind.PLAIN);
+        return new Seat(group, replica, Kind.PLAIN, ALONE);
     }
 
     public static Seat apart(int index) {
-        return new Seat(Topology.NO_GROUP, index, Kind.READER);
+        return new Seat(Topology.NO_GROUP, index, Kind.READER, ALONE);
+    }
+
+    /** A node that may hold replicas. It is no reader until it is given the role. */
+    public static Seat shared(int index) {
+        return new Seat(Topology.NO_GROUP, index, Kind.PLAIN, SHARED);
+    }
+
+    public boolean isShared() {
+        return holder == SHARED;
+    }
+
+    public boolean isHeld() {
+        return holder >= 0;
     }
 
     public boolean hasGroup() {
@@ -26,10 +48,15 @@ public record Seat(int group, int index, Kind kind) {
     }
 
     public Seat as(Kind changed) {
-        return new Seat(group, index, changed);
+        return new Seat(group, index, changed, holder);
+    }
+
+    /** {@code node} may be {@link #ALONE}. */
+    public Seat heldBy(int node) {
+        return new Seat(group, index, kind, node);
     }
 
     public String name() {
-        return hasGroup() ? Topology.groupName(group) + "-r" + index : "reader-" + index;
+        return hasGroup() ? Topology.groupName(group) + "-r" + index : (isShared() ? "node-" : "reader-") + index;
     }
 }

@@ -2,9 +2,12 @@ package dev.stillframe.core.base.cluster;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -17,6 +20,12 @@ public final class Topology {
     public static final int MOST_GROUPS = 1_000;
     public static final int MOST_REPLICAS = 15;
 
+    /**
+     * Groups that one node leads share each tick's sends and syncs. With more than this its thread would be their bottleneck,
+     * so the next node leads the next ones.
+     */
+    private static final int MOST_LED_TOGETHER = 12;
+
     private final long epoch;
     private final int foundingGroups;
     private final int replicas;
@@ -26,6 +35,9 @@ public final class Topology {
     private final List<Integer> groupNumbers;
     private final List<Integer> nodeNumbers;
     private final List<Integer> readers;
+    private final List<Integer> processes;
+    private final Map<Integer, List<Integer>> heldByNode;
+    private final int[] usualLeaders;
 
     /** A new cluster with no readers. */
     public Topology(int groups, int replicas) {
@@ -50,6 +62,40 @@ public final class Topology {
             require(Arrays.stream(nodesByGroup[group]).allMatch(this::hasNode), groupName(group) + " lacks a replica");
         }
         require(voting <= replicas, "more replicas vote than there are");
+        this.processes = numbers(seats.size(), node -> hasNode(node) && !isHeld(node));
+        this.heldByNode = nodeNumbers.stream()
+                .filter(this::isHeld)
+                .collect(Collectors.groupingBy(this::holderOf, Collectors.toUnmodifiableList()));
+        heldByNode.forEach(this::requireMayHold);
+        this.usualLeaders = usualLeaders();
+    }
+
+    private void requireMayHold(int holder, List<Integer> held) {
+        require(
+                hasNode(holder) && isShared(holder),
+                nodeName(held.getFirst()) + " is held by no shared node of this cluster");
+        var groups = new BitSet();
+        for (int node : held) {
+            require(!isReader(node), nodeName(node) + " cannot be a reader, but " + nodeName(holder) + " can");
+            require(
+                    !groups.get(groupOf(node)),
+                    nodeName(holder) + " holds two replicas of " + groupName(groupOf(node)));
+            groups.set(groupOf(node));
+        }
+    }
+
+    /** Removed groups count too, so that a removal moves no other group's lead. */
+    private int[] usualLeaders() {
+        int[] usual = new int[groupBound()];
+        int[] firstReplicasHeld = new int[seats.size()];
+        for (Seat seat : seats) {
+            if (seat.hasGroup() && seat.index() == 0) {
+                require(seat.holder() < seats.size(), seat.name() + " is held by no node of this cluster");
+                usual[seat.group()] =
+                        seat.isHeld() ? firstReplicasHeld[seat.holder()]++ / MOST_LED_TOGETHER : seat.group();
+            }
+        }
+        return usual;
     }
 
     private static List<Seat> seatsOf(int groups, int replicas) {
@@ -79,8 +125,29 @@ public final class Topology {
     /** The same epoch, with more readers that have no vote. */
     public Topology withReadersApart(int count) {
         List<Seat> changed = new ArrayList<>(seats);
-        int first = (int) seats.stream().filter(seat -> !seat.hasGroup()).count();
+        int first = (int) seats.stream()
+                .filter(seat -> !seat.hasGroup() && !seat.isShared())
+                .count();
         IntStream.range(first, first + count).mapToObj(Seat::apart).forEach(changed::add);
+        return new Topology(epoch, foundingGroups, replicas, voting, changed);
+    }
+
+    /**
+     * The same epoch, with all replicas on this many new shared nodes. Those form sets of one for each replica number, and the
+     * groups take the sets in turn. A replica that is a reader passes the role to its node.
+     */
+    public Topology onSharedNodes(int count) {
+        require(count > 0 && count % replicas == 0, "shared nodes come in sets of " + replicas);
+        List<Seat> changed = new ArrayList<>(seats);
+        int first = (int) seats.stream().filter(Seat::isShared).count();
+        IntStream.range(first, first + count).mapToObj(Seat::shared).forEach(changed::add);
+        for (int node : nodeNumbers.stream().filter(this::isVoter).toList()) {
+            int holder = nodes() + (groupOf(node) * replicas + replicaOf(node)) % count;
+            changed.set(node, seats.get(node).as(Seat.Kind.PLAIN).heldBy(holder));
+            if (isReader(node)) {
+                changed.set(holder, changed.get(holder).as(Seat.Kind.READER));
+            }
+        }
         return new Topology(epoch, foundingGroups, replicas, voting, changed);
     }
 
@@ -171,6 +238,37 @@ public final class Topology {
         return seats.get(node).kind() == Seat.Kind.READER;
     }
 
+    /** Whether it is a reader, or is held by one, whose cores are for reads. */
+    public boolean isOnReader(int node) {
+        return isReader(holderOf(node));
+    }
+
+    /** Whether it is a node that may hold replicas. */
+    public boolean isShared(int node) {
+        return seats.get(node).isShared();
+    }
+
+    /** Whether it is a replica inside a shared node. */
+    public boolean isHeld(int node) {
+        return seats.get(node).isHeld();
+    }
+
+    /** The process that a seat is in: the shared node that holds it, or else itself. Seats in one process fail together. */
+    public int holderOf(int node) {
+        Seat seat = seats.get(node);
+        return seat.isHeld() ? seat.holder() : node;
+    }
+
+    /** The replicas that a node holds, in rising order. Only a shared node has any. */
+    public List<Integer> heldBy(int node) {
+        return heldByNode.getOrDefault(node, List.of());
+    }
+
+    /** The seats that are processes, with an address and a folder: all but those that are held. */
+    public List<Integer> processes() {
+        return processes;
+    }
+
     /** Readers of both kinds, in rising order. */
     public List<Integer> readers() {
         return readers;
@@ -211,9 +309,9 @@ public final class Topology {
 
     /** The replica that leads a group whenever it can. It is no reader, unless all that vote are. */
     public int preferredLeader(int group) {
-        int usual = group % replicas % voting;
+        int usual = (hasGroup(group) ? usualLeaders[group] : group) % replicas % voting;
         for (int step = 0; step < voting && hasGroup(group); step++) {
-            if (!isReader(node(group, (usual + step) % voting))) {
+            if (!isOnReader(node(group, (usual + step) % voting))) {
                 return (usual + step) % voting;
             }
         }

@@ -16,7 +16,7 @@ final class Succession {
         this.topology = topology;
         this.preferred = topology.preferredLeader(group);
         for (int replica = 0; topology.hasGroup(group) && replica < readers.length; replica++) {
-            readers[replica] = topology.isReader(topology.node(group, replica));
+            readers[replica] = topology.isOnReader(topology.node(group, replica));
         }
         for (int replica = 0; replica < ranks.length; replica++) {
             for (int other = 0; other < topology.voting(); other++) {

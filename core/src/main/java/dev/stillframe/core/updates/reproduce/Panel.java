@@ -201,7 +201,7 @@ public final class Panel {
 
     /** A reader's cores are for reads, and every reply in the cluster would wait for them. */
     private boolean isReader(int replica) {
-        return node.topology().isReader(node.sibling(replica));
+        return node.topology().isOnReader(node.sibling(replica));
     }
 
     private long patienceMicros(Proposal proposal) {
