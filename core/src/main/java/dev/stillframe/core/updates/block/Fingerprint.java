@@ -21,7 +21,7 @@ public record Fingerprint(String caller, String method, long salt, long typed, l
     /** That of a call with no idempotency key. */
     static final Fingerprint NONE = unsalted(0, 0);
 
-    private static final int HASH_BITS = 48;
+    static final int HASH_BITS = 48;
 
     public static Fingerprint unsalted(long typed, long understood) {
         return new Fingerprint("", "", UNSALTED, typed, understood);

@@ -64,15 +64,31 @@ final class Fingerprints {
             if (salt == Fingerprint.UNSALTED) {
                 return new Call(Fingerprint.unsalted(in.i32(), in.i32()), OptionalLong.empty());
             }
-            int number = in.below(known.size() + 1);
-            if (number == known.size()) {
-                known.add(new Kind(in.string(), in.string(), in.bool()));
-            }
-            Kind kind = known.get(number);
+            Kind kind = readKind(in);
             return new Call(
                     new Fingerprint(
                             kind.caller(), kind.method(), salt, Fingerprint.readHash(in), Fingerprint.readHash(in)),
                     kind.hasShardKey() ? OptionalLong.of(in.varint()) : OptionalLong.empty());
+        }
+
+        void skip(Decoder in) {
+            if (salt == Fingerprint.UNSALTED) {
+                var _ = read(in);
+                return;
+            }
+            Kind kind = readKind(in);
+            var _ = in.skip(2 * Fingerprint.HASH_BITS / Byte.SIZE);
+            if (kind.hasShardKey()) {
+                var _ = in.varint();
+            }
+        }
+
+        private Kind readKind(Decoder in) {
+            int number = in.below(known.size() + 1);
+            if (number == known.size()) {
+                known.add(new Kind(in.string(), in.string(), in.bool()));
+            }
+            return known.get(number);
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.stillframe.core.updates.block;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -82,11 +83,16 @@ public final class ReceiptBatch {
 
     static @Nullable Receipt find(byte[] bundle, boolean keyed, ReceiptId id) {
         Decoder in = ids(bundle);
-        int index = -1;
-        for (int i = 0, count = in.count(); i < count; i++) {
-            index = ReceiptId.read(in).equals(id) ? i : index;
+        int count = in.count();
+        int first = in.skip(count * ReceiptId.BYTES);
+        ByteBuffer bytes = ByteBuffer.wrap(bundle);
+        for (int index = count - 1; index >= 0; index--) {
+            int at = first + index * ReceiptId.BYTES;
+            if (bytes.getLong(at) == id.high() && bytes.getInt(at + Long.BYTES) == id.low()) {
+                return receipts(in, saltOf(bundle), keyed, index, 1).getFirst();
+            }
         }
-        return index < 0 ? null : receipts(in, saltOf(bundle), keyed, index + 1).getLast();
+        return null;
     }
 
     static boolean isSalted(byte[] bundle) {
@@ -98,7 +104,7 @@ public final class ReceiptBatch {
         Decoder in = ids(bundle);
         List<ReceiptId> ids = in.list(ReceiptId::read);
         Iterator<Receipt> receipts =
-                receipts(in, saltOf(bundle), true, ids.size()).iterator();
+                receipts(in, saltOf(bundle), true, 0, ids.size()).iterator();
         SequencedMap<P, SequencedMap<ReceiptId, Receipt>> parts = new LinkedHashMap<>();
         for (ReceiptId id : ids) {
             Receipt receipt = receipts.next();
@@ -110,13 +116,20 @@ public final class ReceiptBatch {
         return bundles;
     }
 
-    /** The first receipts, from a decoder that has passed the ids. */
-    private static List<Receipt> receipts(Decoder in, long salt, boolean keyed, int count) {
+    /** Some receipts, from a decoder that has passed the ids. A retry must not cost the decoding of all before its own. */
+    private static List<Receipt> receipts(Decoder in, long salt, boolean keyed, int skipped, int count) {
         int group = in.below(Integer.MAX_VALUE);
         long height = in.varint();
         long stamp = in.i64();
         var calls = new Fingerprints.Reader(salt);
         var replies = new ReplyShapes.Reader();
+        for (int i = 0; i < skipped; i++) {
+            if (keyed) {
+                calls.skip(in);
+            }
+            var _ = ReadFrame.readOptional(in);
+            replies.skip(in);
+        }
         List<Receipt> receipts = new ArrayList<>(count);
         while (receipts.size() < count) {
             Fingerprints.Call call = keyed ? calls.read(in) : Fingerprints.Call.NONE;

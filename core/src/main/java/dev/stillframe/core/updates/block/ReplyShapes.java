@@ -6,9 +6,11 @@ import dev.stillframe.core.runtime.call.Result;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the replies of one block. Most differ from each other only in their numbers, so each is stored as a shape, which is
@@ -31,6 +33,8 @@ final class ReplyShapes {
         private final Map<ByteBuffer, Integer> known = new HashMap<>();
         private final Encoder shape = new Encoder();
         private final Encoder numbers = new Encoder();
+        private byte @Nullable [] lastShape;
+        private int lastIndex;
 
         void write(Result result, Encoder out) {
             if (!(result instanceof Result.Value value)
@@ -39,13 +43,15 @@ final class ReplyShapes {
                 Result.write(result, out.varint(UNSHAPED));
                 return;
             }
-            Integer index = known.get(ByteBuffer.wrap(shape.buffer(), 0, shape.size()));
-            if (index == null) {
-                byte[] spelt = shape.toBytes();
-                known.put(ByteBuffer.wrap(spelt), known.size());
-                out.varint(NEW_SHAPE).bytes(spelt);
+            int count = known.size();
+            if (lastShape == null || !Arrays.equals(lastShape, 0, lastShape.length, shape.buffer(), 0, shape.size())) {
+                lastShape = shape.toBytes();
+                lastIndex = known.computeIfAbsent(ByteBuffer.wrap(lastShape), _ -> count);
+            }
+            if (lastIndex == count) {
+                out.varint(NEW_SHAPE).bytes(lastShape);
             } else {
-                out.varint((long) FIRST_KNOWN + index);
+                out.varint((long) FIRST_KNOWN + lastIndex);
             }
             out.raw(numbers.buffer(), 0, numbers.size());
         }
@@ -76,18 +82,42 @@ final class ReplyShapes {
 
     /** Reads replies in the order in which they were written. */
     static final class Reader {
-        private final List<byte[]> known = new ArrayList<>();
+        private record Shape(byte[] text, int gaps) {}
+
+        private final List<Shape> known = new ArrayList<>();
+
+        void skip(Decoder in) {
+            Shape shape = readShape(in);
+            if (shape == null) {
+                var _ = Result.read(in);
+                return;
+            }
+            for (int gap = 0; gap < shape.gaps(); gap++) {
+                var _ = in.varint();
+            }
+        }
+
+        private @Nullable Shape readShape(Decoder in) {
+            int kind = in.below(FIRST_KNOWN + known.size());
+            if (kind != NEW_SHAPE) {
+                return kind == UNSHAPED ? null : known.get(kind - FIRST_KNOWN);
+            }
+            byte[] text = in.bytes();
+            int gaps = 0;
+            for (byte next : text) {
+                gaps += next == GAP ? 1 : 0;
+            }
+            known.add(new Shape(text, gaps));
+            return known.getLast();
+        }
 
         Result read(Decoder in) {
-            int kind = in.below(FIRST_KNOWN + known.size());
-            if (kind == UNSHAPED) {
+            Shape shape = readShape(in);
+            if (shape == null) {
                 return Result.read(in);
             }
-            if (kind == NEW_SHAPE) {
-                known.add(in.bytes());
-            }
             Encoder text = new Encoder();
-            for (byte next : kind == NEW_SHAPE ? known.getLast() : known.get(kind - FIRST_KNOWN)) {
+            for (byte next : shape.text()) {
                 if (next == GAP) {
                     text.raw(Long.toString(in.varint()).getBytes(StandardCharsets.US_ASCII));
                 } else {
