@@ -1,5 +1,6 @@
 package dev.stillframe.server;
 
+import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.sandbox.ServiceThread;
 import java.io.IOException;
@@ -32,7 +33,7 @@ final class InlineWorker implements Worker {
         @Override
         public Task<T> run() throws IOException {
             long began = System.nanoTime();
-            result = job.run();
+            result = DiskWaits.allowed(job::run);
             tookNanos = System.nanoTime() - began;
             return this;
         }

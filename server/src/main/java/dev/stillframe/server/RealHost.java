@@ -14,6 +14,9 @@ import java.util.random.RandomGenerator;
 
 /** This machine, as a replica sees it. */
 final class RealHost implements Host {
+    /** They mostly wait, and a disk does most with many reads at once. */
+    private static final int PAGE_THREADS = 16;
+
     private final Uptime uptime = Uptime.ofThisMachine();
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Links links;
@@ -23,6 +26,7 @@ final class RealHost implements Host {
     private final Worker bulkWorker;
     private final Worker proofWorker;
     private final Worker fillWorker;
+    private final Worker pageWorker;
     private final ServiceRunner serviceWorker;
     private volatile long wallErrorMicros;
 
@@ -34,6 +38,7 @@ final class RealHost implements Host {
         this.bulkWorker = new ThreadWorker("bulk", loop);
         this.fillWorker =
                 new ThreadWorker("fill", Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3), loop);
+        this.pageWorker = new ThreadWorker("pages", PAGE_THREADS, loop);
         this.proofWorker = new ThreadWorker("proof", loop);
         this.serviceWorker = serviceWorker;
     }
@@ -98,6 +103,11 @@ final class RealHost implements Host {
     @Override
     public Worker fillWorker() {
         return fillWorker;
+    }
+
+    @Override
+    public Worker pageWorker() {
+        return pageWorker;
     }
 
     @Override

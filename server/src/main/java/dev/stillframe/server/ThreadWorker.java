@@ -1,5 +1,6 @@
 package dev.stillframe.server;
 
+import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.runtime.host.Worker;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -30,7 +31,7 @@ final class ThreadWorker implements Worker {
     public <T> void submit(Job<T> job, Consumer<T> done) {
         thread.execute(() -> {
             try {
-                T result = job.run();
+                T result = DiskWaits.allowed(job::run);
                 loop.execute(() -> Halt.onFailure(() -> done.accept(result)));
             } catch (Throwable failure) {
                 Halt.because(failure);

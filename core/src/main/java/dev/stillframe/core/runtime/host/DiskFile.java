@@ -16,4 +16,7 @@ public interface DiskFile extends Closeable {
     void truncate(long size) throws IOException;
 
     void sync() throws IOException;
+
+    /** For a file that has been deleted, and that other threads may go on reading for as long as they can reach it. */
+    default void closeWhenUnreachable() throws IOException {}
 }

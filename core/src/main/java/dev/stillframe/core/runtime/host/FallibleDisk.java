@@ -81,6 +81,11 @@ public abstract class FallibleDisk implements Disk {
         }
 
         @Override
+        public void closeWhenUnreachable() throws IOException {
+            file.closeWhenUnreachable();
+        }
+
+        @Override
         public void close() throws IOException {
             file.close();
         }

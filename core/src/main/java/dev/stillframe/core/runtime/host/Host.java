@@ -42,6 +42,11 @@ public interface Host {
         return bulkWorker();
     }
 
+    /** For reading pages of the state from the disk. It may run many jobs at once, which end in any order. */
+    default Worker pageWorker() {
+        return bulkWorker();
+    }
+
     /** For updates, and whatever else may run service code. Its jobs are given one at a time. */
     default Worker serviceWorker() {
         return bulkWorker();
