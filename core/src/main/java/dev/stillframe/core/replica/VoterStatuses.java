@@ -1,7 +1,6 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Limit;
-import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -79,10 +78,7 @@ final class VoterStatuses {
 
         Proposer proposer = replication.proposer();
         if (proposer != null) {
-            proposer.hold()
-                    .silentGroups()
-                    .forEach(group -> warnings.add("it does not hear " + Topology.groupName(group)
-                            + ", so replies do not wait for it, and reads that touch both may be refused"));
+            proposer.seals().warnings().forEach(warnings::add);
             warnings.addAll(replication.clockPoll.warnings());
             proposer.warnings().forEach(warnings::add);
             if (Deployment.isUnconfirmed(replication.ledger.newestState())) {

@@ -17,15 +17,10 @@ final class UpdateBugs {
                     new PlantedBug(
                             "An update reads at a block that was sealed before it arrived",
                             "updates/lead/UpdateAttempt.java",
-                            "previous > sealedOnArrival",
-                            "previous > 0"),
+                            "current : begin(cut, cut.stamp())",
+                            "current : begin(cut, cut.previousStamp())"),
                     "ChainedUpdateTest",
                     "itReadsAtThePlainUpdatesStampAndGetsIntoTheNextBlock"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "Pace: early reads never start", "updates/propose/Proposer.java", "early.add(call);", ""),
-                    "ChainedUpdateTest",
-                    "oneThatCameBeforeTheLastSealGetsIntoTheVeryNextBlock"),
             new ScriptedBug(
                     new PlantedBug(
                             "Pace: a plain update goes between two tries of a frame",

@@ -13,7 +13,6 @@ import dev.stillframe.simulator.Observer;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,51 +121,6 @@ class ChainedUpdateTest {
                 .isEqualTo(slowBlocks.await(plain).body().get("frame"));
         assertThat(chained.body().at("/heights/g0").asLong())
                 .isEqualTo(plain.body().at("/heights/g0").asLong() + 1);
-    }
-
-    @Test
-    void itReadsAtABlockThatWasCutButNotSealedWhenItArrived() {
-        Stage slow = new Stage(JAR, 3, Limits.DEFAULTS.with(Limit.BLOCK_INTERVAL_MS, 50));
-        slow.update(3, "rates.set", 7).result();
-        slow.cluster.network().add(LinkFault.lag(Set.of(0, 1, 2), Set.of(0, 1, 2), 5_000));
-        slow.runFor(60);
-        int leader = slow.cluster.awaitLeader(0).node();
-
-        Stage.Reply plain = slow.startUpdate(leader, "till.plain", "'b'", null);
-        slow.cluster.await(
-                "its block is in the log",
-                () -> slow.cluster.machine(leader).replica().status().gauges().get("held_replies") > 0);
-        Stage.Reply chained = slow.startUpdate(leader, "till.rated", "'a'", null);
-
-        assertThat(slow.await(chained).outcome()).isEqualTo("7");
-        assertThat(chained.body().required("read_frame"))
-                .isEqualTo(slow.await(plain).body().get("frame"));
-    }
-
-    @Test
-    void oneThatCameBeforeTheLastSealGetsIntoTheVeryNextBlock() {
-        Stage slow = new Stage(JAR, 3, Limits.DEFAULTS.with(Limit.BLOCK_INTERVAL_MS, 100));
-        slow.cluster.network().add(LinkFault.lag(Set.of(0, 1, 2), Set.of(0, 1, 2), 5_000));
-        int leader = slow.cluster.awaitLeader(0).node();
-        slow.update(leader, "till.rated", "'a'").result();
-        Stage.Reply plain = slow.startUpdate(leader, "till.plain", "'b'", null);
-        assertThat(slow.cluster
-                        .timeline()
-                        .runUntil(
-                                () -> slow.cluster
-                                                .machine(leader)
-                                                .replica()
-                                                .status()
-                                                .gauges()
-                                                .get("held_replies")
-                                        > 0,
-                                200_000))
-                .isTrue();
-
-        Stage.Reply chained = slow.startUpdate(leader, "till.rated", "'a'", null);
-
-        assertThat(slow.await(chained).body().required("frame").asLong())
-                .isEqualTo(plain.body().required("frame").asLong() + 100_000);
     }
 
     @Test

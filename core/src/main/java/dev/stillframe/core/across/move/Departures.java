@@ -11,7 +11,7 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One term's part as the source of moves. It answers each word from the target with whatever that needs next. */
@@ -45,11 +45,11 @@ final class Departures {
     private final Ledger ledger;
     private final Leaders leaders;
     private final Steps steps;
-    private final LongConsumer released;
+    private final ObjLongConsumer<Runnable> released;
     private final Map<String, Watch> watches = new HashMap<>();
     private final Map<String, GivenUp> givenUp = new HashMap<>();
 
-    Departures(Node node, Ledger ledger, Leaders leaders, Steps steps, LongConsumer released) {
+    Departures(Node node, Ledger ledger, Leaders leaders, Steps steps, ObjLongConsumer<Runnable> released) {
         this.released = released;
         this.node = node;
         this.ledger = ledger;
@@ -125,11 +125,8 @@ final class Departures {
         Move move = departure(arrival.shard(), arrival.id());
         if (move == null) {
             // The target will now acknowledge updates that a read of this group at an earlier frame would miss.
-            released.accept(ledger.certified().stamp());
-            tell(
-                    arrival.peer(),
-                    new MoveNote.Gone(
-                            arrival.shard(), arrival.id(), ledger.certified().stamp()));
+            long stamp = ledger.certified().stamp();
+            released.accept(() -> tell(arrival.peer(), new MoveNote.Gone(arrival.shard(), arrival.id(), stamp)), stamp);
         } else if (arrival.phase() == Move.Phase.CLAIMED) {
             steps.from(move, note.stamp(), edit -> release(move, edit));
         } else if (arrival.phase() == Move.Phase.ARRIVING) {

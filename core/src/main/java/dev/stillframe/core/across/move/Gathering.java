@@ -28,7 +28,7 @@ public final class Gathering {
         this.node = node;
         this.ledger = ledger;
         // No read sees either group, so no reply needs to be held for it.
-        this.mover = new Mover(node, ledger, leaders, steps, _ -> {}, () -> {});
+        this.mover = new Mover(node, ledger, leaders, steps, (tell, _) -> tell.run(), () -> {});
     }
 
     public void begin(WritableRows state, Catalog catalog, String shard, int to) throws Refusal {

@@ -14,8 +14,8 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Refusal;
-import dev.stillframe.core.runtime.frame.Hold;
 import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.frame.Seals;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
@@ -23,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,12 +48,18 @@ public final class Mover {
     private long repeatAt;
 
     /** {@code rearranged} hears when a shard has been paused or resumed here, or is known to lie elsewhere. */
-    public Mover(Node node, Ledger ledger, Leaders leaders, Steps steps, Hold hold, Runnable rearranged) {
-        this(node, ledger, leaders, steps, hold::releaseUnheld, rearranged);
+    public Mover(Node node, Ledger ledger, Leaders leaders, Steps steps, Seals seals, Runnable rearranged) {
+        this(node, ledger, leaders, steps, seals::whenReleased, rearranged);
     }
 
-    /** {@code released} hears the stamp at which a target is told that a shard is its own. */
-    Mover(Node node, Ledger ledger, Leaders leaders, Steps steps, LongConsumer released, Runnable rearranged) {
+    /** {@code released} tells a target that a shard is its own, once a reply with that stamp could go out. */
+    Mover(
+            Node node,
+            Ledger ledger,
+            Leaders leaders,
+            Steps steps,
+            ObjLongConsumer<Runnable> released,
+            Runnable rearranged) {
         this.node = node;
         this.ledger = ledger;
         this.steps = steps;

@@ -3,6 +3,7 @@ package dev.stillframe.core.runtime.frame;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A leader's exchange with the other groups, for one term. Each round of blocks has two steps. First every leader tells
@@ -51,8 +52,45 @@ public final class Seals {
         want(inherited);
     }
 
-    public Hold hold() {
-        return hold;
+    /** Runs something once every later block may hold what has arrived by now. */
+    public void admit(Runnable start) {
+        start.run();
+    }
+
+    /** Hears how long it is until the next block could be cut. */
+    public void prepareCut(long inMicros) {}
+
+    /** Whether a block that is due should wait a moment. */
+    public boolean holdsCut() {
+        return false;
+    }
+
+    /** The stamp for a block that may hold all that has been admitted. */
+    public long stampFor(long tick) {
+        return tick;
+    }
+
+    public void certified(long stamp) {
+        hold.turn(stamp);
+    }
+
+    public boolean release(long stamp) {
+        return hold.release(stamp);
+    }
+
+    public void whenReleased(Runnable action, long stamp) {
+        hold.releaseUnheld(stamp);
+        action.run();
+    }
+
+    public boolean isSilent(int group) {
+        return hold.isSilent(group);
+    }
+
+    public Stream<String> warnings() {
+        return hold.silentGroups()
+                .mapToObj(group -> "it does not hear " + Topology.groupName(group)
+                        + ", so replies do not wait for it, and reads that touch both may be refused");
     }
 
     /** The newest stamp that a group is known to have sealed, or 0. */

@@ -7,7 +7,6 @@ import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.work.Quarantine;
 import dev.stillframe.core.reads.read.Inquiries;
 import dev.stillframe.core.runtime.frame.Frames;
-import dev.stillframe.core.runtime.frame.Hold;
 import dev.stillframe.core.runtime.frame.Seals;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.ReceiptIndex;
@@ -25,7 +24,7 @@ public record LeaderContext(
         WorkerHandoff turnstile,
         Set<UpdateAttempt> claimants,
         Seals seals,
-        Hold hold,
+
         Frames frames,
 
         Courier courier,
@@ -36,4 +35,10 @@ public record LeaderContext(
         RepairPace repairs,
         Fences fences,
         Rerouting rerouting,
-        Replies replies) {}
+        Replies replies) {
+
+    /** Gives the jobs something that has arrived from outside, once every later block may hold it. */
+    public void admit(Runnable start) {
+        seals.admit(() -> turnstile.pass(start));
+    }
+}

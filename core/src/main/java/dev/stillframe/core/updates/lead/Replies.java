@@ -7,13 +7,12 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Response;
-import dev.stillframe.core.runtime.frame.Hold;
 import dev.stillframe.core.runtime.frame.Leaders;
+import dev.stillframe.core.runtime.frame.Seals;
 import dev.stillframe.core.runtime.link.Route;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.submit.Forward;
-import dev.stillframe.core.updates.submit.ReadingMethods;
 import dev.stillframe.core.updates.submit.Redirect;
 import dev.stillframe.core.updates.submit.Settled;
 import java.util.Comparator;
@@ -61,7 +60,6 @@ public final class Replies {
     private final SequencedMap<Identity.Attempt, Taken> taken = new LinkedHashMap<>();
 
     private final Answered answered = new Answered();
-    private final ReadingMethods reading = new ReadingMethods();
     private final PriorityQueue<Held> held = new PriorityQueue<>(BY_STAMP);
     private final PriorityQueue<Held> barriers = new PriorityQueue<>(BY_STAMP);
     private long forgottenUpTo;
@@ -137,13 +135,6 @@ public final class Replies {
         command.proposed = true;
         held.add(new Held(stamp, command, response, place));
         heldBytes += bytesOf(response);
-        if (place != null) {
-            reading.note(ticket.forward().command(), place);
-        }
-    }
-
-    public boolean expectsReads(Ticket ticket) {
-        return reading.includes(ticket.forward().command());
     }
 
     /** Replies once this group has sealed the stamp. */
@@ -168,7 +159,7 @@ public final class Replies {
         return held.size();
     }
 
-    public void turn(Hold hold, long ownSeal) {
+    public void turn(Seals hold, long ownSeal) {
         while (!barriers.isEmpty() && barriers.element().stamp() <= ownSeal) {
             release(barriers.remove());
         }

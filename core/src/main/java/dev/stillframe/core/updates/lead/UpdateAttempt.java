@@ -48,9 +48,6 @@ public final class UpdateAttempt {
     private final long after;
     private final long deadlineAt;
 
-    /** At least what its group had sealed when the update arrived. */
-    private final long sealedOnArrival;
-
     private final Claims claims = new Claims();
     private final Yielding yielding;
 
@@ -69,13 +66,7 @@ public final class UpdateAttempt {
     /** Whether its last attempt left it waiting. */
     private boolean waiting;
 
-    /** {@code after} is the stamp that the update depends on. */
     public UpdateAttempt(LeaderContext leading, long after, long deadlineAt) {
-        this(leading, after, deadlineAt, Long.MAX_VALUE);
-    }
-
-    public UpdateAttempt(LeaderContext leading, long after, long deadlineAt, long sealedOnArrival) {
-        this.sealedOnArrival = sealedOnArrival;
         this.leading = leading;
         this.node = leading.node();
         this.after = after;
@@ -179,25 +170,13 @@ public final class UpdateAttempt {
         };
     }
 
-    /** Begins its first try at the last block, if that suits, and starts its reads. {@code cut} will make no block. */
-    public void startReads(BlockBuilder cut, Task.Maker maker) throws Refusal {
-        if (current != null || !isFresh(cut.previousStamp()) || !cut.admits(maker.subject())) {
-            return;
-        }
-        Ran ran = execute(cut, maker, cut.timeAt(cut.previousStamp()));
-        if (ran.execution().result() == null) {
-            reads = ran.execution().transaction().reads();
-            begin(cut, cut.previousStamp()).ask(cut, ran.task(), ran.missing(), reads.size());
-        }
-    }
-
     /**
      * Carries its claim into the next cut, on the replica's thread, and notes what its reads wait for. A group that is down
      * must not stop this one's updates. A slow one may delay those that conflict.
      */
     public void carryClaim(BlockBuilder cut) {
         Try attempt = Objects.requireNonNull(current);
-        claims.watch(attempt, node.topology().groupNumbers(), leading.hold()::isSilent);
+        claims.watch(attempt, node.topology().groupNumbers(), leading.seals()::isSilent);
         if (waiting) {
             claims.lay(cut, attempt, reads, true, true);
         }
@@ -266,7 +245,8 @@ public final class UpdateAttempt {
             return unlessClaimed(cut, execution, time, null);
         }
         reads = execution.transaction().reads();
-        Try attempt = current != null ? current : begin(cut, firstFrame(cut));
+        // Order at the stamp of a block that may hold the update means that its reads are fresh.
+        Try attempt = current != null ? current : begin(cut, cut.stamp());
         boolean changed = hasChanged(reads, attempt);
         if (changed || hasLostIdsOrTime(cut, attempt, ran, overtaken)) {
             // Other ids need no other frame, for which it would wait for a slow group again.
@@ -307,19 +287,6 @@ public final class UpdateAttempt {
         }
         claims.loseTurn(otherIds, timed);
         return true;
-    }
-
-    /**
-     * Order at a stamp that this group sealed after the update had arrived means that its reads are fresh. That holds for this
-     * block, and often for the one before, whose words come a round sooner.
-     */
-    private long firstFrame(BlockBuilder cut) {
-        long previous = cut.previousStamp();
-        return isFresh(previous) && !leading.recentWrites().conflictWith(reads, previous) ? previous : cut.stamp();
-    }
-
-    private boolean isFresh(long previous) {
-        return previous > sealedOnArrival && previous > after;
     }
 
     /** If it is not and never will be, this begins another try. */
@@ -375,6 +342,6 @@ public final class UpdateAttempt {
      * For the replica's thread.
      */
     private boolean mustWatchReads() {
-        return claims.areLaid() && leading.inquiries().isAnySilent(leading.hold()::isSilent);
+        return claims.areLaid() && leading.inquiries().isAnySilent(leading.seals()::isSilent);
     }
 }

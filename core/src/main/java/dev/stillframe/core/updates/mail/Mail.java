@@ -55,7 +55,7 @@ public final class Mail {
     private final Map<Channel, InboxJob> inboxes = new HashMap<>();
     private final InboxRoom room;
 
-    /** Of the batches that wait at the turnstile. */
+    /** Of the batches that wait to be admitted. */
     private long arrivingBytes;
 
     private long timersCheckedHeight = -1;
@@ -84,7 +84,7 @@ public final class Mail {
         }
         long bytes = deliver.messages().stream().mapToLong(each -> each.length).sum();
         arrivingBytes += bytes;
-        leading.turnstile().pass(() -> {
+        leading.admit(() -> {
             arrivingBytes -= bytes;
             take(fromGroup, deliver);
         });

@@ -82,10 +82,8 @@ final class CallJob implements Job {
         this.request = call.request();
         this.parsed = call.parsed();
         this.mayHaveRun = leading.replies().mayHaveRun(ticket);
-        long sealed =
-                Math.max(leading.ledger().certified().stamp(), leading.seals().of(node.group()));
-        // The very next stamp may go to a correction of the time, and be too old for other groups to serve.
-        this.trial = new UpdateAttempt(leading, ticket.forward().after(), ticket.deadlineAt(), sealed + 1);
+
+        this.trial = new UpdateAttempt(leading, ticket.forward().after(), ticket.deadlineAt());
     }
 
     @Override
@@ -146,18 +144,6 @@ final class CallJob implements Job {
         } catch (Refusal e) {
             cut.refuse(ticket, e.failure());
             return true;
-        }
-    }
-
-    /** Runs it only to start its reads. Whatever is wrong with it, or unusual, is left for its attempt to find. */
-    void startReads(BlockBuilder cut) {
-        Catalog catalog = cut.run().catalog();
-        try {
-            if (parsed != null && parsed.group() == node.group() && parsed.holdsFor(catalog)) {
-                trial.startReads(cut, makerOf(parsed));
-            }
-        } catch (Refusal e) {
-            // Only an attempt may refuse, once it has looked for a receipt.
         }
     }
 

@@ -26,7 +26,6 @@ import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.reads.read.Inquiries;
 import dev.stillframe.core.runtime.frame.Ask;
 import dev.stillframe.core.runtime.frame.Frames;
-import dev.stillframe.core.runtime.frame.Hold;
 import dev.stillframe.core.runtime.frame.Horizon;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.frame.Rides;
@@ -60,7 +59,6 @@ import dev.stillframe.core.updates.reproduce.Finding;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Forward;
 import dev.stillframe.core.updates.submit.Submissions;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -94,7 +92,6 @@ public final class Proposer {
     private final Raft raft;
     private final LeaderContext leading;
     private final CommandJobs commandJobs;
-    private final Hold hold;
     private final ServiceJobs worker;
     private final WorkerHandoff turnstile = new WorkerHandoff();
     private final Pipeline pipeline;
@@ -108,9 +105,6 @@ public final class Proposer {
     private final JobQueue updates = new JobQueue(this::ended);
     private final Admission admission;
     private final Bars bars;
-
-    /** Updates that are likely to call reads, and came after the last cut but before its seal. */
-    private final ArrayDeque<CallJob> early = new ArrayDeque<>();
 
     /** What the next blocks may forget of each channel. */
     private final Map<Channel, Long> prunes = new LinkedHashMap<>();
@@ -153,7 +147,7 @@ public final class Proposer {
         this.bars = new Bars(node);
         this.worker = parts.worker();
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
-        this.hold = seals.hold();
+
         Rides rides = new Rides(node, horizon);
         this.leading = new LeaderContext(
                 node,
@@ -166,7 +160,6 @@ public final class Proposer {
                 turnstile,
                 new LinkedHashSet<>(),
                 seals,
-                hold,
                 frames,
                 new Courier(node, ledger, parts.leaders(), rides),
                 new Acknowledgements(rides),
@@ -180,9 +173,9 @@ public final class Proposer {
         this.mail =
                 new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(UntilStopped.ofMail(leading, job))));
         var steps = new Steps(
-                (after, step, logged) -> turnstile.pass(() -> add(new StepJob(after, step, logged))),
+                (after, step, logged) -> leading.admit(() -> add(new StepJob(after, step, logged))),
                 KeyInheritance::bytesForEveryHeir);
-        this.mover = new Mover(node, ledger, parts.leaders(), steps, hold, leading.courier()::rearranged);
+        this.mover = new Mover(node, ledger, parts.leaders(), steps, seals, leading.courier()::rearranged);
         this.resharder = new Resharder(node, ledger, parts.catalogs(), parts.leaders(), steps);
         this.commandJobs = new CommandJobs(leading, admission, bars, mail, mover, resharder);
         this.rejoiner = new Rejoiner(
@@ -199,8 +192,8 @@ public final class Proposer {
         return leading.replies();
     }
 
-    public Hold hold() {
-        return hold;
+    public Seals seals() {
+        return leading.seals();
     }
 
     public void receive(Route route, Forward forward) {
@@ -238,7 +231,13 @@ public final class Proposer {
                     leading.seals().wanted() > ledger.certified().stamp());
         }
         leading.backlog().add(bytes);
-        turnstile.pass(() -> add(UntilStopped.ofCommand(leading, ticket, jobFor(ticket))));
+        Runnable start = () -> add(UntilStopped.ofCommand(leading, ticket, commandJobs.of(ticket)));
+        if (forward.command() instanceof Command.Barrier) {
+            // It changes nothing, so it has no place in the order.
+            turnstile.pass(start);
+        } else {
+            leading.admit(start);
+        }
     }
 
     /** Whether the cluster is further than this group, as when that has been started again on a copy of its first files. */
@@ -271,16 +270,6 @@ public final class Proposer {
         };
     }
 
-    private Job jobFor(Ticket ticket) {
-        Job job = commandJobs.of(ticket);
-        if (job instanceof CallJob call
-                && pipeline.tip().stamp() > ledger.certified().stamp()
-                && replies().expectsReads(ticket)) {
-            early.add(call);
-        }
-        return job;
-    }
-
     public Rejoiner rejoiner() {
         return rejoiner;
     }
@@ -308,6 +297,7 @@ public final class Proposer {
     /** Logs the blocks that have been reproduced, and cuts another if one is due. */
     public void cut() {
         pipeline.advance();
+        leading.seals().prepareCut(microsUntilCut());
         if (turnstile.isLent()) {
             return;
         }
@@ -340,15 +330,13 @@ public final class Proposer {
                 leading.seals().wanted() > tip.stamp() || tick / Seals.IDLE_MICROS > tip.stamp() / Seals.IDLE_MICROS;
         if (tick > Math.max(tip.stamp(), lastStamp)
                 && (sealDue || news || (jobCount() > 0 && tick > offeredTick))
-                && canPropose()) {
-            early.clear();
+                && canPropose()
+                && !leading.seals().holdsCut()) {
             if (BlockTime.needsCorrection(tip, node)) {
                 correctTime(tip);
             } else {
                 offer(tip, tick, sealDue);
             }
-        } else if (!early.isEmpty() && tip.height() == ledger.certified().height()) {
-            startReads(tip);
         }
     }
 
@@ -371,29 +359,12 @@ public final class Proposer {
         node.timers().wakeIn(0);
     }
 
-    /** The last block is now a frame that the early updates may read at, so the next can hold them already. */
-    private void startReads(AppliedBlock tip) {
-        Catalog catalog = leading.catalogs().of(tip.state());
-        if (catalog == null) {
-            early.clear();
-            return;
-        }
-        BlockBuilder cut = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, catalog);
-        Runnable work = () -> {
-            while (!early.isEmpty() && !cut.isFull()) {
-                early.remove().startReads(cut);
-            }
-            early.clear();
-        };
-        runOnWorker(cut, work, cut::ran);
-    }
-
     /** Acts on what has been certified and sealed, and says when the next block may be due. */
     public void settle() {
         long ownSeal = ledger.certified().stamp();
         crowding.sealed(ownSeal);
-        hold.turn(ownSeal);
-        leading.replies().turn(hold, ownSeal);
+        leading.seals().certified(ownSeal);
+        leading.replies().turn(leading.seals(), ownSeal);
         leading.seals().turn();
         leading.acknowledgements().turn(ownSeal);
         if (!rejoiner.isApart()) {
@@ -461,6 +432,14 @@ public final class Proposer {
         return now - now % intervalMicros();
     }
 
+    /** How long an update that had just been admitted would wait for its tick. */
+    private long microsUntilCut() {
+        long tick = tick();
+        return tick > Math.max(pipeline.tip().stamp(), lastStamp) && !(turnstile.isLent() && tick <= offeredTick)
+                ? 0
+                : tick + intervalMicros() - node.clock().now();
+    }
+
     private boolean canPropose() {
         return raft.acceptsProposals()
                 && pipeline.hasRoom()
@@ -488,7 +467,11 @@ public final class Proposer {
         Catalog catalog = leading.catalogs().of(tip.state());
         Catalog loadable = catalog != null ? catalog : leading.catalogs().withoutUnloadable(tip.state());
         BlockBuilder cut = new BlockBuilder(
-                leading, tip, pipeline.branch(), tick, Objects.requireNonNullElse(loadable, Catalog.EMPTY));
+                leading,
+                tip,
+                pipeline.branch(),
+                leading.seals().stampFor(tick),
+                Objects.requireNonNullElse(loadable, Catalog.EMPTY));
         offeredTick = tick;
         news = false;
 

@@ -105,12 +105,9 @@ public final class Submissions {
 
     private final Map<Long, Submission> open = new LinkedHashMap<>();
     private final List<Submission> unsent = new ArrayList<>();
-    private final List<Submission> urgent = new ArrayList<>();
 
     /** The barriers that have not been sent yet, so that any block which passes one is later than whoever joins it. */
     private final Map<Round, List<Consumer<@Nullable Failure>>> unsentRounds = new HashMap<>();
-
-    private final ReadingMethods reading = new ReadingMethods();
 
     private final int[] counts;
     private final long[] settledAt;
@@ -159,11 +156,7 @@ public final class Submissions {
         var submission = new Submission(nextNumber++, group, command, after, deadlineAt, done);
         open.put(submission.number, submission);
         countIn(group);
-        if (reading.includes(command)) {
-            // If it comes before the last block is sealed, its reads can take that block's frame.
-            urgent.add(submission);
-            return;
-        }
+
         long waitMicros = command instanceof Command.Call ? microsToGather(deadlineAt) : 0;
         sendAt = unsent.isEmpty() ? node.now() + waitMicros : Math.min(sendAt, node.now() + waitMicros);
         unsent.add(submission);
@@ -205,9 +198,7 @@ public final class Submissions {
         Submission submission = open.get(settled.attempt().number());
         if (submission != null && submission.isEndedBy(settled)) {
             settledAt[submission.group] = node.now();
-            if (settled.place() != null) {
-                reading.note(submission.command, settled.place());
-            }
+
             if (node.topology().hasGroup(settled.movedTo())) {
                 sendOn(settled.attempt().number(), submission, settled.movedTo());
             } else if (submission.isMiscountedBy(settled)) {
@@ -268,9 +259,7 @@ public final class Submissions {
     }
 
     public void turn() {
-        if (!urgent.isEmpty()) {
-            flush(urgent);
-        }
+
         if (!unsent.isEmpty() && (unsent.size() >= BATCH || node.timers().isDue(sendAt))) {
             flush(unsent);
         }
