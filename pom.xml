@@ -19,6 +19,7 @@
     <module>examples/quillmarket</module>
     <module>examples/documents</module>
     <module>examples/feed</module>
+    <module>examples/permissions</module>
     <module>cluster</module>
     <module>server</module>
     <module>history</module>
@@ -77,6 +78,11 @@
       <dependency>
         <groupId>dev.stillframe</groupId>
         <artifactId>stillframe-feed</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.stillframe</groupId>
+        <artifactId>stillframe-permissions</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

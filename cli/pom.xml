@@ -67,6 +67,11 @@
       <artifactId>stillframe-feed</artifactId>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.stillframe</groupId>
+      <artifactId>stillframe-permissions</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -80,5 +80,13 @@
       </includes>
       <outputFileNameMapping>feed.jar</outputFileNameMapping>
     </dependencySet>
+    <dependencySet>
+      <outputDirectory>apps</outputDirectory>
+      <scope>provided</scope>
+      <includes>
+        <include>dev.stillframe:stillframe-permissions</include>
+      </includes>
+      <outputFileNameMapping>permissions.jar</outputFileNameMapping>
+    </dependencySet>
   </dependencySets>
 </assembly>

@@ -14,7 +14,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "deploy", description = "Installs or upgrades an application.")
 final class DeployCommand implements Runnable {
-    @Parameters(paramLabel = "APP", description = "A jar, or an example: quillmarket, documents, feed or probe.")
+    @Parameters(
+            paramLabel = "APP",
+            description = "A jar, or an example: quillmarket, documents, feed, permissions or probe.")
     String application = "";
 
     @Mixin

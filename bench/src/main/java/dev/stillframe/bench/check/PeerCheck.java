@@ -14,6 +14,7 @@ import dev.stillframe.bench.tally.Findings;
 import dev.stillframe.bench.tally.Judgement;
 import dev.stillframe.bench.tally.Scorer;
 import dev.stillframe.bench.tally.Tally;
+import dev.stillframe.bench.workload.UpdateKind;
 import java.io.IOException;
 import java.util.stream.Stream;
 
@@ -47,9 +48,15 @@ public final class PeerCheck {
                 : Judgement.of(visit, findings.holds(() -> check(page, answer, result), visit::describe));
     }
 
+    private boolean isSale() {
+        return plan.workload().phases().stream()
+                .map(phase -> phase.traffic().updateMix())
+                .anyMatch(mix -> mix.getOrDefault(UpdateKind.OFFER, 0.0) + mix.getOrDefault(UpdateKind.INDEX, 0.0) > 0);
+    }
+
     private void check(Call.Page page, Reply.Answer answer, byte[] result) {
         try {
-            var rows = new ShownRows(plan.market(), page.kind(), JSON.readTree(result));
+            var rows = new ShownRows(plan.market(), page.kind(), JSON.readTree(result), isSale());
             PageCheck.compare(plan.market(), rows, page, answer);
         } catch (IOException e) {
             throw new Wrong(Flaw.WRONG_PAGE, "it is not JSON: " + e.getMessage());

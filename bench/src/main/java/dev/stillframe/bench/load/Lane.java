@@ -134,7 +134,7 @@ final class Lane {
         }
         if (pageFollows) {
             var page = new Call.Page(
-                    update.kind().pageAfter(), update.user(), sessions.number(session), update.product(), 0);
+                    update.kind().pageAfter(), update.user(), sessions.number(session), update.product(), 1);
             send(new Request(this, page, session, 0, true, now, now), now);
         }
     }

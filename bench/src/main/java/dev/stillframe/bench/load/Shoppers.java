@@ -68,6 +68,8 @@ public final class Shoppers {
                         kind, Call.NO_USER, product, Math.max(1, market.data().stock()));
             case REVIEW -> new Call.Update(kind, user, product, random.nextInt(1, 6));
             case ADD_TO_CART, CHECKOUT -> new Call.Update(kind, user, product, session);
+            case OFFER -> new Call.Update(kind, Call.NO_USER, market.seller(product), random.nextInt(30));
+            case INDEX -> new Call.Update(kind, Call.NO_USER, product, random.nextInt(2));
         };
     }
 

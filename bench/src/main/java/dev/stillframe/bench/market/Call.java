@@ -60,7 +60,7 @@ public sealed interface Call {
         }
     }
 
-    /** An update. Its amount is the region, cents, units, stars or session that its kind takes. */
+    /** An update. Its amount is the region, cents, units, stars, session, percent or flag that its kind takes. An offer has a seller in its product's place. */
     record Update(UpdateKind kind, int user, int product, int amount) implements Call {
         public Service service() {
             return switch (kind) {
@@ -69,6 +69,8 @@ public sealed interface Call {
                 case RESTOCK -> Service.INVENTORY;
                 case REVIEW -> Service.REPUTATION;
                 case ADD_TO_CART, CHECKOUT -> Service.STOREFRONT;
+                case OFFER -> Service.PROMOTIONS;
+                case INDEX -> Service.CATALOG;
             };
         }
 
@@ -90,6 +92,8 @@ public sealed interface Call {
                 case RESTOCK -> "{\"product\":" + product + ",\"units\":" + amount + "}";
                 case REVIEW -> "{\"product\":" + product + ",\"stars\":" + amount + "}";
                 case ADD_TO_CART -> "{\"user\":" + user + ",\"product\":" + product + "}";
+                case OFFER -> "{\"seller\":" + product + ",\"percent\":" + amount + "}";
+                case INDEX -> "{\"product\":" + product + ",\"found\":" + (amount != 0) + "}";
                 case CHECKOUT -> "{\"user\":" + user + ",\"session\":" + amount + ",\"product\":" + product + "}";
             };
         }

@@ -4,6 +4,7 @@ import dev.stillframe.bench.draw.Mixer;
 import dev.stillframe.bench.workload.Data;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** The marketplace as it is filled. Every value is computed from the seed when it is asked for. */
 public record Market(long seed, Data data, Layout layout) {
@@ -26,6 +27,8 @@ public record Market(long seed, Data data, Layout layout) {
             case PRICE -> new long[] {100L + draw(7, id, 19_900)};
             case STOCK -> new long[] {data.stock(), 0};
             case RATING -> rating(draw(8, id, 200), 10 + draw(9, id, 41));
+            case OFFER -> new long[] {firstOffer(id, 0), firstOffer(id, 1), firstOffer(id, 2)};
+            case FOUND -> new long[] {1};
         };
     }
 
@@ -73,11 +76,11 @@ public record Market(long seed, Data data, Layout layout) {
         return draw(14, seller, 4) > 0;
     }
 
-    /** The discount, in percent. */
-    public int discount(int seller, int tier) {
+    /** What is added to a seller's offers, in percent. */
+    public int bonus(int seller) {
         long[] rating = sellerRating(seller);
         boolean trusted = isVerified(seller) && rating[1] >= 4 * rating[0];
-        return 5 * tier + draw(15, seller * 3L + tier, 5) + (trusted ? 2 : 0);
+        return trusted ? 2 : 0;
     }
 
     public int tax(int region) {
@@ -107,7 +110,7 @@ public record Market(long seed, Data data, Layout layout) {
     }
 
     /** For each shard that a search asks, its lowest ids with the term, ascending. */
-    public int[][] matches(int term) {
+    public int[][] matches(int term, IntPredicate isFound) {
         int[][] found = new int[SEARCHED_SHARDS][MATCHES_PER_SHARD];
         int[] counts = new int[SEARCHED_SHARDS];
         int missing = SEARCHED_SHARDS * MATCHES_PER_SHARD;
@@ -120,7 +123,10 @@ public record Market(long seed, Data data, Layout layout) {
             Arrays.sort(candidates);
             for (long product : candidates) {
                 int list = product < data.products() ? catalogShard((int) product) - firstSearchedShard(term) : -1;
-                if (list >= 0 && list < SEARCHED_SHARDS && counts[list] < MATCHES_PER_SHARD) {
+                if (list >= 0
+                        && list < SEARCHED_SHARDS
+                        && counts[list] < MATCHES_PER_SHARD
+                        && isFound.test((int) product)) {
                     found[list][counts[list]++] = (int) product;
                     missing--;
                 }
@@ -128,6 +134,10 @@ public record Market(long seed, Data data, Layout layout) {
         }
         Arrays.setAll(found, list -> Arrays.copyOf(found[list], counts[list]));
         return found;
+    }
+
+    private int firstOffer(int seller, int tier) {
+        return 5 * tier + draw(15, seller * 3L + tier, 5);
     }
 
     private int catalogShard(int product) {

@@ -11,7 +11,11 @@ public enum Table {
     /** By product: the units available and reserved. */
     STOCK(Service.INVENTORY),
     /** By product: the reviews and the stars. */
-    RATING(Service.REPUTATION);
+    RATING(Service.REPUTATION),
+    /** By seller: the discount of each tier, before any bonus. */
+    OFFER(Service.PROMOTIONS),
+    /** By product: 1 if a search finds it. */
+    FOUND(Service.CATALOG);
 
     private final Service service;
 

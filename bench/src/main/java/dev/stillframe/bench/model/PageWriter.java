@@ -75,7 +75,7 @@ public final class PageWriter {
     }
 
     private void search(int term, int items) {
-        int[][] matches = market.matches(term);
+        int[][] matches = market.matches(term, product -> rows.get(Table.FOUND, product)[0] != 0);
         out.append(",\"matches\":[");
         for (int i = 0; i < matches.length; i++) {
             call(new Shard(Service.CATALOG, market.firstSearchedShard(term) + i));
@@ -142,7 +142,7 @@ public final class PageWriter {
         call(Service.TAX, 0);
         int tax = market.tax((int) visitor[2]);
         call(Service.PROMOTIONS, 0);
-        int percent = market.discount(seller, (int) visitor[1]);
+        long percent = rows.get(Table.OFFER, seller)[(int) visitor[1]] + market.bonus(seller);
         long net = base - base * percent / 100;
         long total = net + net * tax / 10_000;
         out.append(",\"quote\":{\"base\":").append(base).append(",\"total\":").append(total);

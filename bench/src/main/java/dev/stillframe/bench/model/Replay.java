@@ -75,6 +75,17 @@ public final class Replay {
             }
             case "restock" -> Json.stock(result, add(entry, Table.STOCK, product, entry.number("units"), 0));
             case "review" -> Json.rating(result, add(entry, Table.RATING, product, 1, entry.number("stars")));
+            case "offer" -> {
+                int percent = entry.number("percent");
+                own(entry, Table.OFFER, entry.number("seller"));
+                rows.put(Table.OFFER, entry.number("seller"), percent, percent + 5L, percent + 10L);
+                result.append(NOTHING);
+            }
+            case "index" -> {
+                own(entry, Table.FOUND, product);
+                rows.put(Table.FOUND, product, entry.argument().path("found").asBoolean() ? 1 : 0);
+                result.append(NOTHING);
+            }
             case "add_to_cart" -> {
                 long[] was = own(entry, Table.CART, user);
                 var kept = Arrays.stream(was).skip(was.length < CART_LINES ? 0 : 1);

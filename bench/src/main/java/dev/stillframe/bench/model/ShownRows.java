@@ -12,8 +12,10 @@ import java.util.List;
 /**
  * Takes a page's word for the rows that change, where there is no log. Writing the page again from them checks all the
  * rest: its shape, the fixed data, the arithmetic, and that it shows each row only one way.
+ *
+ * @param changing whether the workload changes offers or what searches find. Otherwise those are fixed data
  */
-public record ShownRows(Market market, PageKind kind, JsonNode page) implements Rows {
+public record ShownRows(Market market, PageKind kind, JsonNode page, boolean changing) implements Rows {
 
     @Override
     public long[] get(Table table, int id) {
@@ -34,6 +36,24 @@ public record ShownRows(Market market, PageKind kind, JsonNode page) implements 
             case PRICE -> new long[] {showing(id, "base").findPath("base").asLong()};
             case STOCK -> numbers(showing(id, "stock").path("stock"), "available", "reserved");
             case RATING -> numbers(showing(id, "stock").path("rating"), "reviews", "stars");
+            case OFFER -> {
+                long percent = page.findParents("item").stream()
+                                .filter(listing ->
+                                        listing.path("item").path("seller").asInt() == id)
+                                .mapToLong(
+                                        listing -> listing.findPath("percent").asLong())
+                                .findFirst()
+                                .orElse(0)
+                        - market.bonus(id);
+                yield changing ? new long[] {percent, percent, percent} : market.firstRow(table, id);
+            }
+            case FOUND -> {
+                boolean shown = page.path("matches")
+                        .valueStream()
+                        .flatMap(JsonNode::valueStream)
+                        .anyMatch(each -> each.asInt() == id);
+                yield new long[] {shown || !changing ? 1 : 0};
+            }
         };
     }
 

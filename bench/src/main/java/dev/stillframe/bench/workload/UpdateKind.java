@@ -7,14 +7,17 @@ public enum UpdateKind implements Labelled {
     RESTOCK,
     REVIEW,
     ADD_TO_CART,
-    CHECKOUT;
+    CHECKOUT,
+    OFFER,
+    INDEX;
 
     /** The page that shows this update's effect to the session that sent it. */
     public PageKind pageAfter() {
         return switch (this) {
             case LOGIN -> PageKind.HOME;
             case ADD_TO_CART, CHECKOUT -> PageKind.CART;
-            case PRICE, RESTOCK, REVIEW -> PageKind.PRODUCT;
+            case PRICE, RESTOCK, REVIEW, INDEX -> PageKind.PRODUCT;
+            case OFFER -> PageKind.SELLER;
         };
     }
 }

@@ -25,7 +25,7 @@ class MarketTest {
             for (int list = 0; list < Market.SEARCHED_SHARDS; list++) {
                 int wanted = term;
                 int shard = market.firstSearchedShard(term) + list;
-                assertThat(market.matches(term)[list])
+                assertThat(market.matches(term, _ -> true)[list])
                         .isEqualTo(IntStream.range(0, products)
                                 .filter(p -> market.term(p) == wanted)
                                 .filter(p -> market.layout()

@@ -30,6 +30,8 @@ public final class Catalog {
     /** Keys sort by term and then by product, so a term's products are one range. */
     public record Posting(int term, int product) {}
 
+    public record Indexing(@ShardKey int product, boolean found) {}
+
     public record Look(@ShardKey int product, Session session) {
         static List<Look> at(List<Integer> products, Session session) {
             var looks = new ArrayList<Look>(products.size());
@@ -101,6 +103,18 @@ public final class Catalog {
         return cx.shard() < 9
                 ? cx.askShard(cx.shard() + 1, Catalog::dive, depth + 1).get()
                 : cx.askShard(0, Pricing::dive, depth + 1).get();
+    }
+
+    /** Sets whether a search for a product's term finds it. */
+    @Exposed
+    public static void index(Update cx, Indexing change) {
+        var item = Checks.known(cx.get(ITEMS, change.product()), "product", change.product());
+        var posting = new Posting(item.term(), change.product());
+        if (change.found()) {
+            cx.put(BY_TERM, posting, true);
+        } else {
+            cx.delete(BY_TERM, posting);
+        }
     }
 
     @Exposed(admin = true)

@@ -19,6 +19,8 @@ public final class Promotions {
 
     public record Discount(int percent, Sellers.Profile seller) {}
 
+    public record Sale(int seller, int percent) {}
+
     private Promotions() {}
 
     public static Discount discount(Read cx, Offer offer) {
@@ -31,6 +33,16 @@ public final class Promotions {
     public static List<Catalog.Card> featured(Read cx, int region) {
         var products = Checks.known(cx.get(FEATURED, region), "region", region);
         return cx.askEach(Catalog::card, products.ids()).get();
+    }
+
+    /** Sets a seller's discount. Each higher tier gets five percent more. */
+    @Exposed
+    public static void offer(Update cx, Sale sale) {
+        Checks.known(cx.get(PERCENTS, new Offer(sale.seller(), 0)), "seller", sale.seller());
+        int percent = Checks.within("percent", sale.percent(), 0, 50);
+        for (int tier = 0; tier < Quillmarket.TIERS; tier++) {
+            cx.put(PERCENTS, new Offer(sale.seller(), tier), percent + 5 * tier);
+        }
     }
 
     @Exposed(admin = true)
