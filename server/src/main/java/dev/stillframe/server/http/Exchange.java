@@ -25,8 +25,10 @@ final class Exchange {
     private boolean last;
     private @Nullable Route route;
 
-    /** Null once the body has been handed on or thrown away. */
-    private @Nullable Pieces arriving = new Pieces();
+    /** The body of a parsed head, or that of a known one. Both are null once it has been handed on or thrown away. */
+    private @Nullable Pieces arriving;
+
+    private byte @Nullable [] whole;
 
     private int bodyBytes;
     private @Nullable Reply reply;
@@ -37,6 +39,14 @@ final class Exchange {
         posts = head.method().equals(HttpMethod.POST);
         awaitsContinue = HttpUtil.is100ContinueExpected(head);
         last = !HttpUtil.isKeepAlive(head);
+        arriving = new Pieces();
+    }
+
+    Exchange(KnownHeads.Head head) {
+        wantsBody = true;
+        oldClient = false;
+        posts = true;
+        follow(head.route(), head.bodyBytes());
     }
 
     void follow(Route chosen, long declaredBytes) {
@@ -60,14 +70,20 @@ final class Exchange {
         bodyBytes += count;
     }
 
+    void take(byte[] body) {
+        whole = body;
+        bodyBytes = body.length;
+    }
+
     boolean mayRunBeside(int running) {
         return running < Objects.requireNonNull(route).sideBySide();
     }
 
     /** Only for a request that has arrived whole, and has not been refused. */
     void run(Consumer<Reply> done) {
-        byte[] body = Objects.requireNonNull(arriving).join();
+        byte[] body = whole != null ? whole : Objects.requireNonNull(arriving).join();
         arriving = null;
+        whole = null;
         begun = true;
         Objects.requireNonNull(route).handler().handle(body, done);
     }
@@ -90,6 +106,7 @@ final class Exchange {
     void finish(Reply given) {
         reply = reply == null ? given : reply;
         arriving = null;
+        whole = null;
     }
 
     @Nullable

@@ -107,7 +107,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             if (!takesRequests) {
                 return;
             }
-            if (message instanceof HttpObject part && part.decoderResult().isFailure()) {
+            if (message instanceof KnownHeads.Head head) {
+                begin(head);
+            } else if (message instanceof RequestDecoder.Body(byte[] body) && reading != null) {
+                receive(reading, body);
+            } else if (message instanceof HttpObject part
+                    && part.decoderResult().isFailure()) {
                 giveUp(RequestDecoder.refusalOf(part.decoderResult().cause()));
             } else if (message instanceof HttpRequest head) {
                 begin(head);
@@ -119,11 +124,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void begin(HttpRequest head) {
+    private Exchange open(Exchange exchange) {
         quietSeconds = 0;
-        var exchange = new Exchange(head);
         reading = exchange;
         exchanges.add(exchange);
+        server.requested();
+        return exchange;
+    }
+
+    private void begin(KnownHeads.Head head) {
+        changed(open(new Exchange(head)), 0);
+    }
+
+    private void begin(HttpRequest head) {
+        Exchange exchange = open(new Exchange(head));
         try {
             long declaredBytes = HttpUtil.getContentLength(head, 0L);
             exchange.follow(server.route(head), declaredBytes);
@@ -160,7 +174,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
             changed(exchange, before);
         }
-        if (content instanceof LastHttpContent && !closed) {
+        if (content instanceof LastHttpContent) {
+            arrived(exchange);
+        }
+    }
+
+    private void receive(Exchange exchange, byte[] body) {
+        if (exchange.reply() == null) {
+            long before = exchange.heldBytes();
+            exchange.take(body);
+            changed(exchange, before);
+        }
+        arrived(exchange);
+    }
+
+    private void arrived(Exchange exchange) {
+        if (!closed) {
             reading = null;
             takesRequests &= !exchange.isLast();
             if (exchange.reply() == null) {
@@ -254,8 +283,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Writes the replies that are next in line, as far as the client keeps up. */
-    void flush() {
+    /** Encodes and encrypts the replies that are next in line, as far as the client keeps up. {@link #send} must follow. */
+    void seal() {
         flushQueued = false;
         leaving = !seat.server().equals(server) && !server.isDraining();
         while (!exchanges.isEmpty() && channel.isWritable()) {
@@ -266,6 +295,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             write(exchanges.remove(), reply);
         }
         inviteBody();
+    }
+
+    void send() {
         channel.flush();
         if (mayRunNext()) {
             channel.eventLoop().execute(this::runWaiting); // As an event, so that the engine's turn follows it.
@@ -332,6 +364,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             leaving = false;
             HttpServer last = server;
             server = seat.server();
+            decoder.use(server.knownHeads());
             last.handOver(this, channel, server);
         }
     }

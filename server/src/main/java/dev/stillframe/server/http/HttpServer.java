@@ -25,6 +25,9 @@ public final class HttpServer {
     /** Enough for a turn's replies to leave in one system call. The rest wait on the heap. */
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(128 << 10, 256 << 10);
 
+    /** Sends that follow each other closely find the kernel's code in the cache, and often the client still awake. */
+    private static final int SENT_TOGETHER = 16;
+
     private static final long QUIET_NANOS = 500_000_000;
 
     /** A second before the node must have stopped. */
@@ -37,6 +40,8 @@ public final class HttpServer {
     private final Function<HttpRequest, Route> router;
     private final Set<HttpConnection> connections = new LinkedHashSet<>();
     private final ArrayDeque<HttpConnection> toFlush = new ArrayDeque<>();
+    private final ArrayDeque<HttpConnection> sealed = new ArrayDeque<>();
+    private final KnownHeads knownHeads = new KnownHeads();
     private final AtomicLong movedCount = new AtomicLong();
     private final AtomicLong shedCount = new AtomicLong();
     private volatile int connectionCount;
@@ -78,8 +83,14 @@ public final class HttpServer {
 
     /** Sends the replies that have gathered, with one write for each connection. */
     public void flush() {
-        for (HttpConnection connection = toFlush.poll(); connection != null; connection = toFlush.poll()) {
-            connection.flush();
+        while (!toFlush.isEmpty()) {
+            while (!toFlush.isEmpty() && sealed.size() < SENT_TOGETHER) {
+                sealed.add(toFlush.remove());
+                sealed.getLast().seal();
+            }
+            while (!sealed.isEmpty()) {
+                sealed.remove().send();
+            }
         }
     }
 
@@ -155,7 +166,7 @@ public final class HttpServer {
             }
             channel.config().setWriteBufferWaterMark(UNSENT_BYTES).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
             tls.acceptClient(channel);
-            var decoder = new RequestDecoder();
+            var decoder = new RequestDecoder(knownHeads);
             var connection = new HttpConnection(this, channel, decoder, seat);
             joined(connection, channel);
             channel.pipeline().addLast(decoder, connection);
@@ -192,11 +203,20 @@ public final class HttpServer {
         return quietest.isPresent();
     }
 
-    Route route(HttpRequest head) {
+    KnownHeads knownHeads() {
+        return knownHeads;
+    }
+
+    void requested() {
         requestCount++;
         stirred();
+    }
+
+    Route route(HttpRequest head) {
         Targets.shorten(head);
-        return router.apply(head);
+        Route route = router.apply(head);
+        knownHeads.routed(head, route);
+        return route;
     }
 
     boolean isDraining() {

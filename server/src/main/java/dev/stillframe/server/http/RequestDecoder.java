@@ -4,13 +4,15 @@ import dev.stillframe.core.runtime.call.Code;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Netty's parser, which also knows whether the request that it is reading has been too slow to arrive. */
+/** Netty's parser, which {@link KnownHeads} skip. It also knows whether the request that it is reading has been too slow to arrive. */
 final class RequestDecoder extends HttpRequestDecoder {
     private static final int MAX_LINE_BYTES = 4 << 10;
     private static final int MAX_HEADER_BYTES = 16 << 10;
@@ -30,16 +32,30 @@ final class RequestDecoder extends HttpRequestDecoder {
             Code.BAD_REQUEST,
             "the request came too slowly: it may take " + GRACE_S + " s, and 1 s more for each 8 KB");
 
+    /** All the body of the known head before it. */
+    record Body(byte[] bytes) {}
+
+    private KnownHeads knownHeads;
+
+    /** The known head whose body comes next. */
+    private KnownHeads.@Nullable Head known;
+
     private boolean midRequest;
     private long bytes;
     private int seconds;
     private int silentSeconds;
 
-    RequestDecoder() {
+    RequestDecoder(KnownHeads knownHeads) {
         super(new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES)
                 .setMaxChunkSize(MAX_CHUNK_BYTES));
+        this.knownHeads = knownHeads;
+    }
+
+    /** For a connection that goes to another server. */
+    void use(KnownHeads others) {
+        knownHeads = others;
     }
 
     /** The parser's own message is left out, because it may quote a header that holds a key. */
@@ -63,10 +79,36 @@ final class RequestDecoder extends HttpRequestDecoder {
         }
         int before = in.readableBytes();
         silentSeconds = 0;
-        super.decode(context, in, out);
-        midRequest = out.isEmpty() || !(out.get(out.size() - 1) instanceof LastHttpContent);
+        known = midRequest ? known : knownHeads.take(in);
+        if (known == null) {
+            parse(context, in, out);
+        } else {
+            readKnown(known, in, out);
+        }
         bytes = midRequest ? bytes + before - in.readableBytes() : 0;
         seconds = midRequest ? seconds : 0;
+    }
+
+    private void parse(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+        int before = in.readableBytes();
+        super.decode(context, in, out);
+        if (!midRequest && !out.isEmpty() && out.getFirst() instanceof HttpRequest head) {
+            knownHeads.parsed(head, before - in.readableBytes());
+        }
+        midRequest = out.isEmpty() || !(out.getLast() instanceof LastHttpContent);
+    }
+
+    private void readKnown(KnownHeads.Head head, ByteBuf in, List<Object> out) {
+        if (!midRequest) {
+            out.add(head);
+        }
+        midRequest = in.readableBytes() < head.bodyBytes();
+        if (!midRequest) {
+            byte[] body = new byte[head.bodyBytes()];
+            in.readBytes(body);
+            out.add(new Body(body));
+            known = null;
+        }
     }
 
     /** Some clients end a body with a line break, which begins no request. Returns whether anything is left. */

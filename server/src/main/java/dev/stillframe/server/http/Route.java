@@ -1,6 +1,7 @@
 package dev.stillframe.server.http;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What to do with a request once its body is here.
@@ -8,13 +9,32 @@ import java.util.function.Consumer;
  * @param bodyLimit {@code maxBodyBytes}, as a refusal names it
  * @param sideBySide the request waits while its connection has this many running
  * @param reads whether it changes nothing, though it is a POST
+ * @param repeat null unless heads of the same form may skip the parser and the router
  */
-public record Route(int maxBodyBytes, String bodyLimit, Handler handler, int sideBySide, boolean reads) {
+public record Route(
+        int maxBodyBytes,
+        String bodyLimit,
+        Handler handler,
+        int sideBySide,
+        boolean reads,
+        @Nullable Repeat repeat) {
     /** Too few to fill any of a node's queues for reads or reports, so that no one connection gets others refused. */
-    private static final int FEW = 16;
+    public static final int FEW = 16;
 
     public Route(int maxBodyBytes, String bodyLimit, Handler handler) {
         this(maxBodyBytes, bodyLimit, handler, FEW, false);
+    }
+
+    public Route(int maxBodyBytes, String bodyLimit, Handler handler, int sideBySide, boolean reads) {
+        this(maxBodyBytes, bodyLimit, handler, sideBySide, reads, null);
+    }
+
+    /** Stands in for the router, for heads that differ from one that it has accepted only in their particulars. */
+    @FunctionalInterface
+    public interface Repeat {
+        /** Null if the router might now refuse the head. */
+        @Nullable
+        Route with(Particulars particulars);
     }
 
     /** Replies exactly once, on the thread that called it, now or later. */
@@ -27,11 +47,7 @@ public record Route(int maxBodyBytes, String bodyLimit, Handler handler, int sid
         return new Route(64 << 10, "64 KiB", handler);
     }
 
-    public Route withSideBySide(int requests) {
-        return new Route(maxBodyBytes, bodyLimit, handler, requests, reads);
-    }
-
-    public Route asRead() {
-        return new Route(maxBodyBytes, bodyLimit, handler, sideBySide, true);
+    public Route repeatedBy(Repeat given) {
+        return new Route(maxBodyBytes, bodyLimit, handler, sideBySide, reads, given);
     }
 }

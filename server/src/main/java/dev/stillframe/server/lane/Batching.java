@@ -5,9 +5,12 @@ package dev.stillframe.server.lane;
  * lane that is half busy would pay for one on every other request (journal/lanes.md).
  */
 final class Batching {
-    static final long LONGEST_NANOS = 1_000_000;
+    private static final long USUAL_NANOS = 1_000_000;
 
-    /** A smaller batch saves too little to be worth a wait. */
+    /** A lane that gets fewer requests than this in the usual time waits for them, up to twice as long. */
+    private static final int WANTED_REQUESTS = 16;
+
+    /** With fewer in the usual time, a batch saves too little to be worth a wait. */
     private static final int LEAST_REQUESTS = 4;
 
     /**
@@ -21,7 +24,8 @@ final class Batching {
     /** From the start of one poll to the next, for a lane that has lately had so many requests, on so many connections. */
     static long periodNanos(long requests, long spanNanos, int activeConnections) {
         long apartNanos = spanNanos / Math.max(1, requests);
-        long nanos = Math.min(LONGEST_NANOS, activeConnections / CONNECTIONS_PER_REQUEST * apartNanos);
-        return nanos >= LEAST_REQUESTS * apartNanos ? nanos : 0;
+        long wantedNanos = Math.clamp(WANTED_REQUESTS * apartNanos, USUAL_NANOS, 2 * USUAL_NANOS);
+        long nanos = Math.min(wantedNanos, activeConnections / CONNECTIONS_PER_REQUEST * apartNanos);
+        return Math.min(nanos, USUAL_NANOS) >= LEAST_REQUESTS * apartNanos ? nanos : 0;
     }
 }

@@ -13,8 +13,8 @@ final class LanesInUse {
     /** Each change moves connections, so a lane stays in use for this long after it was last needed. */
     private static final long KEPT_NANOS = 750_000_000;
 
-    /** Up to here, one read in a hundred waits for about ten others. */
-    private static final double TARGET_BUSY = 0.7;
+    /** Up to here, one read in a hundred waits for about fifteen others. */
+    private static final double TARGET_BUSY = 0.8;
 
     private static final double FULL = 0.97;
 
@@ -23,6 +23,8 @@ final class LanesInUse {
     private long reviewedNanos;
     private long neededNanos;
     private long busyNanos;
+    private long fullSinceNanos;
+    private long lastFullNanos;
 
     /** All are in use at first, since cold code is slow. */
     LanesInUse(int lanes, long nowNanos) {
@@ -30,17 +32,18 @@ final class LanesInUse {
         this.count = lanes;
         this.reviewedNanos = nowNanos;
         this.neededNanos = nowNanos;
+        this.fullSinceNanos = nowNanos;
+        this.lastFullNanos = nowNanos;
     }
 
     int count() {
         return count;
     }
 
-    /** Each full lane calls in another at once, so under a surge their number doubles with each round of reports. */
     synchronized void report(long laneBusyNanos, long spanNanos, long nowNanos) {
         busyNanos += laneBusyNanos;
         if (laneBusyNanos >= FULL * spanNanos) {
-            use(count + 1, nowNanos);
+            callIn(spanNanos, nowNanos);
         }
         if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
             int needed = (int) Math.ceil(busyNanos / TARGET_BUSY / (nowNanos - reviewedNanos));
@@ -52,7 +55,22 @@ final class LanesInUse {
         }
     }
 
-    private void use(int needed, long nowNanos) {
+    /**
+     * One round of full reports is usually a pause of the collector. In the second each full lane calls in another, in the
+     * third two, and so on, so that a surge soon has them all.
+     */
+    private void callIn(long spanNanos, long nowNanos) {
+        if (nowNanos - spanNanos - lastFullNanos > 0) {
+            fullSinceNanos = nowNanos - Math.min(spanNanos, 2 * REPORT_NANOS);
+        }
+        lastFullNanos = nowNanos;
+        long more = (nowNanos - fullSinceNanos) / REPORT_NANOS - 1;
+        if (more > 0) {
+            use(count + more, nowNanos);
+        }
+    }
+
+    private void use(long needed, long nowNanos) {
         count = Math.clamp(needed, 1, lanes);
         neededNanos = nowNanos;
     }

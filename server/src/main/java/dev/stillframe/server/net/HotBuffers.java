@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * release a buffer.
  */
 final class HotBuffers extends AbstractByteBufAllocator {
-    private static final int COUNT = 8;
+    /** Those four, and one for each of the replies that are sent together. */
+    private static final int COUNT = 20;
 
     private final ByteBufAllocator pool;
     private final int bytes;

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -43,6 +44,15 @@ public final class Access {
     /** Any thread may call this. */
     public void replaceKeys(List<ClientKey> changed) {
         keys = changed;
+    }
+
+    /** Tells from now on whether the keys are still those of this moment. */
+    @SuppressWarnings(
+            "ReferenceEquality") // It is asked for each call, and a list that is merely equal costs only one more
+    // check.
+    BooleanSupplier watchKeys() {
+        List<ClientKey> present = keys;
+        return () -> keys == present;
     }
 
     /** Why the node has not taken the keys in its files. An empty text is no problem. Any thread may call this. */

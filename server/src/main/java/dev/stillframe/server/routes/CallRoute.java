@@ -11,6 +11,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.call.WrongShard;
+import dev.stillframe.server.http.Particulars;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
@@ -22,24 +23,25 @@ import java.util.Iterator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the head of a read or an update into a {@link Request}. */
 final class CallRoute {
-    private static final AsciiString TOKEN = AsciiString.cached("Stillframe-Token");
-    private static final AsciiString DEADLINE = AsciiString.cached("Stillframe-Deadline-Ms");
     private static final AsciiString CONSISTENCY = AsciiString.cached("Stillframe-Consistency");
     private static final AsciiString PROOF = AsciiString.cached("Stillframe-Proof");
     private static final AsciiString TRACE = AsciiString.cached("Stillframe-Trace");
-    private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("Idempotency-Key");
-    private static final AsciiString CALL = AsciiString.cached("Stillframe-Call");
     private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
+
+    /** Updates mostly wait for their block, and a node has room for eight times as many. */
+    private static final int UPDATES_SIDE_BY_SIDE = 256;
 
     /** Made once, since an overloaded node sends little else. */
     private static final Reply TOO_BUSY = Reply.of(Intake.TOO_BUSY);
 
+    private final Access access;
     private final ReplicaGuard replica;
     private final FailureLog failures;
     private final Supplier<Catalog> likelyCatalog;
@@ -50,6 +52,7 @@ final class CallRoute {
 
     CallRoute(Shared shared, HttpLane lane, Crossing crossing) {
         Limits limits = shared.limits;
+        this.access = shared.access;
         this.replica = shared.replica;
         this.failures = shared.failures;
         this.likelyCatalog = shared.likelyCatalog;
@@ -67,8 +70,21 @@ final class CallRoute {
         CHECK
     }
 
+    /** What a head says, apart from its {@link Particulars}. */
+    private record Form(
+            Kind kind,
+            String service,
+            String method,
+            Consistency consistency,
+            boolean proof,
+            boolean trace,
+            ClientKey caller,
+            @Nullable TraceContext context) {}
+
     /** {@code target} is the end of the path: the service, a slash and the method. */
-    Route route(Kind kind, String target, HttpHeaders headers, ClientKey caller) {
+    Route route(Kind kind, String target, HttpHeaders headers) {
+        BooleanSupplier sameKeys = access.watchKeys();
+        ClientKey caller = access.caller(headers);
         boolean update = kind != Kind.READ;
         int slash = target.indexOf('/');
         if (slash <= 0 || slash == target.length() - 1 || target.indexOf('/', slash + 1) >= 0) {
@@ -76,44 +92,72 @@ final class CallRoute {
         }
         String service = decode(target.substring(0, slash));
         String method = decode(target.substring(slash + 1));
-        String token = single(headers, TOKEN);
-        int deadlineMs = deadlineMs(single(headers, DEADLINE));
+        var particulars = new Particulars(
+                single(headers, Particulars.TOKEN),
+                single(headers, Particulars.DEADLINE),
+                update ? single(headers, Particulars.IDEMPOTENCY_KEY) : null,
+                update ? single(headers, Particulars.CALL) : null);
         Consistency consistency = consistency(single(headers, CONSISTENCY));
-        String key = update ? single(headers, IDEMPOTENCY_KEY) : null;
-        String callId = update ? single(headers, CALL) : null;
         boolean proof = flag(headers, PROOF);
         boolean trace = flag(headers, TRACE);
         authorize(caller, update, proof, trace);
-        TraceContext context = context(headers, trace);
-        return new Route(maxBodyBytes, bodyLimit, (argument, done) -> {
-            var request = new Request(
-                    update,
-                    service,
-                    method,
-                    argument,
-                    token == null || token.isEmpty() ? null : token,
-                    deadlineMs,
-                    consistency,
-                    key,
-                    proof,
-                    trace,
-                    caller.name(),
-                    caller.admin(),
-                    context == null ? null : context.header(),
-                    callId,
-                    kind == Kind.SETTLE);
-            Runnable allowed =
-                    kind == Kind.CHECK ? () -> done.accept(Reply.OK) : () -> submit(request, caller, context, done);
-            if (caller.mayCall(service)) {
-                allowed.run();
-            } else {
-                crossing.<Optional<Reply>>ask(
-                        answer -> replica.run(it ->
-                                answer.accept(Optional.ofNullable(Access.refusalOf(caller, service, it::catalog)))),
-                        refusal -> refusal.map(reply -> kind == Kind.SETTLE ? Access.forSettling(reply) : reply)
-                                .ifPresentOrElse(done, allowed));
-            }
-        });
+        var form = new Form(kind, service, method, consistency, proof, trace, caller, context(headers, trace));
+        Route route = route(form, particulars);
+        // Each call of a trace has a span of its own.
+        return form.context() != null
+                ? route
+                : route.repeatedBy(others -> sameKeys.getAsBoolean() ? routeUnlessRefused(form, others) : null);
+    }
+
+    private @Nullable Route routeUnlessRefused(Form form, Particulars particulars) {
+        try {
+            return route(form, particulars);
+        } catch (Refusal _) {
+            return null;
+        }
+    }
+
+    private Route route(Form form, Particulars particulars) {
+        boolean update = form.kind() != Kind.READ;
+        String token = particulars.token();
+        int deadlineMs = deadlineMs(particulars.deadline());
+        Route.Handler handler = (argument, done) -> submitIfAllowed(
+                form,
+                new Request(
+                        update,
+                        form.service(),
+                        form.method(),
+                        argument,
+                        token == null || token.isEmpty() ? null : token,
+                        deadlineMs,
+                        form.consistency(),
+                        update ? particulars.idempotencyKey() : null,
+                        form.proof(),
+                        form.trace(),
+                        form.caller().name(),
+                        form.caller().admin(),
+                        form.context() == null ? null : form.context().header(),
+                        update ? particulars.callId() : null,
+                        form.kind() == Kind.SETTLE),
+                done);
+        boolean waitsForBlock = update && form.kind() != Kind.CHECK;
+        return new Route(maxBodyBytes, bodyLimit, handler, waitsForBlock ? UPDATES_SIDE_BY_SIDE : Route.FEW, !update);
+    }
+
+    private void submitIfAllowed(Form form, Request request, Consumer<Reply> done) {
+        ClientKey caller = form.caller();
+        Runnable allowed = form.kind() == Kind.CHECK
+                ? () -> done.accept(Reply.OK)
+                : () -> submit(request, caller, form.context(), done);
+        if (caller.mayCall(form.service())) {
+            allowed.run();
+        } else {
+            crossing.<Optional<Reply>>ask(
+                    answer -> replica.run(it ->
+                            answer.accept(Optional.ofNullable(Access.refusalOf(caller, form.service(), it::catalog)))),
+                    refusal -> refusal.map(reply -> form.kind() == Kind.SETTLE ? Access.forSettling(reply) : reply)
+                            .ifPresentOrElse(done, allowed));
+        }
     }
 
     private void submit(Request request, ClientKey caller, @Nullable TraceContext context, Consumer<Reply> done) {
@@ -209,7 +253,7 @@ final class CallRoute {
         if (text == null) {
             return 0;
         }
-        return (int) Heads.number(DEADLINE.toString(), text, 1, Integer.MAX_VALUE);
+        return (int) Heads.number(Particulars.DEADLINE.toString(), text, 1, Integer.MAX_VALUE);
     }
 
     private static Consistency consistency(@Nullable String text) {

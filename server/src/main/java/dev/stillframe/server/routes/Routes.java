@@ -22,9 +22,6 @@ public final class Routes implements Function<HttpRequest, Route> {
     private static final String SETTLE = "/v1/settle/";
     private static final String CONSOLE = "/console/";
 
-    /** Updates mostly wait for their block, and a node has room for eight times as many. */
-    private static final int UPDATES_SIDE_BY_SIDE = 256;
-
     private final Crossing crossing;
     private final Access access;
     private final CallRoute calls;
@@ -52,12 +49,8 @@ public final class Routes implements Function<HttpRequest, Route> {
         boolean update = path.startsWith(UPDATE);
         if (update || path.startsWith(READ)) {
             String target = path.substring((update ? UPDATE : READ).length());
-            Route call = calls.route(
-                    update ? CallRoute.Kind.UPDATE : CallRoute.Kind.READ,
-                    target,
-                    head.headers(),
-                    access.caller(head.headers()));
-            return post(head, update ? call.withSideBySide(UPDATES_SIDE_BY_SIDE) : call.asRead());
+            return post(
+                    head, calls.route(update ? CallRoute.Kind.UPDATE : CallRoute.Kind.READ, target, head.headers()));
         }
         if (path.startsWith(SETTLE)) {
             return settle(path.substring(SETTLE.length()), head);
@@ -70,11 +63,10 @@ public final class Routes implements Function<HttpRequest, Route> {
 
     private Route settle(String target, HttpRequest head) {
         if (head.method().equals(HttpMethod.GET)) {
-            return calls.route(CallRoute.Kind.CHECK, target, head.headers(), access.caller(head.headers()));
+            return calls.route(CallRoute.Kind.CHECK, target, head.headers());
         }
         try {
-            Route settle = calls.route(CallRoute.Kind.SETTLE, target, head.headers(), access.caller(head.headers()));
-            return post(head, settle.withSideBySide(UPDATES_SIDE_BY_SIDE));
+            return post(head, calls.route(CallRoute.Kind.SETTLE, target, head.headers()));
         } catch (Refusal e) {
             throw head.headers().contains(HttpHeaderNames.AUTHORIZATION) ? e.reworded(Access::forSettling) : e;
         }

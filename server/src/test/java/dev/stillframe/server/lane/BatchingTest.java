@@ -12,7 +12,9 @@ class BatchingTest {
         "a light load, 3000, 1000, 0",
         "a few clients that never pause, 50000, 16, 0",
         "more of them, 80000, 64, 100",
-        "many clients, 10000, 100, 1000"
+        "many clients, 5000, 200, 2000",
+        "busier ones, 10000, 200, 1600",
+        "a nearly full lane, 25000, 400, 1000"
     })
     void onlyABusyLaneWithManyClientsWaits(String load, long perSecond, int connections, long micros) {
         assertThat(Batching.periodNanos(perSecond, 1_000_000_000, connections))

@@ -23,7 +23,7 @@ class LanesInUseTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 1", "0.6, 1", "0.8, 2", "2.5, 4", "30, 32", "100, 32"})
+    @CsvSource({"0, 1", "0.75, 1", "0.85, 2", "2.5, 4", "30, 32", "100, 32"})
     void itSettlesOnWhatTheLoadNeedsFromAboveAndFromBelow(double cores, int lanes) {
         work(cores, 2_000);
         assertThat(inUse.count()).isEqualTo(lanes);
@@ -40,6 +40,17 @@ class LanesInUseTest {
         work(40, 100);
 
         assertThat(inUse.count()).isEqualTo(32);
+    }
+
+    @Test
+    void aPauseOfTheCollectorCallsInNobody() {
+        work(0.6, 2_000);
+
+        for (int pause = 0; pause < 5; pause++) {
+            work(1, 20);
+            assertThat(inUse.count()).isOne();
+            work(0.6, 200);
+        }
     }
 
     @Test

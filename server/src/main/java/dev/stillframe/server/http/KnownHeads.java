@@ -1,0 +1,76 @@
+package dev.stillframe.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's calls of one method have heads that differ only in their length and {@link Particulars}. So a lane parses,
+ * routes and authorises each form of head once. This never refuses a request: whatever it has not seen accepted, byte
+ * for byte, goes to the parser. For one server's thread.
+ */
+final class KnownHeads {
+    private static final int MOST_FORMS = 512;
+
+    /** The head of a POST that keeps its connection open and waits for nothing, and whose body has this length. */
+    record Head(Route route, int bodyBytes) {}
+
+    private record Known(long[] form, Route.Repeat repeat) {}
+
+    private final HeadScanner scanner = new HeadScanner();
+    private final Map<Integer, Known> byHash = new HashMap<>();
+
+    /** The parser's reading of the head that the scanner holds. */
+    private @Nullable HttpRequest parsed;
+
+    /** Whether the scanner holds a head that was not taken, and that the parser has yet to read. */
+    private boolean scanned;
+
+    /** Takes a known head off the buffer. Otherwise it gives null, and leaves the buffer as it was. */
+    @Nullable
+    Head take(ByteBuf in) {
+        parsed = null;
+        scanned = scanner.scan(in);
+        Known known = scanned ? byHash.get(scanner.hashOfForm()) : null;
+        Route route =
+                known != null && scanner.hasForm(known.form()) ? known.repeat().with(scanner.particulars()) : null;
+        if (route == null) {
+            return null;
+        }
+        scanned = false;
+        in.skipBytes(scanner.headBytes());
+        return new Head(route, scanner.bodyBytes());
+    }
+
+    /** Hears what the parser has made, in one go and of so many bytes, of the head that was just not taken. */
+    void parsed(HttpRequest head, int bytes) {
+        parsed = scanned && bytes == scanner.headBytes() ? head : null;
+        scanned = false;
+    }
+
+    /** Hears that a parsed head has been given a route. */
+    @SuppressWarnings("ReferenceEquality") // It must be the very head whose bytes the scanner holds.
+    void routed(HttpRequest head, Route route) {
+        if (head == parsed && route.repeat() != null && isPlain(head)) {
+            if (byHash.size() == MOST_FORMS) {
+                byHash.clear();
+            }
+            byHash.put(scanner.hashOfForm(), new Known(scanner.form(), route.repeat()));
+        }
+        parsed = null;
+    }
+
+    private static boolean isPlain(HttpRequest head) {
+        return head.method().equals(HttpMethod.POST)
+                && head.protocolVersion().equals(HttpVersion.HTTP_1_1)
+                && HttpUtil.isKeepAlive(head)
+                && !head.headers().contains(HttpHeaderNames.EXPECT)
+                && !head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING);
+    }
+}
