@@ -2,6 +2,7 @@ package dev.stillframe.examples.permissions;
 
 import dev.stillframe.api.Exposed;
 import dev.stillframe.api.Read;
+import dev.stillframe.api.Recursive;
 import dev.stillframe.api.Rejected;
 import dev.stillframe.api.Service;
 import dev.stillframe.api.ShardKey;
@@ -67,6 +68,7 @@ public final class Relations {
                 .toList();
     }
 
+    @Recursive
     public static boolean search(Read cx, Search search) {
         if (cx.get(USERS, new Grant(search.set(), search.user())).isPresent()) {
             return true;

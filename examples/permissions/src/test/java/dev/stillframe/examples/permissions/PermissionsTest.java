@@ -29,13 +29,15 @@ class PermissionsTest {
 
     @Test
     void aRingOfSetsEnds(TestCluster cluster) {
-        cluster.update(Relations::grant, new Grant("team:a#member", "team:b#member"));
-        cluster.update(Relations::grant, new Grant("team:b#member", "team:a#member"));
-        cluster.update(Relations::grant, new Grant("team:b#member", "user:ann"));
+        for (int team = 0; team < 9; team++) {
+            cluster.update(
+                    Relations::grant, new Grant("team:" + team + "#member", "team:" + (team + 1) % 9 + "#member"));
+        }
+        cluster.update(Relations::grant, new Grant("team:8#member", "user:ann"));
 
-        assertThat(cluster.read(Relations::check, new Question("team:a#member", "user:ann")))
+        assertThat(cluster.read(Relations::check, new Question("team:0#member", "user:ann")))
                 .isTrue();
-        assertThat(cluster.read(Relations::check, new Question("team:a#member", "user:bob")))
+        assertThat(cluster.read(Relations::check, new Question("team:0#member", "user:bob")))
                 .isFalse();
     }
 }
