@@ -21,9 +21,11 @@ A handler that passed the time to its calls gained nothing. Now, once a try's gu
 between the message's arrival and its commit, as the manual says. It is given up if another update of the shard is told a later one, or
 if a try gets nowhere, as in an outage.
 
-So it stays open for a handler whose shard's other updates keep asking for the time (`overtaken-handler-never-ends`), or whose arguments
-change for another reason. Its queue waits, and `status` says so. To end it, its shard's time would have to go back, other updates would have
-to wait for it, or a passing load would have to fail it, which was bug 175.
+That left a handler whose shard's other updates keep asking for the time (`overtaken-handler-never-ends`). For it to run, its shard's time would
+have to go back, or other updates would have to wait for it. So it fails instead: rounds that were answered and then thrown away, because their
+arguments had changed, are added up over its tries, and past the same 1,000 it is `over_budget`. A slow or silent group adds none, so a handler
+whose arguments stay the same still never fails for being slow (bug 175). A `cx.sentAt()` was considered, and left out, since the
+sender can put its time in the message.
 
 ## Test
 
@@ -34,7 +36,7 @@ seen to fail before the time was kept, and the other three if it is kept past an
 ## Scripts
 
 `distant-handler-never-ends` and `busy-group-fails-handler` pass, also with `CONTROL=1`. `handler-never-ends` still passes.
-`timed-handler-never-ends` passes too, also with `CONTROL=1`.
+`timed-handler-never-ends` and `overtaken-handler-never-ends` pass too.
 
 ## Cost
 

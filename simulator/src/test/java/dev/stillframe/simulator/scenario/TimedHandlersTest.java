@@ -6,6 +6,7 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.simulator.Machine;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +54,18 @@ class TimedHandlersTest {
         runSlowBlocks(900);
 
         assertThat(stage.read(0, "orders.billed", "{}").outcome()).isEqualTo("'120'");
+    }
+
+    @Test
+    void oneThatIsOvertakenAgainAndAgainFailsAndFreesItsQueue() {
+        stage.update(0, "orders.place", 120).result();
+        stage.update(0, "orders.place", 1).result();
+        for (int round = 0; round < 60; round++) {
+            stage.startUpdate(0, "orders.note", "{}", null);
+            runSlowBlocks(12);
+        }
+        assertThat(stage.read(0, "orders.billed", "{}").outcome()).isEqualTo("'1'");
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("1 failed message"));
     }
 
     private void runSlowBlocks(int blocks) {

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +101,18 @@ public final class Rounds {
         repeating = round;
     }
 
+    /** How many rounds the last try answered in vain, because this one has asked other questions. */
+    int strayedFrom() {
+        if (earlier == null || rounds.size() <= 1) {
+            return 0;
+        }
+        Set<Question> asked = rounds.stream().flatMap(List::stream).collect(Collectors.toSet());
+        Set<Question> before = earlier.rounds().keySet();
+        return asked.containsAll(before) || before.containsAll(asked)
+                ? 0
+                : 1 + Collections.max(earlier.rounds().values());
+    }
+
     /** What the next try should guess. One that never got past its first round has learnt nothing. */
     @Nullable
     Path path() {
@@ -113,9 +127,7 @@ public final class Rounds {
                 bytes += Range.ROW_OVERHEAD_BYTES + HeapBytes.of(question.argument().length);
             }
         }
-        boolean strayed = earlier != null
-                && !all.keySet().containsAll(earlier.rounds().keySet())
-                && !earlier.rounds().keySet().containsAll(all.keySet());
+        boolean strayed = strayedFrom() > 0;
         return new Path(
                 catalog, all, bytes, strayed || keepsTime() ? OptionalLong.of(timeMicros) : OptionalLong.empty());
     }

@@ -62,6 +62,7 @@ public final class UpdateAttempt {
 
     private Rounds.@Nullable Path earlier;
     private long earliestMicros;
+    private int roundsLostToOthers;
 
     /** Whether its last attempt left it waiting. */
     private boolean waiting;
@@ -90,6 +91,11 @@ public final class UpdateAttempt {
     /** How many rounds of calls its try has started, each after the answers to the last. */
     public int rounds() {
         return current == null ? 0 : current.rounds.count();
+    }
+
+    /** How many rounds were answered in vain, because their arguments changed. A slow or silent group adds none. */
+    public int wastedRounds() {
+        return Math.max(roundsLostToOthers, current == null ? 0 : current.rounds.strayedFrom());
     }
 
     /** Has its tries guess the calls of one that ran out of time. */
@@ -286,6 +292,8 @@ public final class UpdateAttempt {
             return false;
         }
         claims.loseTurn(otherIds, timed);
+        // The first round is lost whenever a claim is laid, which is no sign of an update that cannot end.
+        roundsLostToOthers += Math.max(0, attempt.rounds.count() - 1);
         return true;
     }
 

@@ -79,6 +79,7 @@ final class InboxJob implements Job {
     private @Nullable UpdateAttempt trial;
     private MessageName tried = MessageName.NONE;
     private boolean needsLonger;
+    private long wastedRounds;
     private Rounds.@Nullable Path path;
     private @Nullable String cause;
     private @Nullable ShrinkSearch search;
@@ -276,6 +277,7 @@ final class InboxJob implements Job {
     private boolean handle(BlockBuilder cut, Message message) {
         if (!tried.equals(message.name())) {
             needsLonger = false;
+            wastedRounds = 0;
             path = null;
         }
         // A block that is discarded can make an earlier message the next again, and a trial is of one message only.
@@ -317,6 +319,10 @@ final class InboxJob implements Job {
             // One that has come this far may have too many rounds, which only a longer trial can show.
             needsLonger = trial.rounds() > mostRounds() / 4;
             path = trial.pathAfter(e.failure());
+            wastedRounds += trial.wastedRounds();
+            if (wastedRounds > mostRounds()) {
+                return fail(cut, message, everChangingCalls(message));
+            }
             return refused(cut, message, e.failure());
         }
     }
@@ -347,6 +353,14 @@ final class InboxJob implements Job {
                 Code.OVER_BUDGET,
                 channel.to() + "." + message.letter().method() + " makes more calls one after another than fit in "
                         + node.limits().describe(Limit.MAX_DEADLINE_MS) + ": start them together, with askEach");
+    }
+
+    private Failure everChangingCalls(Message message) {
+        return new Failure(
+                Code.OVER_BUDGET,
+                channel.to() + "." + message.letter().method() + " has had to repeat over " + mostRounds()
+                        + " calls, since their arguments change before it can finish. Start them together, with askEach, or"
+                        + " put the time or the id that they need in the message");
     }
 
     /** A leader of 0.2.0 sends a timer to the shard that had its key when it was set. */
