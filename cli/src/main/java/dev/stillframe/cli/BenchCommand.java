@@ -101,7 +101,10 @@ final class BenchCommand implements Callable<Integer> {
         @ArgGroup(exclusive = false)
         TuningOptions tuning = new TuningOptions();
 
-        @Option(names = "--heap-mb", paramLabel = "MB", description = "Each node's heap. Default: by the workload.")
+@ArgGroup(exclusive = false)
+LayoutOptions layout = new LayoutOptions();
+
+        @Option(names = "--heap-mb", paramLabel = "MB", description = "The heap for each replica or reader. Default: by the workload.")
         int heapMb;
 
         @Option(names = "--tls", description = "Use TLS and keys, as a cluster off loopback does.")
@@ -200,7 +203,7 @@ final class BenchCommand implements Callable<Integer> {
     private Results onLocal(Job job) {
         require(job.generator().of() == 1, "generators that share a run need --cluster");
         Local shape = Objects.requireNonNullElseGet(local, Local::new);
-        ClusterPlan plan = ClusterPlan.loopback(shape.groups, shape.replicas, 7000)
+        ClusterPlan plan = shape.layout.applyTo(ClusterPlan.loopback(shape.groups, shape.replicas, 7000))
                 .withReaders(shape.readers)
                 .withReaderHosts(shape.readersApart ? List.of("127.0.0.1") : List.of());
         return new LocalRun(

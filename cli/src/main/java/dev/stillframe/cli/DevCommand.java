@@ -23,7 +23,7 @@ final class DevCommand implements Callable<Integer> {
     @Option(
             names = "--heap-mb",
             paramLabel = "MB",
-            description = "Each node's heap. Default: an equal share of half this machine's memory.")
+            description = "The heap for each replica or reader. Default: an equal share of half this machine's memory.")
     @Nullable
     Integer heapMegabytes;
 
@@ -54,7 +54,7 @@ final class DevCommand implements Callable<Integer> {
                     "ready: %d groups of %d at %s (logs in %s; Ctrl-C stops it)%n",
                     config.topology().groupNumbers().size(),
                     config.topology().replicas(),
-                    config.url(config.members().getFirst()),
+                    config.url(config.processes().getFirst()),
                     cluster.logFile(0).getParent());
             Foreground.watch(cluster);
         }

@@ -1,5 +1,8 @@
 package dev.stillframe.cli;
 
+import dev.stillframe.cluster.NodeLayout;
+import picocli.CommandLine.Mixin;
+import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.core.base.cluster.Limit;
@@ -82,6 +85,8 @@ final class DrillCommand implements Callable<Integer> {
     @Option(names = "--replicas", paramLabel = "R", description = "Replicas in each.")
     int replicas = 3;
 
+@Mixin LayoutOptions layout = new LayoutOptions();
+
     @Option(names = "--reproduce-all", description = "Have every follower reproduce every block.")
     boolean reproduceAll;
 
@@ -130,7 +135,8 @@ final class DrillCommand implements Callable<Integer> {
                                 ? List.of(Scenario.values())
                                 : names.stream().map(this::scenario).toList());
         Limits limits = Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, CHECKPOINT_BYTES);
-        ClusterFolder folder = Drill.plan(groups, replicas)
+        int sharedNodes = NodeLayout.sharedNodes(layout.layout, layout.nodes, ClusterPlan.shape(groups, replicas), List.of("127.0.0.1"));
+ClusterFolder folder = Drill.plan(groups, replicas, sharedNodes)
                 .withLimits(reproduceAll ? limits.with(Limit.REPRODUCE_ALL_MS, 0) : limits)
                 .create(Files.createTempDirectory("stillframe-drill"));
         narrate("the cluster is in " + folder.path() + ", which is kept unless the drill passes");

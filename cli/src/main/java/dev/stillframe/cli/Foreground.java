@@ -28,7 +28,7 @@ final class Foreground {
             cluster.close();
             afterwards.run();
         }));
-        return Progress.during("starting " + folder.config().members().size() + " nodes", cluster::startAll);
+        return Progress.during("starting " + folder.config().processes().size() + " nodes", cluster::startAll);
     }
 
     /**
@@ -37,10 +37,10 @@ final class Foreground {
      */
     static void watch(LocalCluster cluster) throws InterruptedException {
         var reported = new HashSet<Integer>();
-        while (!reported.containsAll(cluster.folder().config().topology().nodeNumbers())) {
+        while (!reported.containsAll(cluster.folder().config().topology().processes())) {
             Thread.sleep(POLL_INTERVAL);
             follow(cluster).forEach(added -> reported.remove(added.node()));
-            for (Member member : cluster.folder().config().members()) {
+            for (Member member : cluster.folder().config().processes()) {
                 if (cluster.exitedUnplanned(member.node()) && reported.add(member.node())) {
                     System.err.printf(
                             "%s has exited; see %s. To bring it back: stillframe node %s%n",

@@ -13,7 +13,7 @@ final class GroupCommand {
     @Command(
             name = "add",
             description = "Adds a group with no shards, and returns when its nodes are ready.",
-            footer = {GrowthOptions.AGAIN, NewcomerOptions.NEEDS})
+            footer = {"Shared nodes take the new replicas in. With --hosts or --port, the new groups share new nodes instead.", GrowthOptions.AGAIN, NewcomerOptions.NEEDS})
     static final class Add implements Runnable {
         @Option(names = "--count", paramLabel = "N", description = "How many groups. Default: 1.")
         int count = 1;
@@ -32,7 +32,7 @@ final class GroupCommand {
 
     @Command(
             name = "remove",
-            description = "Removes a group that holds no shards. Its nodes exit.",
+            description = "Removes a group that holds no shards. Nodes that hold no other group exit.",
             footer = GrowthOptions.AGAIN)
     static final class Remove implements Runnable {
         @Parameters(paramLabel = "GROUP", description = "Such as g3.")

@@ -48,7 +48,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RestoreCommand.class,
             ReaderCommand.class,
             GroupCommand.class,
-            ReplicasCommand.class,
+            ReplicasCommand.class, LayoutCommand.class,
             UpgradeCommand.class,
             ReplaceCommand.class,
             ForceElectionCommand.class,

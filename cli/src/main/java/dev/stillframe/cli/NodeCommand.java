@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
         footer = "Extra JVM flags, such as -Xmx2g, go in STILLFRAME_JAVA_OPTS.",
         mixinStandardHelpOptions = true)
 final class NodeCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FOLDER", description = "The node's folder, such as DIR/g0-r0.")
+    @Parameters(paramLabel = "FOLDER", description = "The node's folder, such as DIR/g0-r0 or DIR/node-0.")
     Path folder = Path.of("");
 
     @Mixin

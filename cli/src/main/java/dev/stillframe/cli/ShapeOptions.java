@@ -1,5 +1,7 @@
 package dev.stillframe.cli;
 
+import dev.stillframe.cluster.NodeLayout;
+import picocli.CommandLine.Mixin;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterPlan;
@@ -45,18 +47,19 @@ final class ShapeOptions {
     @Option(names = "--tls", description = "Use TLS and client keys even on loopback.")
     boolean tls;
 
+@Mixin LayoutOptions layout = new LayoutOptions();
+
     ClusterPlan plan(List<String> hosts, List<String> readerHosts, List<String> names, Topology unlessGiven) {
         Topology topology = ClusterPlan.shape(
                 Objects.requireNonNullElse(groups, unlessGiven.groupCount()),
                 Objects.requireNonNullElse(replicas, unlessGiven.voting()));
-        return new ClusterPlan(
+        return layout.applyTo(new ClusterPlan(
                 topology,
                 Objects.requireNonNullElse(port, 7000),
                 hosts,
                 tls,
                 Limits.DEFAULTS,
-                new ClusterPlan.Readers(readers, readerHosts),
-                names);
+                new ClusterPlan.Readers(readers, readerHosts), names, 0));
     }
 
     /** Refuses options that an existing cluster contradicts. */
@@ -64,7 +67,12 @@ final class ShapeOptions {
         requireMatch("--groups", groups, config.topology().groupNumbers().size());
         requireMatch("--readers", readers, config.topology().readers().size());
         requireMatch("--replicas", replicas, config.topology().replicas());
-        requireMatch("--port", port, config.member(0).httpPort());
+        requireMatch("--port", port, config.holderOf(config.member(0)).httpPort());
+int shared = config.topology().sharedNodes().size();
+requireMatch("--nodes", layout.nodes, shared);
+if (layout.layout != null && (layout.layout == NodeLayout.SHARED) != (shared > 0)) {
+throw new ClusterException(dir + " holds a cluster with the other layout. Leave the option out to resume it. `stillframe layout` changes it");
+}
         if (tls && !config.tls()) {
             throw new ClusterException(dir + " holds a cluster that was made without --tls");
         }

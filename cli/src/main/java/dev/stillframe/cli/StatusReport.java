@@ -1,5 +1,6 @@
 package dev.stillframe.cli;
 
+import java.util.function.IntPredicate;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
@@ -35,7 +36,8 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
             ObjectNode entry = list.addObject()
                     .put("id", member.id())
                     .put("group", groupOf(node) == Topology.NO_GROUP ? null : Topology.groupName(groupOf(node)))
-                    .put("url", config.url(member).toString())
+                    .put("node", config.holderOf(member).id())
+.put("url", config.url(member).toString())
                     .put("reader", config.topology().isReader(member.node()))
                     .putNull("version");
             if (member.site() != null) {
@@ -67,16 +69,21 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
             if (!placed.isEmpty()) {
                 lines.add("  services: " + placed);
             }
-            lines.addAll(remarksOn(replicas));
+            lines.addAll(remarksOn(replicas.stream().filter(replica -> !isOnSilentNode(replica)).toList()));
         }
-        List<NodeStatus> readers = nodes.stream().filter(this::isReader).toList();
+        List<NodeStatus> shared = nodesThat(config.topology()::isShared);
+if (!shared.isEmpty()) {
+lines.add("shared nodes: " + shared.stream().filter(NodeStatus::isReady).count() + " of " + shared.size() + " ready");
+lines.addAll(remarksOn(shared));
+}
+List<NodeStatus> readers = nodes.stream().filter(this::isReader).toList();
         if (!readers.isEmpty()) {
             long ready = readers.stream().filter(NodeStatus::isReady).count();
             lines.add("readers: " + ready + " of " + readers.size() + " ready"
                     + (ready == 0 && readers.stream().noneMatch(NodeStatus::isUnknown)
                             ? ", so the other nodes serve reads themselves"
                             : ""));
-            lines.addAll(remarksOn(nodesOf(Topology.NO_GROUP)));
+            lines.addAll(remarksOn(nodesThat(config.topology()::isApart)));
         }
         lines.addAll(advice());
         return String.join("\n", lines);
@@ -124,8 +131,22 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
     }
 
     private List<NodeStatus> nodesOf(int group) {
-        return nodes.stream().filter(node -> groupOf(node) == group).toList();
-    }
+        return nodesThat(node -> config.topology().groupOf(node) == group);
+}
+
+private List<NodeStatus> nodesThat(IntPredicate test) {
+return nodes.stream().filter(node -> test.test(node.member().node())).toList();
+}
+
+/** The reason is then given once, for the node. */
+private boolean isOnSilentNode(NodeStatus replica) {
+int holder = config.topology().holderOf(replica.member().node());
+return isHeld(replica) && nodesThat(node -> node == holder).stream().anyMatch(NodeStatus::isDown);
+}
+
+private boolean isHeld(NodeStatus node) {
+return config.topology().isHeld(node.member().node());
+}
 
     private int groupOf(NodeStatus node) {
         return config.topology().groupOf(node.member().node());
@@ -159,7 +180,7 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
                 up ? node.json().path("lag_ms").asLong() + " ms" : "-",
                 isReader(node) ? "yes" : "",
                 node.json().path("version").asText("-"),
-                config.url(node.member()));
+                isHeld(node) ? "on " + config.holderOf(node.member()).id() : config.url(node.member()));
     }
 
     private String verdict(List<NodeStatus> replicas) {

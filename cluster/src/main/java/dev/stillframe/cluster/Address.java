@@ -25,4 +25,7 @@ record Address(String host, @Nullable String site) {
             return false;
         }
     }
+
+/** As {@link #parse} takes it. */
+@Override public String toString() { return site == null ? host : host + "@" + site; }
 }

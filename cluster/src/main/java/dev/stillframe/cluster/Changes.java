@@ -21,6 +21,7 @@ public record Changes(
         Signers signers,
         @Nullable Topology from) {
     private static final String FROM = "unfinished_from";
+private static final String HELD_BY = " on ";
 
     public static final Changes NONE = new Changes("", List.of(), Signers.NONE, null);
 
@@ -47,7 +48,9 @@ public record Changes(
         try {
             var seats = new ArrayList<Seat>();
             for (Seat seat : now.seats().subList(0, kinds.size())) {
-                seats.add(seat.as(Seat.Kind.valueOf(kinds.get(seats.size()))));
+                String[] parts = kinds.get(seats.size()).split(HELD_BY, 2);
+int holder = parts.length > 1 ? Integer.parseInt(parts[1]) : Seat.ALONE;
+seats.add((seat.hasGroup() ? seat.heldBy(holder) : seat).as(Seat.Kind.valueOf(parts[0])));
             }
             return new Topology(epoch, now.foundingGroups(), replicas, voting, seats);
         } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
@@ -97,7 +100,7 @@ public record Changes(
 
     private static String textOf(Topology earlier) {
         String seats = earlier.seats().stream()
-                .map(seat -> '"' + seat.kind().name() + '"')
+                .map(seat -> '"' + seat.kind().name() + (seat.isHeld() ? HELD_BY + seat.holder() : "") + '"')
                 .collect(Collectors.joining(", "));
         return FROM + " = {epoch = " + earlier.epoch() + ", replicas = " + earlier.replicas() + ", voting = "
                 + earlier.voting() + ", seats = [" + seats + "]}\n";

@@ -72,9 +72,8 @@ final class ClusterFileText {
     }
 
     private static String nodes(ClusterConfig config) {
-        Roster roster = config.roster();
         return config.everyMember().stream()
-                .map(member -> RosterText.of(member, roster.seatOf(member)))
+                .map(member -> RosterText.of(member, config.topology()))
                 .collect(joining());
     }
 

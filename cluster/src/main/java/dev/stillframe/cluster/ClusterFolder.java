@@ -76,12 +76,12 @@ public record ClusterFolder(Path path, ClusterConfig config) {
 
     public NodeFolder node(int node) {
         Member member = config.member(node);
-        return new NodeFolder(path.resolve(member.id()), config, member);
+        return new NodeFolder(path.resolve(config.holderOf(member).id()), config, member);
     }
 
     /** The first present member's folder that is here with its keys. A removed node's may have missed a rotation. */
     NodeFolder anyNode() {
-        return config.members().stream()
+        return config.processes().stream()
                 .map(member -> node(member.node()))
                 .filter(node -> Files.exists(node.path().resolve(NodeFolder.CLUSTER_SECRET)))
                 .findFirst()

@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import java.util.stream.IntStream;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.ReaderChoice;
 import dev.stillframe.core.base.cluster.Topology;
@@ -13,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  * A cluster that does not exist yet.
  *
  * @param topology its groups and replicas
- * @param firstPort the replicas' HTTP ports count up from here, then their link ports, then two for each other node
+ * @param firstPort the voters' HTTP ports count up from here, then their link ports, then two for each other node
  * @param hosts names or addresses, each optionally followed by {@code @site}
  * @param tls whether to use TLS and client keys even if every host is loopback
  * @param names what every node's certificate names beside its own host
+ * @param sharedNodes how many nodes hold all the replicas, or 0 if each is a node of its own
  */
 public record ClusterPlan(
         Topology topology,
@@ -25,8 +27,8 @@ public record ClusterPlan(
         boolean tls,
         Limits limits,
         Readers readers,
-        List<String> names) {
-    private static final int MOST_READERS = 1_000;
+        List<String> names, int sharedNodes) {
+private static final int MOST_READERS = 1_000;
 
     /**
      * Which nodes are readers.
@@ -45,7 +47,8 @@ public record ClusterPlan(
         if (readers.count() != null) {
             within("readers", readers.count(), readers.hosts().isEmpty() ? 0 : 1, MOST_READERS);
         }
-        int ports = 2 * withReaders(topology, hosts, readers).nodes();
+        NodeLayout.requireFits(sharedNodes, topology);
+int ports = 2 * withPorts(whole(topology, sharedNodes, hosts, readers)).size();
         within("the first of " + ports + " ports", firstPort, 1, 65_536 - ports);
         for (String host :
                 Stream.concat(hosts.stream(), readers.hosts().stream()).toList()) {
@@ -56,7 +59,7 @@ public record ClusterPlan(
     }
 
     public ClusterPlan(Topology topology, int firstPort, List<String> hosts, boolean tls, Limits limits) {
-        this(topology, firstPort, hosts, tls, limits, Readers.USUAL, List.of());
+        this(topology, firstPort, hosts, tls, limits, Readers.USUAL, List.of(), 0);
     }
 
     /** A keyless cluster on this machine, with the usual readers and limits. */
@@ -72,33 +75,42 @@ public record ClusterPlan(
     }
 
     public ClusterPlan withTls() {
-        return new ClusterPlan(topology, firstPort, hosts, true, limits, readers, names);
+        return new ClusterPlan(topology, firstPort, hosts, true, limits, readers, names, sharedNodes);
     }
 
     public ClusterPlan withLimits(Limits changed) {
-        return new ClusterPlan(topology, firstPort, hosts, tls, changed, readers, names);
+        return new ClusterPlan(topology, firstPort, hosts, tls, changed, readers, names, sharedNodes);
     }
 
     public ClusterPlan withFirstPort(int changed) {
-        return new ClusterPlan(topology, changed, hosts, tls, limits, readers, names);
+        return new ClusterPlan(topology, changed, hosts, tls, limits, readers, names, sharedNodes);
     }
 
     ClusterPlan withTopology(Topology changed) {
-        return new ClusterPlan(changed, firstPort, hosts, tls, limits, readers, names);
+        return new ClusterPlan(changed, firstPort, hosts, tls, limits, readers, names, sharedNodes);
     }
 
     public ClusterPlan withReaders(@Nullable Integer count) {
-        return new ClusterPlan(topology, firstPort, hosts, tls, limits, new Readers(count, readers.hosts()), names);
+        return new ClusterPlan(topology, firstPort, hosts, tls, limits, new Readers(count, readers.hosts()), names, sharedNodes);
     }
 
     public ClusterPlan withReaderHosts(List<String> apart) {
-        return new ClusterPlan(topology, firstPort, hosts, tls, limits, new Readers(readers.count(), apart), names);
+        return new ClusterPlan(topology, firstPort, hosts, tls, limits, new Readers(readers.count(), apart), names, sharedNodes);
     }
 
-    /** How many it takes, from the first. */
-    public int ports() {
-        return 2 * withReaders(topology, hosts, readers).nodes();
-    }
+    public ClusterPlan withSharedNodes(int count) {
+return new ClusterPlan(topology, firstPort, hosts, tls, limits, readers, names, count);
+}
+
+/** How many it takes, from the first. */
+public int ports() {
+return 2 * withPorts(whole()).size();
+}
+
+/** With its shared nodes and readers. */
+Topology whole() {
+return whole(topology, sharedNodes, hosts, readers);
+}
 
     /** Writes the cluster into a new or empty folder. */
     public ClusterFolder create(Path path) {
@@ -107,34 +119,37 @@ public record ClusterPlan(
 
     /** Its nodes, each with the public key of one of these. */
     Roster roster(List<byte[]> signingKeys) {
-        Topology whole = withReaders(topology, hosts, readers);
-        List<String> apart = readers.hosts().isEmpty() ? hosts.reversed() : readers.hosts();
-        int voters = topology.nodes();
-        var members = new ArrayList<Member>();
-        for (int node = 0; node < whole.nodes(); node++) {
-            boolean voter = node < voters;
-            Address address =
-                    Address.parse(voter ? hostOf(node, topology, hosts) : apart.get((node - voters) % apart.size()));
-            members.add(new Member(
-                    node,
-                    whole.nodeName(node),
-                    address.host(),
-                    firstPort + (voter ? node : 2 * node),
-                    firstPort + (voter ? voters + node : 2 * node + 1),
-                    address.site(),
-                    Keys.publicKeyOf(signingKeys.get(node)),
-                    List.of()));
-        }
-        return new Roster(whole, List.copyOf(members));
-    }
+        Topology whole = whole();
+List<String> apart = readers.hosts().isEmpty() ? hosts.reversed() : readers.hosts();
+List<Integer> nodes = withPorts(whole);
+int voters = (int) nodes.stream().filter(node -> !whole.isApart(node)).count();
+var members = new Member[whole.nodes()];
+for (int place = 0; place < nodes.size(); place++) {
+int node = nodes.get(place);
+boolean voter = place < voters;
+Address address = Address.parse(voter ? hostOf(node, whole, hosts) : apart.get((place - voters) % apart.size()));
+members[node] = new Member(node, whole.nodeName(node), address.host(),
+firstPort + (voter ? place : 2 * place),
+firstPort + (voter ? voters + place : 2 * place + 1),
+address.site(), Keys.publicKeyOf(signingKeys.get(node)), List.of());
+whole.heldBy(node).forEach(seat -> members[seat] = members[node].holding(seat, whole.nodeName(seat)));
+}
+return new Roster(whole, List.of(members));
+}
 
-    private static Topology withReaders(Topology voters, List<String> hosts, Readers readers) {
-        Integer wanted = readers.count();
+/** The seats of groups that were removed before a backup are among them. */
+private static List<Integer> withPorts(Topology whole) {
+return IntStream.range(0, whole.nodes()).filter(node -> !whole.isHeld(node)).boxed().toList();
+}
+
+private static Topology whole(Topology shape, int sharedNodes, List<String> hosts, Readers readers) {
+Topology voters = shape.onSharedNodes(sharedNodes);
+Integer wanted = readers.count();
         if (!readers.hosts().isEmpty()) {
             return voters.withReadersApart(
                     wanted != null ? wanted : readers.hosts().size());
         }
-        int count = wanted != null ? wanted : ReaderChoice.usualCount(voters, Math.min(hosts.size(), voters.nodes()));
+        int count = wanted != null ? wanted : ReaderChoice.usualCount(voters, Math.min(hosts.size(), voters.processes().size()));
         Topology followers = ReaderChoice.addFollowers(voters, count, node -> hostOf(node, voters, hosts));
         return followers.withReadersApart(count - followers.readers().size());
     }

@@ -1,5 +1,8 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.NodeSets;
+import java.util.ArrayList;
+import java.util.Objects;
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
@@ -126,20 +129,24 @@ final class Epochs implements AutoCloseable {
 
     /** Writes the new nodes' folders, has the cluster agree, and then writes the file. No node runs under it yet. */
     void begin(Topology next, Newcomers where, Changes notes) {
-        begin(next, where, notes, List.of());
+        begin(next, where, notes, List.of(), () -> {});
     }
 
-    /** @param stillJoining nodes of an earlier epoch that the file must go on naming, unless this one removes them */
-    void begin(Topology next, Newcomers where, Changes notes, List<Member> stillJoining) {
-        Topology before = topology();
-        List<Integer> moving = IntStream.range(0, next.nodes())
-                .filter(node -> before.hasNode(node) != next.hasNode(node))
-                .boxed()
-                .toList();
-        var signingKeys = new HashMap<Integer, byte[]>();
-        moving.stream().filter(next::hasNode).forEach(node -> signingKeys.put(node, Keys.newKey()));
-        // An undoing keeps the starting point of what it undoes.
-        Changes noted = notes.from() == null ? notes.from(before) : notes;
+    /**
+ * @param stillJoining nodes of an earlier epoch that the file must go on naming, unless this one removes them
+ * @param lastStep runs once nothing but another command can keep the cluster from agreeing
+ */
+void begin(Topology next, Newcomers where, Changes notes, List<Member> stillJoining, Runnable lastStep) {
+Topology before = topology();
+List<Integer> moved = NodeSets.moved(before, next);
+List<Integer> moving = IntStream.range(0, next.nodes())
+.filter(node -> before.hasNode(node) != next.hasNode(node) || moved.contains(node))
+.boxed()
+.toList();
+var signingKeys = new HashMap<Integer, byte[]>();
+next.processes().stream().filter(moving::contains).forEach(node -> signingKeys.put(node, Keys.newKey()));
+// An undoing keeps the starting point of what it undoes. A replica that has moved cannot go back to one.
+Changes noted = notes.from(moved.isEmpty() ? Objects.requireNonNullElse(notes.from(), before) : null);
         List<byte[]> newKeys =
                 signingKeys.values().stream().map(Keys::publicKeyOf).toList();
         noted = noted.with(FormerSigners.begun(config(), next, newKeys, admin, watch));
@@ -152,7 +159,8 @@ final class Epochs implements AutoCloseable {
         if (!signingKeys.isEmpty()) {
             writeNodes(new ClusterFolder(folder.path(), changed), signingKeys);
         }
-        ProposedEpoch proposed = ProposedEpoch.of(changed);
+        lastStep.run();
+ProposedEpoch proposed = ProposedEpoch.of(changed);
         ProposedEpoch agreed = agreement().propose(proposed);
         if (!agreed.equals(proposed)) {
             // After a later epoch it cannot tell whether this one was its own, and the keys may be needed.
@@ -174,7 +182,10 @@ final class Epochs implements AutoCloseable {
         signingKeys.forEach((node, key) -> {
             issuer.issue(next.node(node), key);
             if (first != null) {
-                next.node(node).format(first);
+                if (later.isShared(node)) {
+next.node(node).format(null);
+}
+later.replicasOn(node).forEach(replica -> next.node(replica).format(first));
             }
         });
     }
@@ -192,10 +203,10 @@ final class Epochs implements AutoCloseable {
         List<Integer> newGroups = topology().groupNumbers().stream()
                 .filter(group -> joining.containsAll(config().membersOf(group)))
                 .toList();
-        if (!joining.isEmpty()) {
-            List<String> names = joining.stream()
-                    .map(member -> member.id() + " on " + member.host())
-                    .toList();
+        List<String> names = joining.stream().filter(member -> !topology().isHeld(member.node()))
+.map(member -> member.id() + " on " + member.host())
+.toList();
+if (!names.isEmpty()) {
             watch.progress()
                     .accept("new: " + Watch.some(names) + ". `stillframe dev` starts them itself. Otherwise copy"
                             + " cluster.toml and each one's folder to its host, and run `stillframe node` there");
@@ -203,16 +214,13 @@ final class Epochs implements AutoCloseable {
         awaitAll(
                 "new nodes to start",
                 joining.stream()
-                        .filter(member -> !topology().isVoter(member.node()))
+                        .filter(member -> topology().isApart(member.node()))
                         .toList(),
                 node -> !node.isDown());
-        awaitAll(
-                "new nodes to start",
-                newGroups.stream()
-                        .flatMap(group -> config().membersOf(group).stream())
-                        .toList(),
-                NodeStatus::isReady);
-        announce();
+        List<Member> founders = newGroups.stream().flatMap(group -> config().membersOf(group).stream()).toList();
+awaitAll("new nodes to start", founders.stream().filter(member -> joining.contains(config().holderOf(member))).toList(), NodeStatus::isReady);
+found(founders.stream().filter(member -> !joining.contains(config().holderOf(member))).toList());
+announce();
         watch.await(
                 "the applications to reach",
                 () -> newGroups.stream()
@@ -223,7 +231,26 @@ final class Epochs implements AutoCloseable {
         joining.forEach(member -> folder.node(member.node()).noteBegun());
     }
 
-    /** A deployment since its folders were written may have left a new group out. Returns whether it runs what the first does. */
+    /** Has running nodes write the first data of their new replicas, which they start when they are told of the epoch. */
+private void found(List<Member> replicas) {
+if (replicas.isEmpty()) {
+return;
+}
+List<Member> holders = replicas.stream().map(config()::holderOf).distinct().toList();
+awaitAll("the nodes that will hold the new replicas", holders, node -> !node.isDown());
+// Once the group may have run, a disk that lacks its data must be blank, and not pass for the group's beginning.
+if (admin.status(config().processes()).stream().anyMatch(node -> node.epoch() >= topology().epoch())) {
+return;
+}
+byte[] founding = founding();
+var left = new ArrayList<>(replicas);
+watch.await("the first data of", () -> {
+left.removeIf(replica -> AdminClient.succeeds(() -> admin.found(replica, founding)));
+return left.stream().map(Member::id).toList();
+});
+}
+
+/** A deployment since its folders were written may have left a new group out. Returns whether it runs what the first does. */
     private boolean equip(int group) {
         NodeStatus source = leaderOf(topology().groupNumbers().getFirst());
         return source != null
@@ -238,7 +265,8 @@ final class Epochs implements AutoCloseable {
     /** A node that is not told hears of it from the first peer that it meets. */
     void announce() {
         Roster roster = config().roster();
-        List<Member> leaving = moving(false);
+        // A replica that leaves a shared node has no address of its own.
+List<Member> leaving = moving(false).stream().filter(member -> config().processes().stream().map(config()::url).noneMatch(config().url(member)::equals)).toList();
         if (admin.announceToAll(leaving, roster).size() < leaving.size()) {
             LockSupport.parkNanos(LAST_CALLS.toNanos());
         }

@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
@@ -39,7 +40,7 @@ public final class Growth implements AutoCloseable {
 
     public void makeReader(String id) {
         change("reader add " + id, Newcomers.BESIDE_THE_REST, () -> {
-            int node = config().member(id).node();
+            int node = config().process(id).node();
             require(!topology().isReader(node), id + " is a reader already");
             return NextEpoch.setReader(topology(), node, true);
         });
@@ -53,7 +54,7 @@ public final class Growth implements AutoCloseable {
         }
         require(!config().readers().isEmpty(), "this cluster has no readers");
         List<Member> apart = config().readers().stream()
-                .filter(reader -> !topology().isVoter(reader.node()))
+                .filter(reader -> topology().isApart(reader.node()))
                 .toList();
         return (apart.isEmpty() ? config().readers() : apart).getLast().id();
     }
@@ -61,13 +62,13 @@ public final class Growth implements AutoCloseable {
     /** A replica only loses the role. */
     public void removeReader(String id) {
         change("reader remove " + id, Newcomers.BESIDE_THE_REST, () -> {
-            int node = config().member(id).node();
+            int node = config().process(id).node();
             require(topology().isReader(node), id + " is no reader");
             return NextEpoch.setReader(topology(), node, false);
         });
     }
 
-    /** Returns the new nodes. Their groups hold no shard yet. */
+    /** Returns the new replicas and nodes. Their groups hold no shard yet. Shared nodes take them in, unless hosts are given. */
     public List<Member> addGroups(int count, Newcomers where) {
         return change(ADD_GROUPS, where, () -> {
             ClusterPlan.within(
@@ -75,7 +76,7 @@ public final class Growth implements AutoCloseable {
                     count,
                     1,
                     Topology.MOST_GROUPS - topology().groupBound());
-            return NextEpoch.addGroups(topology(), count);
+            return where.equals(Newcomers.BESIDE_THE_REST) ? NextEpoch.addGroups(topology(), count) : NextEpoch.addGroupsOnNewNodes(topology(), count);
         });
     }
 
@@ -198,7 +199,16 @@ public final class Growth implements AutoCloseable {
         epochs.finish(epochs.finished());
     }
 
-    /** If the file's epoch changes the votes, and no node runs under it yet, it is held back while that could stop a group. */
+    /** Moves every replica to a new node, as far as this layout needs that. {@code nodes} is null for the usual number. */
+public void changeLayout(NodeLayout layout, @Nullable Integer nodes, Newcomers where) {
+var change = LayoutChange.of(epochs, watch, layout, nodes, where);
+epochs.requireCurrent(change.command());
+requireFinished(config().changes().unfinished().startsWith(LayoutChange.COMMAND), change.command());
+resume(change.command());
+change.run();
+}
+
+/** If the file's epoch changes the votes, and no node runs under it yet, it is held back while that could stop a group. */
     private void awaitNextVoters() {
         String unfinished = config().changes().unfinished();
         boolean takesAVote = unfinished.startsWith(RESIZE)
@@ -226,13 +236,13 @@ public final class Growth implements AutoCloseable {
         requireFinished(undoesTheUnfinished(command), command);
         if (!resume(command)) {
             // A removal undoes only its own part of an addition. The rest has yet to be started.
-            epochs.begin(step.get(), where, config().changes().doing(command), epochs.moving(true));
+            epochs.begin(step.get(), where, config().changes().doing(command), epochs.moving(true), () -> {});
             carryOut(command);
         }
         List<Member> joined = epochs.moving(true);
         Changes notes = epochs.finished();
         if (isRemoval(command) && !joined.isEmpty()) {
-            notes = notes.doing(topology().isVoter(joined.getFirst().node()) ? ADD_GROUPS : ADD_READERS)
+            notes = notes.doing(topology().isApart(joined.getFirst().node()) ? ADD_READERS : ADD_GROUPS)
                     .moving(joined.stream().map(Member::node).toList());
         }
         epochs.finish(notes);
@@ -274,7 +284,7 @@ public final class Growth implements AutoCloseable {
         if (unfinished.equals(command)) {
             watch.progress().accept("going on with the `" + command + "` that was begun earlier");
             carryOut(command);
-        } else if (command.startsWith(RESIZE)) {
+        } else if (command.startsWith(RESIZE) || command.startsWith(LayoutChange.COMMAND)) {
             epochs.announce();
         } else if (!unfinished.isEmpty()
                 && epochs.admin().status(epochs.moving(true)).stream().noneMatch(NodeStatus::isDown)) {

@@ -21,7 +21,7 @@ final class GrowthLimit {
                 .min(Comparator.naturalOrder())
                 .orElse(voting);
         if (wanted > NextEpoch.mostReplicasAfter(smallest)) {
-            throw new ClusterException("nothing was changed. " + reason(smallest) + steps(config, wanted));
+            throw new ClusterException("nothing was changed. " + reason(smallest) + stepsToANewCluster(config, "--replicas " + wanted));
         }
     }
 
@@ -33,13 +33,13 @@ final class GrowthLimit {
                         + " as a minority.";
     }
 
-    private static String steps(ClusterConfig config, int wanted) {
+    static String stepsToANewCluster(ClusterConfig config, String options) {
         int lastPort =
                 config.everyMember().stream().mapToInt(Member::linkPort).max().orElseThrow();
         String place = config.tls() ? "--hosts HOST,HOST,..." : "--port " + (lastPort / PORT_STEP + 1) * PORT_STEP;
         return " Move to a new cluster instead. Updates stop from the first step until clients use the new one:"
                 + "\n  stillframe backup --final BACKUP"
-                + "\n  stillframe restore BACKUP --dir NEW --replicas " + wanted + " " + place
+                + "\n  stillframe restore BACKUP --dir NEW " + options + " " + place
                 + "\nThen stop this cluster's nodes, start the new ones, and give clients their addresses and keys";
     }
 }

@@ -66,7 +66,7 @@ public final class KeyCheck {
                 // Another command may change the file meanwhile, and nodes then skip to that change.
                 ClusterFolder now = ClusterFolder.open(folder.path());
                 List<Finding> all =
-                        ask(now, admin.with(now.config()), now.config().members());
+                        ask(now, admin.with(now.config()), now.config().processes());
                 if (all.stream().anyMatch(node -> node.state == State.TAKEN || node.state == State.DIFFERS)) {
                     Dormancy.noteRunning(now);
                 }
@@ -75,7 +75,7 @@ public final class KeyCheck {
             if (left.isEmpty()) {
                 return "Every node has taken the keys of cluster.toml.";
             }
-            if (left.size() == folder.config().members().size() && areDormant(left)) {
+            if (left.size() == folder.config().processes().size() && areDormant(left)) {
                 return "The cluster is not running. Each node takes the keys when it starts with this cluster.toml: "
                         + idsOf(left) + ".";
             }
@@ -111,20 +111,20 @@ public final class KeyCheck {
     /** Adds a warning to the status of each node whose keys or certificates are not the folder's, and {@link #DIFFER}. */
     public static List<NodeStatus> annotate(ClusterFolder folder, AdminClient admin, List<NodeStatus> nodes) {
         List<Member> up = nodes.stream()
-                .filter(KeyCheck::reportsKeys)
+                .filter(node -> reportsKeys(folder, node))
                 .map(NodeStatus::member)
                 .toList();
         var findings = ask(folder, admin, up).iterator();
         long step = nodes.stream().mapToLong(NodeStatus::rotationStep).max().orElse(0);
         return nodes.stream()
                 .map(node ->
-                        reportsKeys(node) ? annotate(node, findings.next(), hasOldSecrets(folder, node, step)) : node)
+                        reportsKeys(folder, node) ? annotate(node, findings.next(), hasOldSecrets(folder, node, step)) : node)
                 .toList();
     }
 
     /** One that waits for an upgrade takes no calls, and reads its keys anew when it goes on. */
-    private static boolean reportsKeys(NodeStatus node) {
-        return !node.isDown() && !Preparation.isWaiting(node);
+    private static boolean reportsKeys(ClusterFolder folder, NodeStatus node) {
+return !folder.config().topology().isHeld(node.member().node()) && !node.isDown() && !Preparation.isWaiting(node);
     }
 
     private static NodeStatus annotate(NodeStatus node, Finding finding, boolean oldSecrets) {

@@ -32,6 +32,7 @@ public final class LocalCluster implements AutoCloseable {
     /**
      * How each node runs.
      *
+     * @param heapMegabytes for each replica or reader, so that a shared node gets the sum of its replicas'
      * @param jvmFlags flags without spaces, which override the installation's
      * @param storeMegabytes 0 for what suits the machine
      * @param linkDelayMicros what every batch between two nodes is held back by
@@ -82,7 +83,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts every node, and returns when all are ready. If they never are, none is left running. */
     public LocalCluster startAll() {
-        List<Member> members = folder.config().members();
+        List<Member> members = folder.config().processes();
         try {
             members.forEach(this::requireFreePorts);
             members.forEach(member -> start(member.node()));
@@ -127,7 +128,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         folder = now;
         admin = admin.with(now.config());
-        List<Member> added = now.config().members().stream()
+        List<Member> added = now.config().processes().stream()
                 .filter(member -> !before.topology().hasNode(member.node())
                         || member.generation() > before.member(member.node()).generation())
                 .toList();
@@ -138,7 +139,7 @@ public final class LocalCluster implements AutoCloseable {
             start(member.node());
             awaitStart(
                     member.node(),
-                    before.topology().hasGroup(now.config().topology().groupOf(member.node())));
+                    now.config().topology().groupsOn(member.node()).stream().anyMatch(before.topology()::hasGroup));
         }
         return added;
     }
@@ -184,10 +185,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private String jvmFlags(int node, Options own) {
-        List<String> flags =
-                new ArrayList<>(own.heapMegabytes() > 0 ? List.of("-Xmx" + own.heapMegabytes() + "m") : List.of());
+        int heap = own.heapMegabytes() * Math.max(1, folder.config().topology().heldBy(node).size());
+List<String> flags = new ArrayList<>(heap > 0 ? List.of("-Xmx" + heap + "m") : List.of());
         String host = folder.config().member(node).host();
-        long nodes = folder.config().members().stream()
+        long nodes = folder.config().processes().stream()
                 .filter(member -> member.host().equals(host))
                 .count();
         if (isCrowd(nodes) && !folder.config().topology().isReader(node)) {

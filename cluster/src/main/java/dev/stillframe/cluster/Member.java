@@ -1,12 +1,14 @@
 package dev.stillframe.cluster;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node, as the cluster file lists it.
+ * One node, or one replica that a shared node holds, as the cluster file lists it. Such a replica has its node's address and key.
  *
  * @param node its number in the topology
  * @param id its name, such as {@code g0-r1}
@@ -33,7 +35,22 @@ public record Member(
         return Stream.concat(retiredKeys.stream(), Stream.of(publicKey)).toList();
     }
 
-    public boolean sharesHostWith(Member other) {
+    /** This replica at a node's address. Each key that the node has had since this replica's makes a new generation of it. */
+Member heldBy(Member holder) {
+List<byte[]> theirs = holder.publicKeys();
+List<byte[]> sinceOwn = theirs.stream().dropWhile(key -> !Arrays.equals(key, publicKey)).toList();
+var keys = new ArrayList<>(publicKeys());
+keys.addAll(sinceOwn.isEmpty() ? List.of(holder.publicKey) : sinceOwn.subList(1, sinceOwn.size()));
+byte[] present = keys.removeLast();
+return new Member(node, id, holder.host, holder.httpPort, holder.linkPort, holder.site, present, List.copyOf(keys));
+}
+
+/** A replica that begins on this node. */
+Member holding(int seat, String name) {
+return new Member(seat, name, host, httpPort, linkPort, site, publicKey, List.of());
+}
+
+public boolean sharesHostWith(Member other) {
         return host.equals(other.host) || (isLoopback(host) && isLoopback(other.host));
     }
 

@@ -29,7 +29,7 @@ final class NewCluster {
         try {
             requireEmpty(DataFolder.createDurably(path));
             List<byte[]> signingKeys =
-                    Stream.generate(Keys::newKey).limit(plan.ports() / 2).toList();
+                    Stream.generate(Keys::newKey).limit(plan.whole().nodes()).toList();
             List<ClientKey> clientKeys = List.of(
                     newClientKey("admin", true, path.resolve(ClusterFolder.ADMIN_KEY)),
                     newClientKey("client", false, path.resolve(ClusterFolder.CLIENT_KEY)));
@@ -48,7 +48,7 @@ final class NewCluster {
             if (seed != null) {
                 seed.accept(folder);
             }
-            for (Member member : folder.config().members()) {
+            for (Member member : folder.config().processes()) {
                 Ownership.inherit(folder.node(member.node()).path());
             }
             DataFolder.sync(path); // Or the file could outlast a loss of power that the keys and folders do not.
@@ -73,7 +73,7 @@ final class NewCluster {
             authority.save(cluster.path());
         }
         var jobs = new ArrayList<Callable<NodeFolder>>();
-        for (Member member : cluster.config().members()) {
+        for (Member member : cluster.config().processes()) {
             jobs.add(() -> {
                 NodeFolder node = cluster.node(member.node());
                 node.create(signingKeys.get(member.node()));
@@ -85,6 +85,9 @@ final class NewCluster {
                 if (!seeded || !cluster.config().topology().isVoter(member.node())) {
                     node.format(null);
                 }
+if (!seeded) {
+cluster.config().topology().heldBy(member.node()).forEach(seat -> cluster.node(seat).format(null));
+}
                 return node;
             });
         }

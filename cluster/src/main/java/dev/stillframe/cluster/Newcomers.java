@@ -1,5 +1,9 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.NodeSets;
+import java.util.HashMap;
+import java.util.Set;
+import java.util.Collections;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,11 +23,11 @@ import org.jspecify.annotations.Nullable;
 public record Newcomers(List<String> hosts, @Nullable Integer firstPort) {
     public static final Newcomers BESIDE_THE_REST = new Newcomers(List.of(), null);
 
-    /** The roster of the next topology. Each new node gets the host with the fewest of its siblings, then of all nodes. */
+    /** The roster of the next topology, with a signing key for each new process. */
     Roster seat(ClusterConfig config, Topology next, Map<Integer, byte[]> signingKeys) {
         List<Address> addresses = addresses(config);
         var everyMember = new ArrayList<>(config.everyMember());
-        var seated = new ArrayList<>(config.members());
+        var seated = new ArrayList<>(config.processes());
         int port = firstPort != null
                 ? firstPort
                 : seated.stream()
@@ -31,12 +35,10 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort) {
                                 .max(Comparator.naturalOrder())
                                 .orElseThrow()
                         + 1;
-        for (int node : signingKeys.keySet().stream().sorted().toList()) {
-            Address address = addresses.stream()
-                    .min(fewest(seated, other -> next.groupOf(other.node()) == next.groupOf(node))
-                            .thenComparing(fewest(seated, _ -> true)))
-                    .orElseThrow();
-            port = freePort(port, address, seated);
+        var newcomers = new HashMap<Integer, Member>();
+for (int node : signingKeys.keySet().stream().sorted().toList()) {
+Address address = choose(addresses, node, next, seated);
+port = freePort(port, address, seated);
             boolean known = node < everyMember.size();
             var member = new Member(
                     node,
@@ -47,16 +49,39 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort) {
                     address.site(),
                     Keys.publicKeyOf(Objects.requireNonNull(signingKeys.get(node))),
                     known ? everyMember.get(node).publicKeys() : List.of());
-            if (known) {
-                everyMember.set(node, member);
-            } else {
-                everyMember.add(member);
-            }
+            newcomers.put(node, member);
             seated.add(member);
             port += 2;
         }
-        return new Roster(next, List.copyOf(everyMember));
-    }
+        everyMember.replaceAll(member -> newcomers.getOrDefault(member.node(), member));
+for (int node = everyMember.size(); node < next.nodes(); node++) {
+int process = next.holderOf(node);
+Member holder = Objects.requireNonNullElseGet(newcomers.get(process), () -> everyMember.get(process));
+everyMember.add(process == node ? holder : holder.holding(node, next.nodeName(node)));
+}
+return new Roster(next, everyMember);
+}
+
+/** The same hosts, whatever nodes come and go. */
+Newcomers fixedFor(ClusterConfig config) {
+return new Newcomers(addresses(config).stream().map(Address::toString).toList(), firstPort);
+}
+
+/**
+ * The host with the fewest of a node's siblings, and then of all nodes. While the layout changes, nodes of the old one count only
+ * after those, since they are about to leave.
+ */
+private static Address choose(List<Address> addresses, int node, Topology next, List<Member> seated) {
+List<Integer> groups = next.groupsOn(node);
+Set<Integer> processes = Set.copyOf(next.processes());
+Predicate<Member> present = other -> processes.contains(other.node());
+Predicate<Member> alike = present.and(other -> next.groupsOn(other.node()).equals(groups));
+Predicate<Member> overlaps = present.and(other -> !Collections.disjoint(next.groupsOn(other.node()), groups));
+NodeSets sets = new NodeSets(next);
+return Collections.min(addresses, fewest(seated, alike)
+.thenComparing(fewest(seated, present.and(other -> sets.areOfOneLayout(node, other.node()))))
+.thenComparing(fewest(seated, overlaps)));
+}
 
     private List<Address> addresses(ClusterConfig config) {
         List<Address> given = hosts.stream().map(Address::parse).toList();

@@ -16,7 +16,11 @@ import java.util.HexFormat;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One node's folder, named after it. With the cluster file beside it, it is all that the node's machine needs. */
+/**
+ * One node's folder, named after it. With the cluster file beside it, it is all that the node's machine needs.
+ *
+ * @param member the node, or a replica that it holds. Such a replica has the node's keys, and data of its own
+ */
 public record NodeFolder(Path path, ClusterConfig config, Member member) {
     static final String CLUSTER_SECRET = "cluster.key";
     static final String SIGNING_KEY = "signing.key";
@@ -35,8 +39,17 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
                 .filter(each -> each.id().equals(id))
                 .findAny()
                 .orElseGet(() -> cluster.config().member(id));
-        return cluster.node(member.node());
-    }
+        if (cluster.config().topology().isHeld(member.node())) {
+// It is left from before its replica moved, and its generation will say so.
+return new NodeFolder(path, cluster.config(), member);
+}
+return cluster.node(member.node());
+}
+
+/** The same folder, as a replica that this node holds under that configuration uses it. */
+public NodeFolder replica(ClusterConfig latest, int seat) {
+return new NodeFolder(path, latest, latest.member(seat));
+}
 
     /** Makes the folder, with its signing key and nothing else. */
     void create(byte[] signingKey) throws IOException {
@@ -97,9 +110,10 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         return path.resolveSibling(ClusterFile.NAME);
     }
 
-    /** All that the node writes is in here. */
+    /** All that the node writes is in here. Each replica of a shared node has a folder inside the node's. */
     public Path data() {
-        return path.resolve("data");
+        Path data = path.resolve("data");
+return config.topology().isHeld(member.node()) ? data.resolve(member.id()) : data;
     }
 
     /** The same on every node. It authenticates tokens, and proves to a peer that this node is a member. */

@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
 import java.math.BigInteger;
 
@@ -8,7 +9,11 @@ final class Placement {
     private Placement() {}
 
     static int hostOf(int node, Topology topology, int hosts) {
-        if (hosts >= topology.nodes()) {
+        if (topology.isShared(node)) {
+// Each set of nodes takes the next run of hosts round a ring.
+return topology.seats().get(node).index() % hosts;
+}
+if (hosts >= topology.seats().stream().filter(Seat::hasGroup).count()) {
             return node;
         }
         // Each group takes the next run of hosts round a ring. Runs start only at multiples of the stride, so each

@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import java.util.stream.Stream;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,10 +24,19 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
     /** The new node's folder, and each node that could not be told, with the reason. */
     public record Done(NodeFolder folder, List<String> untold) {}
 
-    public Done apply(ClusterFolder cluster) {
+    /** The other nodes that vote in one of the old node's groups, and how many of them must be told. */
+private record Fence(List<Integer> nodes, int needed) {
+static Stream<Fence> around(Member old, Topology topology) {
+return topology.groupsOn(old.node()).stream().map(group -> new Fence(
+topology.votersOf(group).stream().map(topology::holderOf).filter(node -> node != old.node()).toList(),
+topology.voting() - topology.majority() + 1));
+}
+}
+
+public Done apply(ClusterFolder cluster) {
         Address address = Address.parse(host);
-        Member old = cluster.config().member(id);
-        boolean voter = cluster.config().topology().isVoter(old.node());
+        Member old = cluster.config().process(id);
+        boolean voter = !cluster.config().topology().isApart(old.node());
         if (voter && cluster.config().topology().replicas() == 1) {
             throw new ClusterException(id + " has no peer to take its state from. Use `stillframe restore`");
         }
@@ -35,19 +45,20 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
                     admin.requireCurrent(admin.survey(cluster.config().members()));
             var issuer = new Issuer(cluster, nodes);
             requireNoGroupAwaited(cluster.config(), nodes);
-            List<NodeStatus> group =
-                    admin.status(voter ? cluster.config().membersOf(groupOf(cluster, old)) : List.of(old));
-            if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.isDown())) {
+            Topology topology = cluster.config().topology();
+Topology running = running(cluster.config(), nodes, old);
+List<Fence> fences = Stream.of(running, topology).flatMap(each -> Fence.around(old, each)).distinct().toList();
+List<Member> siblings = fences.stream().flatMap(fence -> fence.nodes().stream()).distinct().map(cluster.config()::member).toList();
+List<NodeStatus> group = admin.status(Stream.concat(Stream.of(old), siblings.stream()).toList());
+if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.isDown())) {
                 throw new ClusterException(id + " is still running. Stop it first");
             }
-            Topology topology = cluster.config().topology();
-            Topology running = running(cluster.config(), nodes, old);
-            List<Topology> fenced = voter ? List.of(running, topology) : List.of();
+            
             List<Member> up = group.stream()
                     .filter(node -> !node.isDown())
                     .map(NodeStatus::member)
                     .toList();
-            fenced.forEach(each -> requireFence(each, old, up, List.of()));
+            fences.forEach(fence -> require(fence, up, List.of()));
 
             byte[] signingKey = Keys.newKey();
             var members = new ArrayList<>(cluster.config().everyMember());
@@ -62,19 +73,15 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
                     cluster.config().with(new Roster(topology, members)).with(notes.with(begun)));
             Roster roster = changed.config().roster().under(running);
             List<Member> deciding = voter
-                    ? fenced.stream()
-                            .flatMap(each -> fenceOf(each, old).stream())
-                            .distinct()
-                            .map(cluster.config()::member)
-                            .toList()
+                    ? siblings
                     : cluster.config().membersOf(topology.groupNumbers().getFirst());
             Map<Member, String> unreached = claimSlot(admin, deciding, roster, cluster, changed);
             List<Member> told = deciding.stream()
                     .filter(member -> !unreached.containsKey(member))
                     .toList();
-            fenced.forEach(each -> requireFence(each, old, told, unreached.values()));
+            fences.forEach(fence -> require(fence, told, unreached.values()));
             List<String> reasons = List.copyOf(admin.announceToAll(
-                            cluster.config().members().stream()
+                            cluster.config().processes().stream()
                                     .filter(member -> member.node() != old.node() && running.hasNode(member.node()))
                                     .toList(),
                             roster)
@@ -109,7 +116,7 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
         boolean awaited = nodes.stream()
                 .anyMatch(node -> joining.contains(node.member().node())
                         && node.isDown()
-                        && !node.member().id().equals(id));
+                        && joining.contains(config.topology().holderOf(node.member().node())) && !config.holderOf(node.member()).id().equals(id));
         if (config.changes().unfinished().equals("group add") && !begun && awaited) {
             throw new ClusterException(
                     "`stillframe group add` has not finished. Start its nodes, or undo it with `stillframe group remove`");
@@ -154,16 +161,9 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
                 old.publicKeys());
     }
 
-    private static List<Integer> fenceOf(Topology topology, Member old) {
-        return topology.votersOf(topology.groupOf(old.node())).stream()
-                .filter(node -> node != old.node())
-                .toList();
-    }
-
-    private void requireFence(Topology topology, Member old, List<Member> told, Collection<String> reasons) {
-        int needed = topology.voting() - topology.majority() + 1;
-        List<Integer> fence = fenceOf(topology, old);
-        long informed = told.stream().map(Member::node).filter(fence::contains).count();
+    private void require(Fence fence, List<Member> told, Collection<String> reasons) {
+int needed = fence.needed();
+        long informed = told.stream().map(Member::node).filter(fence.nodes()::contains).count();
         if (informed < needed && !force) {
             throw new ClusterException("to keep the old " + id + " out, " + needed + " other replicas of its group must"
                     + " be told, and only " + informed
@@ -173,7 +173,5 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
         }
     }
 
-    private static int groupOf(ClusterFolder cluster, Member member) {
-        return cluster.config().topology().groupOf(member.node());
-    }
+    
 }

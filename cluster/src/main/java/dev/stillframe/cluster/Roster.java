@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.NodeSets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.core.base.cluster.Seat;
@@ -23,7 +24,15 @@ public record Roster(Topology topology, List<Member> everyMember) {
     /** Where a node keeps its latest, in its data folder. */
     public static final String FILE = "roster.toml";
 
-    /** The cluster version under which this text was written. */
+    /** A held replica follows its node to each new address and machine. */
+public Roster {
+List<Member> given = everyMember;
+everyMember = given.stream()
+.map(member -> topology.isHeld(member.node()) ? member.heldBy(given.get(topology.holderOf(member.node()))) : member)
+.toList();
+}
+
+/** The cluster version under which this text was written. */
     public static int versionOf(String text) throws IOException {
         return RosterText.versionOf(ClusterFile.fields(text));
     }
@@ -60,9 +69,12 @@ public record Roster(Topology topology, List<Member> everyMember) {
         return new Roster(later.topology, List.copyOf(members));
     }
 
-    /** The same machines, as far as this epoch or an earlier one has them. */
+    /**
+ * The same machines, as far as this epoch or an earlier one has them. An epoch that moves replicas to other nodes is never taken
+ * back, since the machines that held them before are no longer among these.
+ */
     public Roster under(Topology earlier) {
-        return earlier.epoch() < topology.epoch()
+        return earlier.epoch() < topology.epoch() && NodeSets.moved(earlier, topology).isEmpty()
                 ? new Roster(earlier, List.copyOf(everyMember.subList(0, earlier.nodes())))
                 : this;
     }
@@ -83,7 +95,7 @@ public record Roster(Topology topology, List<Member> everyMember) {
                     && (own.generation() != theirs.generation() || Arrays.equals(own.publicKey(), theirs.publicKey()));
         }
         if (other.epoch() == topology.epoch()) {
-            agree &= other.nodeNumbers().equals(topology.nodeNumbers()) && other.voting() == topology.voting();
+            agree &= other.nodeNumbers().equals(topology.nodeNumbers()) && other.voting() == topology.voting() && NodeSets.moved(other, topology).isEmpty();
         }
         if (!agree) {
             throw new ClusterException("two accounts of the cluster disagree: " + topology + ", and " + other
@@ -93,12 +105,10 @@ public record Roster(Topology topology, List<Member> everyMember) {
 
     public byte[] toBytes() {
         return everyMember.stream()
-                .map(member -> RosterText.of(member, seatOf(member)))
+                .map(member -> RosterText.of(member, topology))
                 .collect(Collectors.joining("", RosterText.head(topology), ""))
                 .getBytes(UTF_8);
     }
 
-    Seat seatOf(Member member) {
-        return topology.seats().get(member.node());
-    }
+    
 }

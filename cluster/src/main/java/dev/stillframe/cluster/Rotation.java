@@ -47,7 +47,7 @@ public final class Rotation {
         var renamed = new ArrayList<String>();
         try {
             Authority authority = Authority.of(folder.path());
-            for (Member member : folder.config().members()) {
+            for (Member member : folder.config().processes()) {
                 NodeFolder node = folder.node(member.node());
                 if (Files.exists(node.tlsCertificate()) && lacksAName(node)) {
                     requireCurrent(node);
@@ -231,7 +231,7 @@ public final class Rotation {
     }
 
     private List<NodeFolder> nodes() {
-        return folder.config().members().stream()
+        return folder.config().processes().stream()
                 .map(member -> folder.node(member.node()))
                 .toList();
     }

@@ -22,7 +22,7 @@ public final class StoreSize {
     public static long usualBytes(ClusterConfig config, Member self, long heapBytes, long machineBytes) {
         Topology topology = config.topology();
         List<Member> here =
-                config.members().stream().filter(self::sharesHostWith).toList();
+                config.processes().stream().filter(self::sharesHostWith).toList();
         long spare = machineBytes / 100 * USABLE_PERCENT - here.size() * (heapBytes + JVM_BYTES);
         long readers = here.stream().filter(member -> serves(topology, member)).count();
         long others = here.size() - readers;

@@ -20,7 +20,7 @@ final class NodesJson {
         return Reply.json(Json.object(out -> {
             out.writeStringField("cluster", cluster);
             out.writeArrayFieldStart("nodes");
-            for (Member member : config.members()) {
+            for (Member member : config.processes()) {
                 int node = member.node();
                 out.writeStartObject();
                 out.writeStringField("id", member.id());
@@ -30,7 +30,7 @@ final class NodesJson {
                         "group", topology.isVoter(node) ? Topology.groupName(topology.groupOf(node)) : null);
                 out.writeNumberField(
                         "weight",
-                        areAlike(topology, node, self) ? lanes : topology.isVoter(node) ? 1 : USUAL_LANES_APART);
+                        areAlike(topology, node, self) ? lanes : topology.isApart(node) ? USUAL_LANES_APART : 1);
                 out.writeEndObject();
             }
             out.writeEndArray();
@@ -38,6 +38,6 @@ final class NodesJson {
     }
 
     private static boolean areAlike(Topology topology, int one, int other) {
-        return topology.isVoter(one) == topology.isVoter(other) && topology.isReader(one) == topology.isReader(other);
+        return topology.isApart(one) == topology.isApart(other) && topology.isReader(one) == topology.isReader(other);
     }
 }

@@ -30,7 +30,7 @@ final class Forwarder implements AutoCloseable {
     private final AtomicInteger current = new AtomicInteger();
 
     Forwarder(ClusterConfig config) {
-        this.nodes = config.members().stream().map(config::url).toList();
+        this.nodes = config.processes().stream().map(config::url).toList();
     }
 
     URI node() {

@@ -1,5 +1,10 @@
 package dev.stillframe.core.base.cluster;
 
+import java.util.Collections;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.Comparator;
 import dev.stillframe.core.base.cluster.Seat.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,13 +26,43 @@ public final class NextEpoch {
         this.voting = now.voting();
     }
 
-    public static Topology addGroups(Topology now, int count) {
-        var next = new NextEpoch(now);
-        for (int group = now.groupBound(); group < now.groupBound() + count; group++) {
-            next.fill(group);
-        }
-        return next.build();
-    }
+    /** On shared nodes, each joins the set that has the fewest groups. */
+public static Topology addGroups(Topology now, int count) {
+if (now.sharedNodes().isEmpty()) {
+return addGroupsOnNewNodes(now, count);
+}
+var next = new NextEpoch(now);
+List<List<Integer>> sets = new NodeSets(now).sets().stream().<List<Integer>>map(ArrayList::new).toList();
+for (int group : next.newGroups(count)) {
+List<Integer> set = Collections.min(sets, Comparator.comparingInt(List::size));
+now.nodesOf(set.getFirst()).forEach(model -> next.take(Seat.replica(group, now.replicaOf(model)).heldBy(now.seats().get(model).holder())));
+set.add(group);
+}
+return next.build();
+}
+
+/** In a cluster with shared nodes, they form one new set. */
+public static Topology addGroupsOnNewNodes(Topology now, int count) {
+var next = new NextEpoch(now);
+next.fill(next.newGroups(count), 0);
+return next.build();
+}
+
+/**
+ * Moves one replica of every group to new nodes, for a layout with this many sets of shared nodes, or with none. A reader that
+ * leaves passes the role to a node that takes one of its replicas.
+ */
+public static Topology move(Topology now, int replica, int sets) {
+var next = new NextEpoch(now);
+for (List<Integer> groups : new NodeSets(now).division(sets)) {
+int holder = sets == 0 ? Seat.ALONE : next.newSharedNode();
+groups.forEach(group -> next.seats.set(now.node(group, replica), Seat.replica(group, replica).heldBy(holder)));
+}
+for (int reader : now.readers()) {
+now.replicasOn(reader).stream().filter(node -> now.replicaOf(node) == replica).findFirst().ifPresent(next::makeReaderAround);
+}
+return next.build();
+}
 
     public static Topology removeGroup(Topology now, int group) {
         var next = new NextEpoch(now);
@@ -46,7 +81,7 @@ public final class NextEpoch {
     /** A replica gains or loses the role, and a reader with no vote that loses it leaves. */
     public static Topology setReader(Topology now, int node, boolean reader) {
         var next = new NextEpoch(now);
-        next.set(node, reader ? Kind.READER : now.isVoter(node) ? Kind.PLAIN : Kind.GONE);
+        next.set(node, reader ? Kind.READER : now.isApart(node) ? Kind.GONE : Kind.PLAIN);
         return next.build();
     }
 
@@ -70,7 +105,7 @@ public final class NextEpoch {
         var next = new NextEpoch(now);
         if (now.replicas() < wanted) {
             next.replicas = wanted;
-            now.groupNumbers().forEach(next::fill);
+            new NodeSets(now).sets().forEach(groups -> next.fill(groups, now.replicas()));
         } else if (now.voting() != wanted) {
             next.voting += Integer.signum(wanted - now.voting());
         } else {
@@ -80,19 +115,40 @@ public final class NextEpoch {
         return next.build();
     }
 
-    private void fill(int group) {
-        for (int replica = 0; replica < replicas; replica++) {
-            take(Seat.replica(group, replica));
-        }
-    }
+    private List<Integer> newGroups(int count) {
+return IntStream.range(now.groupBound(), now.groupBound() + count).boxed().toList();
+}
+
+/** Gives these groups their replicas from a number on. If the cluster has shared nodes, they share new ones. */
+private void fill(List<Integer> groups, int firstReplica) {
+int[] holders = new int[replicas];
+for (int replica = firstReplica; replica < replicas; replica++) {
+holders[replica] = now.sharedNodes().isEmpty() ? Seat.ALONE : newSharedNode();
+}
+for (int group : groups) {
+for (int replica = firstReplica; replica < replicas; replica++) {
+take(Seat.replica(group, replica).heldBy(holders[replica]));
+}
+}
+}
+
+/** Its name is never used again, since an old folder of that name would hold other replicas. */
+private int newSharedNode() {
+seats.add(Seat.shared((int) seats.stream().filter(Seat::isShared).count()));
+return seats.size() - 1;
+}
+
+private void makeReaderAround(int replica) {
+set(seats.get(replica).isHeld() ? seats.get(replica).holder() : replica, Kind.READER);
+}
 
     /** A reader among those that leave passes the role to a follower that stays. */
     private void trim(int group) {
         List<Integer> nodes = now.nodesOf(group);
         for (int node : nodes.subList(replicas, nodes.size())) {
             set(node, Kind.GONE);
-            if (now.isReader(node) && replicas > 1) {
-                set(nodes.get(replicas - (now.preferredLeader(group) == replicas - 1 ? 2 : 1)), Kind.READER);
+            if (now.isOnReader(node) && replicas > 1 && now.groupsOn(now.holderOf(node)).getFirst() == group) {
+makeReaderAround(nodes.get(replicas - (now.preferredLeader(group) == replicas - 1 ? 2 : 1)));
             }
         }
     }
@@ -101,7 +157,7 @@ public final class NextEpoch {
     private boolean take(Seat wanted) {
         for (int node = 0; node < seats.size(); node++) {
             Seat seat = seats.get(node);
-            if (seat.group() == wanted.group() && seat.index() == wanted.index()) {
+            if (seat.group() == wanted.group() && seat.index() == wanted.index() && !seat.isShared()) {
                 seats.set(node, seat.kind() == Kind.GONE ? wanted : seat);
                 return seat.kind() == Kind.GONE;
             }
@@ -110,10 +166,14 @@ public final class NextEpoch {
     }
 
     private void set(int node, Kind kind) {
-        seats.set(node, seats.get(node).as(kind));
+        Seat seat = seats.get(node).as(kind);
+seats.set(node, kind == Kind.GONE && seat.isHeld() ? seat.heldBy(Seat.ALONE) : seat);
     }
 
-    private Topology build() {
+    /** A shared node leaves with its last replica. */
+private Topology build() {
+Set<Integer> holders = seats.stream().map(Seat::holder).collect(Collectors.toSet());
+now.sharedNodes().stream().filter(node -> !holders.contains(node)).forEach(node -> set(node, Kind.GONE));
         return new Topology(now.epoch() + 1, now.foundingGroups(), replicas, voting, seats);
     }
 }

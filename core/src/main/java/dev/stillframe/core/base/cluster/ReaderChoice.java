@@ -30,14 +30,14 @@ public final class ReaderChoice {
      */
     public static Topology addFollowers(Topology topology, int count, IntFunction<?> hostOf) {
         List<Integer> leaders = topology.groupNumbers().stream()
-                .map(group -> topology.node(group, topology.preferredLeader(group)))
+                .map(group -> topology.holderOf(topology.node(group, topology.preferredLeader(group))))
                 .toList();
         List<Integer> readers = new ArrayList<>(topology.readers());
         List<Integer> left = new ArrayList<>(candidates(topology));
         for (int added = 0; added < count && !left.isEmpty(); added++) {
             Integer chosen = left.stream()
                     .min(fewest(readers, hostOf)
-                            .thenComparing(fewest(readers, topology::groupOf))
+                            .thenComparing(fewest(readers, topology::groupsOn))
                             .thenComparing(fewest(leaders, hostOf))
                             .thenComparing(fewest(readers, topology::replicaOf)))
                     .orElseThrow();
@@ -48,10 +48,11 @@ public final class ReaderChoice {
     }
 
     private static List<Integer> candidates(Topology topology) {
-        return topology.nodeNumbers().stream()
-                .filter(node -> !topology.isReader(node))
-                .filter(node -> topology.replicaOf(node) != topology.preferredLeader(topology.groupOf(node)))
-                .toList();
+        return topology.processes().stream()
+.filter(node -> !topology.isReader(node))
+// The node that leads the first group of a set is left to lead them all.
+.filter(node -> topology.replicasOn(node).stream().limit(1).noneMatch(first -> topology.replicaOf(first) == topology.preferredLeader(topology.groupOf(first))))
+.toList();
     }
 
     private static Comparator<Integer> fewest(List<Integer> among, IntFunction<?> trait) {

@@ -137,7 +137,8 @@ public final class Topology {
      * groups take the sets in turn. A replica that is a reader passes the role to its node.
      */
     public Topology onSharedNodes(int count) {
-        require(count > 0 && count % replicas == 0, "shared nodes come in sets of " + replicas);
+        if (count == 0) { return this; }
+require(count > 0 && count % replicas == 0, "shared nodes come in sets of " + replicas);
         List<Seat> changed = new ArrayList<>(seats);
         int first = (int) seats.stream().filter(Seat::isShared).count();
         IntStream.range(first, first + count).mapToObj(Seat::shared).forEach(changed::add);
@@ -264,7 +265,26 @@ public final class Topology {
         return heldByNode.getOrDefault(node, List.of());
     }
 
-    /** The seats that are processes, with an address and a folder: all but those that are held. */
+    /** The replicas that run in a process: those that it holds, or else itself if it is one. */
+public List<Integer> replicasOn(int node) {
+return isVoter(node) ? List.of(node) : heldBy(node);
+}
+
+/** The groups of those. */
+public List<Integer> groupsOn(int node) {
+return replicasOn(node).stream().map(this::groupOf).sorted().toList();
+}
+
+/** Whether it is a reader with no vote. */
+public boolean isApart(int node) {
+return !seats.get(node).hasGroup() && !isShared(node);
+}
+
+public List<Integer> sharedNodes() {
+return processes.stream().filter(this::isShared).toList();
+}
+
+/** The seats that are processes, with an address and a folder: all but those that are held. */
     public List<Integer> processes() {
         return processes;
     }
