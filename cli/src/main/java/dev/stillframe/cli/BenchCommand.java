@@ -101,10 +101,13 @@ final class BenchCommand implements Callable<Integer> {
         @ArgGroup(exclusive = false)
         TuningOptions tuning = new TuningOptions();
 
-@ArgGroup(exclusive = false)
-LayoutOptions layout = new LayoutOptions();
+        @ArgGroup(exclusive = false)
+        LayoutOptions layout = new LayoutOptions();
 
-        @Option(names = "--heap-mb", paramLabel = "MB", description = "The heap for each replica or reader. Default: by the workload.")
+        @Option(
+                names = "--heap-mb",
+                paramLabel = "MB",
+                description = "The heap for each replica or reader. Default: by the workload.")
         int heapMb;
 
         @Option(names = "--tls", description = "Use TLS and keys, as a cluster off loopback does.")
@@ -203,7 +206,8 @@ LayoutOptions layout = new LayoutOptions();
     private Results onLocal(Job job) {
         require(job.generator().of() == 1, "generators that share a run need --cluster");
         Local shape = Objects.requireNonNullElseGet(local, Local::new);
-        ClusterPlan plan = shape.layout.applyTo(ClusterPlan.loopback(shape.groups, shape.replicas, 7000))
+        ClusterPlan plan = shape.layout
+                .applyTo(ClusterPlan.loopback(shape.groups, shape.replicas, 7000))
                 .withReaders(shape.readers)
                 .withReaderHosts(shape.readersApart ? List.of("127.0.0.1") : List.of());
         return new LocalRun(

@@ -1,10 +1,9 @@
 package dev.stillframe.cli;
 
-import dev.stillframe.cluster.NodeLayout;
-import picocli.CommandLine.Mixin;
-import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.LocalCluster;
+import dev.stillframe.cluster.NodeLayout;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.drill.Drill;
@@ -23,6 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -85,7 +85,8 @@ final class DrillCommand implements Callable<Integer> {
     @Option(names = "--replicas", paramLabel = "R", description = "Replicas in each.")
     int replicas = 3;
 
-@Mixin LayoutOptions layout = new LayoutOptions();
+    @Mixin
+    LayoutOptions layout = new LayoutOptions();
 
     @Option(names = "--reproduce-all", description = "Have every follower reproduce every block.")
     boolean reproduceAll;
@@ -135,8 +136,9 @@ final class DrillCommand implements Callable<Integer> {
                                 ? List.of(Scenario.values())
                                 : names.stream().map(this::scenario).toList());
         Limits limits = Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, CHECKPOINT_BYTES);
-        int sharedNodes = NodeLayout.sharedNodes(layout.layout, layout.nodes, ClusterPlan.shape(groups, replicas), List.of("127.0.0.1"));
-ClusterFolder folder = Drill.plan(groups, replicas, sharedNodes)
+        int sharedNodes = NodeLayout.sharedNodes(
+                layout.layout, layout.nodes, ClusterPlan.shape(groups, replicas), List.of("127.0.0.1"));
+        ClusterFolder folder = Drill.plan(groups, replicas, sharedNodes)
                 .withLimits(reproduceAll ? limits.with(Limit.REPRODUCE_ALL_MS, 0) : limits)
                 .create(Files.createTempDirectory("stillframe-drill"));
         narrate("the cluster is in " + folder.path() + ", which is kept unless the drill passes");

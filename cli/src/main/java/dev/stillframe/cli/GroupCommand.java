@@ -13,7 +13,11 @@ final class GroupCommand {
     @Command(
             name = "add",
             description = "Adds a group with no shards, and returns when its nodes are ready.",
-            footer = {"Shared nodes take the new replicas in. With --hosts or --port, the new groups share new nodes instead.", GrowthOptions.AGAIN, NewcomerOptions.NEEDS})
+            footer = {
+                "Shared nodes take the new replicas in. With --hosts or --port, the new groups share new nodes instead.",
+                GrowthOptions.AGAIN,
+                NewcomerOptions.NEEDS
+            })
     static final class Add implements Runnable {
         @Option(names = "--count", paramLabel = "N", description = "How many groups. Default: 1.")
         int count = 1;

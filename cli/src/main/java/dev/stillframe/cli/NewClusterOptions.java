@@ -48,19 +48,24 @@ final class NewClusterOptions {
 
     private static void describe(ClusterPlan plan, ClusterFolder folder) {
         Topology topology = folder.config().topology();
-System.out.printf(
+        System.out.printf(
                 "Made %d groups of %d in %s, on ports %d to %d, %s.%n",
                 folder.config().topology().groupNumbers().size(),
                 plan.topology().replicas(),
                 folder.path(),
                 plan.firstPort(),
-                plan.firstPort() + 2 * (int) folder.config().everyMember().stream().filter(member -> !topology.isHeld(member.node())).count() - 1,
+                plan.firstPort()
+                        + 2
+                                * (int) folder.config().everyMember().stream()
+                                        .filter(member -> !topology.isHeld(member.node()))
+                                        .count()
+                        - 1,
                 plan.tls() ? "with TLS and keys" : "on loopback without TLS");
         List<Integer> shared = topology.sharedNodes();
-if (!shared.isEmpty()) {
-System.out.printf("Their replicas share %d nodes, node-0 to node-%d.%n", shared.size(), shared.size() - 1);
-}
-if (!folder.config().readers().isEmpty()) {
+        if (!shared.isEmpty()) {
+            System.out.printf("Their replicas share %d nodes, node-0 to node-%d.%n", shared.size(), shared.size() - 1);
+        }
+        if (!folder.config().readers().isEmpty()) {
             System.out.println(folder.config().readers().stream()
                     .map(Member::id)
                     .collect(Collectors.joining(", ", "Readers: ", ".")));

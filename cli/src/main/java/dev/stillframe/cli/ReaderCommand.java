@@ -18,7 +18,10 @@ final class ReaderCommand {
             description = "Adds a reader with no vote, or gives a replica the role.",
             footer = {GrowthOptions.AGAIN, NewcomerOptions.NEEDS})
     static final class Add implements Runnable {
-        @Parameters(arity = "0..1", paramLabel = "NODE", description = "A node that votes, such as g0-r1 or node-1. Default: a new node.")
+        @Parameters(
+                arity = "0..1",
+                paramLabel = "NODE",
+                description = "A node that votes, such as g0-r1 or node-1. Default: a new node.")
         @Nullable
         String node;
 

@@ -1,16 +1,16 @@
 package dev.stillframe.cli;
 
-import dev.stillframe.cluster.NodeLayout;
-import picocli.CommandLine.Mixin;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterPlan;
+import dev.stillframe.cluster.NodeLayout;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The shape and place of a cluster, for the commands that make one. */
@@ -47,7 +47,8 @@ final class ShapeOptions {
     @Option(names = "--tls", description = "Use TLS and client keys even on loopback.")
     boolean tls;
 
-@Mixin LayoutOptions layout = new LayoutOptions();
+    @Mixin
+    LayoutOptions layout = new LayoutOptions();
 
     ClusterPlan plan(List<String> hosts, List<String> readerHosts, List<String> names, Topology unlessGiven) {
         Topology topology = ClusterPlan.shape(
@@ -59,7 +60,9 @@ final class ShapeOptions {
                 hosts,
                 tls,
                 Limits.DEFAULTS,
-                new ClusterPlan.Readers(readers, readerHosts), names, 0));
+                new ClusterPlan.Readers(readers, readerHosts),
+                names,
+                0));
     }
 
     /** Refuses options that an existing cluster contradicts. */
@@ -68,11 +71,13 @@ final class ShapeOptions {
         requireMatch("--readers", readers, config.topology().readers().size());
         requireMatch("--replicas", replicas, config.topology().replicas());
         requireMatch("--port", port, config.holderOf(config.member(0)).httpPort());
-int shared = config.topology().sharedNodes().size();
-requireMatch("--nodes", layout.nodes, shared);
-if (layout.layout != null && (layout.layout == NodeLayout.SHARED) != (shared > 0)) {
-throw new ClusterException(dir + " holds a cluster with the other layout. Leave the option out to resume it. `stillframe layout` changes it");
-}
+        int shared = config.topology().sharedNodes().size();
+        requireMatch("--nodes", layout.nodes, shared);
+        if (layout.layout != null && (layout.layout == NodeLayout.SHARED) != (shared > 0)) {
+            throw new ClusterException(
+                    dir
+                            + " holds a cluster with the other layout. Leave the option out to resume it. `stillframe layout` changes it");
+        }
         if (tls && !config.tls()) {
             throw new ClusterException(dir + " holds a cluster that was made without --tls");
         }

@@ -1,6 +1,5 @@
 package dev.stillframe.cli;
 
-import java.util.function.IntPredicate;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /** Every node's status, put together for a program or for a person. */
 record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
@@ -37,7 +37,7 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
                     .put("id", member.id())
                     .put("group", groupOf(node) == Topology.NO_GROUP ? null : Topology.groupName(groupOf(node)))
                     .put("node", config.holderOf(member).id())
-.put("url", config.url(member).toString())
+                    .put("url", config.url(member).toString())
                     .put("reader", config.topology().isReader(member.node()))
                     .putNull("version");
             if (member.site() != null) {
@@ -69,14 +69,17 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
             if (!placed.isEmpty()) {
                 lines.add("  services: " + placed);
             }
-            lines.addAll(remarksOn(replicas.stream().filter(replica -> !isOnSilentNode(replica)).toList()));
+            lines.addAll(remarksOn(replicas.stream()
+                    .filter(replica -> !isOnSilentNode(replica))
+                    .toList()));
         }
         List<NodeStatus> shared = nodesThat(config.topology()::isShared);
-if (!shared.isEmpty()) {
-lines.add("shared nodes: " + shared.stream().filter(NodeStatus::isReady).count() + " of " + shared.size() + " ready");
-lines.addAll(remarksOn(shared));
-}
-List<NodeStatus> readers = nodes.stream().filter(this::isReader).toList();
+        if (!shared.isEmpty()) {
+            lines.add("shared nodes: "
+                    + shared.stream().filter(NodeStatus::isReady).count() + " of " + shared.size() + " ready");
+            lines.addAll(remarksOn(shared));
+        }
+        List<NodeStatus> readers = nodes.stream().filter(this::isReader).toList();
         if (!readers.isEmpty()) {
             long ready = readers.stream().filter(NodeStatus::isReady).count();
             lines.add("readers: " + ready + " of " + readers.size() + " ready"
@@ -132,21 +135,21 @@ List<NodeStatus> readers = nodes.stream().filter(this::isReader).toList();
 
     private List<NodeStatus> nodesOf(int group) {
         return nodesThat(node -> config.topology().groupOf(node) == group);
-}
+    }
 
-private List<NodeStatus> nodesThat(IntPredicate test) {
-return nodes.stream().filter(node -> test.test(node.member().node())).toList();
-}
+    private List<NodeStatus> nodesThat(IntPredicate test) {
+        return nodes.stream().filter(node -> test.test(node.member().node())).toList();
+    }
 
-/** The reason is then given once, for the node. */
-private boolean isOnSilentNode(NodeStatus replica) {
-int holder = config.topology().holderOf(replica.member().node());
-return isHeld(replica) && nodesThat(node -> node == holder).stream().anyMatch(NodeStatus::isDown);
-}
+    /** The reason is then given once, for the node. */
+    private boolean isOnSilentNode(NodeStatus replica) {
+        int holder = config.topology().holderOf(replica.member().node());
+        return isHeld(replica) && nodesThat(node -> node == holder).stream().anyMatch(NodeStatus::isDown);
+    }
 
-private boolean isHeld(NodeStatus node) {
-return config.topology().isHeld(node.member().node());
-}
+    private boolean isHeld(NodeStatus node) {
+        return config.topology().isHeld(node.member().node());
+    }
 
     private int groupOf(NodeStatus node) {
         return config.topology().groupOf(node.member().node());

@@ -26,6 +26,9 @@ record Address(String host, @Nullable String site) {
         }
     }
 
-/** As {@link #parse} takes it. */
-@Override public String toString() { return site == null ? host : host + "@" + site; }
+    /** As {@link #parse} takes it. */
+    @Override
+    public String toString() {
+        return site == null ? host : host + "@" + site;
+    }
 }

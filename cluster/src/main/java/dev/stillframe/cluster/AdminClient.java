@@ -1,6 +1,5 @@
 package dev.stillframe.cluster;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -31,6 +30,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -43,8 +43,8 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration DEPLOY_TIMEOUT = Duration.ofMinutes(2);
     private static final int SIDE_BY_SIDE = 128;
 
-/** What a shared node serves for each of its replicas. */
-private static final Pattern OF_A_REPLICA = Pattern.compile("/v1/admin/(?!roster|faults).*|/v1/ready|/metrics");
+    /** What a shared node serves for each of its replicas. */
+    private static final Pattern OF_A_REPLICA = Pattern.compile("/v1/admin/(?!roster|faults).*|/v1/ready|/metrics");
 
     private final ClusterConfig config;
     private final String key;
@@ -290,7 +290,9 @@ private static final Pattern OF_A_REPLICA = Pattern.compile("/v1/admin/(?!roster
     /** Returns the nodes that could not be told, each with its name and the reason. */
     Map<Integer, String> announceToAll(List<Member> members, Roster roster) {
         var untold = new TreeMap<Integer, String>();
-        members.stream().map(config::holderOf).distinct()
+        members.stream()
+                .map(config::holderOf)
+                .distinct()
                 .gather(Gatherers.mapConcurrent(
                         SIDE_BY_SIDE, (Member member) -> Map.entry(member, tryAnnounce(member, roster))))
                 .forEach(told -> told.getValue()
@@ -319,28 +321,29 @@ private static final Pattern OF_A_REPLICA = Pattern.compile("/v1/admin/(?!roster
     }
 
     /** Has a shared node write the first data of a replica of a group that it has yet to hear of. */
-void found(Member replica, byte[] founding) {
-int node = config.topology().holderOf(replica.node());
-String path = "/v1/admin/found?group=" + config.topology().groupOf(replica.node());
-succeed(node, request(node, path).POST(BodyPublishers.ofByteArray(founding)), DEPLOY_TIMEOUT);
-}
+    void found(Member replica, byte[] founding) {
+        int node = config.topology().holderOf(replica.node());
+        String path = "/v1/admin/found?group=" + config.topology().groupOf(replica.node());
+        succeed(node, request(node, path).POST(BodyPublishers.ofByteArray(founding)), DEPLOY_TIMEOUT);
+    }
 
-/** Begins a planned stop, as SIGTERM does. */
-void shutDown(int node) {
-succeed(node, request(node, "/v1/admin/shut-down").POST(BodyPublishers.noBody()), TIMEOUT);
-}
+    /** Begins a planned stop, as SIGTERM does. */
+    void shutDown(int node) {
+        succeed(node, request(node, "/v1/admin/shut-down").POST(BodyPublishers.noBody()), TIMEOUT);
+    }
 
-/** Replaces the node's faults. */
+    /** Replaces the node's faults. */
     public void inject(int node, Faults faults) {
         String body = JSON.valueToTree(faults).toString();
         succeed(node, request(node, "/v1/admin/faults").POST(BodyPublishers.ofString(body)), TIMEOUT);
     }
 
     /** A request to a node or a held replica, with the key. */
-public HttpRequest.Builder request(int node, String path) {
-Member member = config.member(node);
-boolean held = config.topology().isHeld(node) && OF_A_REPLICA.matcher(path).matches();
-return HttpRequest.newBuilder(config.url(member).resolve(held ? "/replicas/" + member.id() + path : path))
+    public HttpRequest.Builder request(int node, String path) {
+        Member member = config.member(node);
+        boolean held =
+                config.topology().isHeld(node) && OF_A_REPLICA.matcher(path).matches();
+        return HttpRequest.newBuilder(config.url(member).resolve(held ? "/replicas/" + member.id() + path : path))
                 .header("Authorization", "Bearer " + key);
     }
 

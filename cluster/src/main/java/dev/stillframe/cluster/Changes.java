@@ -21,7 +21,7 @@ public record Changes(
         Signers signers,
         @Nullable Topology from) {
     private static final String FROM = "unfinished_from";
-private static final String HELD_BY = " on ";
+    private static final String HELD_BY = " on ";
 
     public static final Changes NONE = new Changes("", List.of(), Signers.NONE, null);
 
@@ -49,8 +49,8 @@ private static final String HELD_BY = " on ";
             var seats = new ArrayList<Seat>();
             for (Seat seat : now.seats().subList(0, kinds.size())) {
                 String[] parts = kinds.get(seats.size()).split(HELD_BY, 2);
-int holder = parts.length > 1 ? Integer.parseInt(parts[1]) : Seat.ALONE;
-seats.add((seat.hasGroup() ? seat.heldBy(holder) : seat).as(Seat.Kind.valueOf(parts[0])));
+                int holder = parts.length > 1 ? Integer.parseInt(parts[1]) : Seat.ALONE;
+                seats.add((seat.hasGroup() ? seat.heldBy(holder) : seat).as(Seat.Kind.valueOf(parts[0])));
             }
             return new Topology(epoch, now.foundingGroups(), replicas, voting, seats);
         } catch (IllegalArgumentException | IndexOutOfBoundsException _) {

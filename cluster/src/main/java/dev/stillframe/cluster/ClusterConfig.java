@@ -39,25 +39,26 @@ public record ClusterConfig(
     }
 
     /** Those members that are a process each, with a folder, ports and keys. */
-public List<Member> processes() {
-return members(topology.processes());
-}
+    public List<Member> processes() {
+        return members(topology.processes());
+    }
 
-/** The process that runs a member: a shared node, or else the member itself. */
-public Member holderOf(Member member) {
-return member(topology.holderOf(member.node()));
-}
+    /** The process that runs a member: a shared node, or else the member itself. */
+    public Member holderOf(Member member) {
+        return member(topology.holderOf(member.node()));
+    }
 
-/** For a command that acts on a whole process. */
-public Member process(String id) {
-Member member = member(id);
-if (topology.isHeld(member.node())) {
-throw new ClusterException(id + " is one of the replicas that " + holderOf(member).id() + " holds. Name that node instead");
-}
-return member;
-}
+    /** For a command that acts on a whole process. */
+    public Member process(String id) {
+        Member member = member(id);
+        if (topology.isHeld(member.node())) {
+            throw new ClusterException(
+                    id + " is one of the replicas that " + holderOf(member).id() + " holds. Name that node instead");
+        }
+        return member;
+    }
 
-/** The nodes that it has now, and the replicas that shared ones hold. A place in this list is no node number. */
+    /** The nodes that it has now, and the replicas that shared ones hold. A place in this list is no node number. */
     public List<Member> members() {
         return members(topology.nodeNumbers());
     }

@@ -1,12 +1,11 @@
 package dev.stillframe.cluster;
 
-import java.util.stream.IntStream;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.ReaderChoice;
 import dev.stillframe.core.base.cluster.Topology;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +26,9 @@ public record ClusterPlan(
         boolean tls,
         Limits limits,
         Readers readers,
-        List<String> names, int sharedNodes) {
-private static final int MOST_READERS = 1_000;
+        List<String> names,
+        int sharedNodes) {
+    private static final int MOST_READERS = 1_000;
 
     /**
      * Which nodes are readers.
@@ -48,7 +48,7 @@ private static final int MOST_READERS = 1_000;
             within("readers", readers.count(), readers.hosts().isEmpty() ? 0 : 1, MOST_READERS);
         }
         NodeLayout.requireFits(sharedNodes, topology);
-int ports = 2 * withPorts(whole(topology, sharedNodes, hosts, readers)).size();
+        int ports = 2 * withPorts(whole(topology, sharedNodes, hosts, readers)).size();
         within("the first of " + ports + " ports", firstPort, 1, 65_536 - ports);
         for (String host :
                 Stream.concat(hosts.stream(), readers.hosts().stream()).toList()) {
@@ -91,26 +91,28 @@ int ports = 2 * withPorts(whole(topology, sharedNodes, hosts, readers)).size();
     }
 
     public ClusterPlan withReaders(@Nullable Integer count) {
-        return new ClusterPlan(topology, firstPort, hosts, tls, limits, new Readers(count, readers.hosts()), names, sharedNodes);
+        return new ClusterPlan(
+                topology, firstPort, hosts, tls, limits, new Readers(count, readers.hosts()), names, sharedNodes);
     }
 
     public ClusterPlan withReaderHosts(List<String> apart) {
-        return new ClusterPlan(topology, firstPort, hosts, tls, limits, new Readers(readers.count(), apart), names, sharedNodes);
+        return new ClusterPlan(
+                topology, firstPort, hosts, tls, limits, new Readers(readers.count(), apart), names, sharedNodes);
     }
 
     public ClusterPlan withSharedNodes(int count) {
-return new ClusterPlan(topology, firstPort, hosts, tls, limits, readers, names, count);
-}
+        return new ClusterPlan(topology, firstPort, hosts, tls, limits, readers, names, count);
+    }
 
-/** How many it takes, from the first. */
-public int ports() {
-return 2 * withPorts(whole()).size();
-}
+    /** How many it takes, from the first. */
+    public int ports() {
+        return 2 * withPorts(whole()).size();
+    }
 
-/** With its shared nodes and readers. */
-Topology whole() {
-return whole(topology, sharedNodes, hosts, readers);
-}
+    /** With its shared nodes and readers. */
+    Topology whole() {
+        return whole(topology, sharedNodes, hosts, readers);
+    }
 
     /** Writes the cluster into a new or empty folder. */
     public ClusterFolder create(Path path) {
@@ -120,36 +122,48 @@ return whole(topology, sharedNodes, hosts, readers);
     /** Its nodes, each with the public key of one of these. */
     Roster roster(List<byte[]> signingKeys) {
         Topology whole = whole();
-List<String> apart = readers.hosts().isEmpty() ? hosts.reversed() : readers.hosts();
-List<Integer> nodes = withPorts(whole);
-int voters = (int) nodes.stream().filter(node -> !whole.isApart(node)).count();
-var members = new Member[whole.nodes()];
-for (int place = 0; place < nodes.size(); place++) {
-int node = nodes.get(place);
-boolean voter = place < voters;
-Address address = Address.parse(voter ? hostOf(node, whole, hosts) : apart.get((place - voters) % apart.size()));
-members[node] = new Member(node, whole.nodeName(node), address.host(),
-firstPort + (voter ? place : 2 * place),
-firstPort + (voter ? voters + place : 2 * place + 1),
-address.site(), Keys.publicKeyOf(signingKeys.get(node)), List.of());
-whole.heldBy(node).forEach(seat -> members[seat] = members[node].holding(seat, whole.nodeName(seat)));
-}
-return new Roster(whole, List.of(members));
-}
+        List<String> apart = readers.hosts().isEmpty() ? hosts.reversed() : readers.hosts();
+        List<Integer> nodes = withPorts(whole);
+        int voters = (int) nodes.stream().filter(node -> !whole.isApart(node)).count();
+        var members = new Member[whole.nodes()];
+        for (int place = 0; place < nodes.size(); place++) {
+            int node = nodes.get(place);
+            boolean voter = place < voters;
+            Address address =
+                    Address.parse(voter ? hostOf(node, whole, hosts) : apart.get((place - voters) % apart.size()));
+            members[node] = new Member(
+                    node,
+                    whole.nodeName(node),
+                    address.host(),
+                    firstPort + (voter ? place : 2 * place),
+                    firstPort + (voter ? voters + place : 2 * place + 1),
+                    address.site(),
+                    Keys.publicKeyOf(signingKeys.get(node)),
+                    List.of());
+            whole.heldBy(node).forEach(seat -> members[seat] = members[node].holding(seat, whole.nodeName(seat)));
+        }
+        return new Roster(whole, List.of(members));
+    }
 
-/** The seats of groups that were removed before a backup are among them. */
-private static List<Integer> withPorts(Topology whole) {
-return IntStream.range(0, whole.nodes()).filter(node -> !whole.isHeld(node)).boxed().toList();
-}
+    /** The seats of groups that were removed before a backup are among them. */
+    private static List<Integer> withPorts(Topology whole) {
+        return IntStream.range(0, whole.nodes())
+                .filter(node -> !whole.isHeld(node))
+                .boxed()
+                .toList();
+    }
 
-private static Topology whole(Topology shape, int sharedNodes, List<String> hosts, Readers readers) {
-Topology voters = shape.onSharedNodes(sharedNodes);
-Integer wanted = readers.count();
+    private static Topology whole(Topology shape, int sharedNodes, List<String> hosts, Readers readers) {
+        Topology voters = shape.onSharedNodes(sharedNodes);
+        Integer wanted = readers.count();
         if (!readers.hosts().isEmpty()) {
             return voters.withReadersApart(
                     wanted != null ? wanted : readers.hosts().size());
         }
-        int count = wanted != null ? wanted : ReaderChoice.usualCount(voters, Math.min(hosts.size(), voters.processes().size()));
+        int count = wanted != null
+                ? wanted
+                : ReaderChoice.usualCount(
+                        voters, Math.min(hosts.size(), voters.processes().size()));
         Topology followers = ReaderChoice.addFollowers(voters, count, node -> hostOf(node, voters, hosts));
         return followers.withReadersApart(count - followers.readers().size());
     }

@@ -1,9 +1,7 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.base.cluster.NodeSets;
-import java.util.ArrayList;
-import java.util.Objects;
 import dev.stillframe.core.across.backup.Founding;
+import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.ledger.EpochRegister;
@@ -12,9 +10,11 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -133,20 +133,20 @@ final class Epochs implements AutoCloseable {
     }
 
     /**
- * @param stillJoining nodes of an earlier epoch that the file must go on naming, unless this one removes them
- * @param lastStep runs once nothing but another command can keep the cluster from agreeing
- */
-void begin(Topology next, Newcomers where, Changes notes, List<Member> stillJoining, Runnable lastStep) {
-Topology before = topology();
-List<Integer> moved = NodeSets.moved(before, next);
-List<Integer> moving = IntStream.range(0, next.nodes())
-.filter(node -> before.hasNode(node) != next.hasNode(node) || moved.contains(node))
-.boxed()
-.toList();
-var signingKeys = new HashMap<Integer, byte[]>();
-next.processes().stream().filter(moving::contains).forEach(node -> signingKeys.put(node, Keys.newKey()));
-// An undoing keeps the starting point of what it undoes. A replica that has moved cannot go back to one.
-Changes noted = notes.from(moved.isEmpty() ? Objects.requireNonNullElse(notes.from(), before) : null);
+     * @param stillJoining nodes of an earlier epoch that the file must go on naming, unless this one removes them
+     * @param lastStep runs once nothing but another command can keep the cluster from agreeing
+     */
+    void begin(Topology next, Newcomers where, Changes notes, List<Member> stillJoining, Runnable lastStep) {
+        Topology before = topology();
+        List<Integer> moved = NodeSets.moved(before, next);
+        List<Integer> moving = IntStream.range(0, next.nodes())
+                .filter(node -> before.hasNode(node) != next.hasNode(node) || moved.contains(node))
+                .boxed()
+                .toList();
+        var signingKeys = new HashMap<Integer, byte[]>();
+        next.processes().stream().filter(moving::contains).forEach(node -> signingKeys.put(node, Keys.newKey()));
+        // An undoing keeps the starting point of what it undoes. A replica that has moved cannot go back to one.
+        Changes noted = notes.from(moved.isEmpty() ? Objects.requireNonNullElse(notes.from(), before) : null);
         List<byte[]> newKeys =
                 signingKeys.values().stream().map(Keys::publicKeyOf).toList();
         noted = noted.with(FormerSigners.begun(config(), next, newKeys, admin, watch));
@@ -160,7 +160,7 @@ Changes noted = notes.from(moved.isEmpty() ? Objects.requireNonNullElse(notes.fr
             writeNodes(new ClusterFolder(folder.path(), changed), signingKeys);
         }
         lastStep.run();
-ProposedEpoch proposed = ProposedEpoch.of(changed);
+        ProposedEpoch proposed = ProposedEpoch.of(changed);
         ProposedEpoch agreed = agreement().propose(proposed);
         if (!agreed.equals(proposed)) {
             // After a later epoch it cannot tell whether this one was its own, and the keys may be needed.
@@ -183,9 +183,9 @@ ProposedEpoch proposed = ProposedEpoch.of(changed);
             issuer.issue(next.node(node), key);
             if (first != null) {
                 if (later.isShared(node)) {
-next.node(node).format(null);
-}
-later.replicasOn(node).forEach(replica -> next.node(replica).format(first));
+                    next.node(node).format(null);
+                }
+                later.replicasOn(node).forEach(replica -> next.node(replica).format(first));
             }
         });
     }
@@ -203,10 +203,11 @@ later.replicasOn(node).forEach(replica -> next.node(replica).format(first));
         List<Integer> newGroups = topology().groupNumbers().stream()
                 .filter(group -> joining.containsAll(config().membersOf(group)))
                 .toList();
-        List<String> names = joining.stream().filter(member -> !topology().isHeld(member.node()))
-.map(member -> member.id() + " on " + member.host())
-.toList();
-if (!names.isEmpty()) {
+        List<String> names = joining.stream()
+                .filter(member -> !topology().isHeld(member.node()))
+                .map(member -> member.id() + " on " + member.host())
+                .toList();
+        if (!names.isEmpty()) {
             watch.progress()
                     .accept("new: " + Watch.some(names) + ". `stillframe dev` starts them itself. Otherwise copy"
                             + " cluster.toml and each one's folder to its host, and run `stillframe node` there");
@@ -217,10 +218,19 @@ if (!names.isEmpty()) {
                         .filter(member -> topology().isApart(member.node()))
                         .toList(),
                 node -> !node.isDown());
-        List<Member> founders = newGroups.stream().flatMap(group -> config().membersOf(group).stream()).toList();
-awaitAll("new nodes to start", founders.stream().filter(member -> joining.contains(config().holderOf(member))).toList(), NodeStatus::isReady);
-found(founders.stream().filter(member -> !joining.contains(config().holderOf(member))).toList());
-announce();
+        List<Member> founders = newGroups.stream()
+                .flatMap(group -> config().membersOf(group).stream())
+                .toList();
+        awaitAll(
+                "new nodes to start",
+                founders.stream()
+                        .filter(member -> joining.contains(config().holderOf(member)))
+                        .toList(),
+                NodeStatus::isReady);
+        found(founders.stream()
+                .filter(member -> !joining.contains(config().holderOf(member)))
+                .toList());
+        announce();
         watch.await(
                 "the applications to reach",
                 () -> newGroups.stream()
@@ -232,25 +242,28 @@ announce();
     }
 
     /** Has running nodes write the first data of their new replicas, which they start when they are told of the epoch. */
-private void found(List<Member> replicas) {
-if (replicas.isEmpty()) {
-return;
-}
-List<Member> holders = replicas.stream().map(config()::holderOf).distinct().toList();
-awaitAll("the nodes that will hold the new replicas", holders, node -> !node.isDown());
-// Once the group may have run, a disk that lacks its data must be blank, and not pass for the group's beginning.
-if (admin.status(config().processes()).stream().anyMatch(node -> node.epoch() >= topology().epoch())) {
-return;
-}
-byte[] founding = founding();
-var left = new ArrayList<>(replicas);
-watch.await("the first data of", () -> {
-left.removeIf(replica -> AdminClient.succeeds(() -> admin.found(replica, founding)));
-return left.stream().map(Member::id).toList();
-});
-}
+    private void found(List<Member> replicas) {
+        if (replicas.isEmpty()) {
+            return;
+        }
+        List<Member> holders =
+                replicas.stream().map(config()::holderOf).distinct().toList();
+        awaitAll("the nodes that will hold the new replicas", holders, node -> !node.isDown());
+        // Once the group may have run, a disk that lacks its data must be blank, and not pass for the group's
+        // beginning.
+        if (admin.status(config().processes()).stream()
+                .anyMatch(node -> node.epoch() >= topology().epoch())) {
+            return;
+        }
+        byte[] founding = founding();
+        var left = new ArrayList<>(replicas);
+        watch.await("the first data of", () -> {
+            left.removeIf(replica -> AdminClient.succeeds(() -> admin.found(replica, founding)));
+            return left.stream().map(Member::id).toList();
+        });
+    }
 
-/** A deployment since its folders were written may have left a new group out. Returns whether it runs what the first does. */
+    /** A deployment since its folders were written may have left a new group out. Returns whether it runs what the first does. */
     private boolean equip(int group) {
         NodeStatus source = leaderOf(topology().groupNumbers().getFirst());
         return source != null
@@ -266,7 +279,10 @@ return left.stream().map(Member::id).toList();
     void announce() {
         Roster roster = config().roster();
         // A replica that leaves a shared node has no address of its own.
-List<Member> leaving = moving(false).stream().filter(member -> config().processes().stream().map(config()::url).noneMatch(config().url(member)::equals)).toList();
+        List<Member> leaving = moving(false).stream()
+                .filter(member ->
+                        config().processes().stream().map(config()::url).noneMatch(config().url(member)::equals))
+                .toList();
         if (admin.announceToAll(leaving, roster).size() < leaving.size()) {
             LockSupport.parkNanos(LAST_CALLS.toNanos());
         }

@@ -1,9 +1,9 @@
 package dev.stillframe.cluster;
 
-import java.util.Arrays;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
@@ -48,8 +48,8 @@ final class FormerSigners {
                                 : member.publicKeys())
                         .stream())
                 .filter(key -> !signers.hasEnd(key))
-// A shared node goes on using the key of a replica that has left it.
-.filter(key -> config.processes().stream().noneMatch(node -> Arrays.equals(node.publicKey(), key)))
+                // A shared node goes on using the key of a replica that has left it.
+                .filter(key -> config.processes().stream().noneMatch(node -> Arrays.equals(node.publicKey(), key)))
                 .toList();
         if (keys.isEmpty() && !signers.hasOpenVoters()) {
             return signers;

@@ -1,6 +1,5 @@
 package dev.stillframe.cluster;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes a running cluster's readers, groups and replicas. Each method returns when its change is in effect.
@@ -76,7 +76,9 @@ public final class Growth implements AutoCloseable {
                     count,
                     1,
                     Topology.MOST_GROUPS - topology().groupBound());
-            return where.equals(Newcomers.BESIDE_THE_REST) ? NextEpoch.addGroups(topology(), count) : NextEpoch.addGroupsOnNewNodes(topology(), count);
+            return where.equals(Newcomers.BESIDE_THE_REST)
+                    ? NextEpoch.addGroups(topology(), count)
+                    : NextEpoch.addGroupsOnNewNodes(topology(), count);
         });
     }
 
@@ -200,15 +202,15 @@ public final class Growth implements AutoCloseable {
     }
 
     /** Moves every replica to a new node, as far as this layout needs that. {@code nodes} is null for the usual number. */
-public void changeLayout(NodeLayout layout, @Nullable Integer nodes, Newcomers where) {
-var change = LayoutChange.of(epochs, watch, layout, nodes, where);
-epochs.requireCurrent(change.command());
-requireFinished(config().changes().unfinished().startsWith(LayoutChange.COMMAND), change.command());
-resume(change.command());
-change.run();
-}
+    public void changeLayout(NodeLayout layout, @Nullable Integer nodes, Newcomers where) {
+        var change = LayoutChange.of(epochs, watch, layout, nodes, where);
+        epochs.requireCurrent(change.command());
+        requireFinished(config().changes().unfinished().startsWith(LayoutChange.COMMAND), change.command());
+        resume(change.command());
+        change.run();
+    }
 
-/** If the file's epoch changes the votes, and no node runs under it yet, it is held back while that could stop a group. */
+    /** If the file's epoch changes the votes, and no node runs under it yet, it is held back while that could stop a group. */
     private void awaitNextVoters() {
         String unfinished = config().changes().unfinished();
         boolean takesAVote = unfinished.startsWith(RESIZE)

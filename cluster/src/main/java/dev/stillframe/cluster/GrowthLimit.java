@@ -21,7 +21,8 @@ final class GrowthLimit {
                 .min(Comparator.naturalOrder())
                 .orElse(voting);
         if (wanted > NextEpoch.mostReplicasAfter(smallest)) {
-            throw new ClusterException("nothing was changed. " + reason(smallest) + stepsToANewCluster(config, "--replicas " + wanted));
+            throw new ClusterException(
+                    "nothing was changed. " + reason(smallest) + stepsToANewCluster(config, "--replicas " + wanted));
         }
     }
 

@@ -117,14 +117,17 @@ public final class KeyCheck {
         var findings = ask(folder, admin, up).iterator();
         long step = nodes.stream().mapToLong(NodeStatus::rotationStep).max().orElse(0);
         return nodes.stream()
-                .map(node ->
-                        reportsKeys(folder, node) ? annotate(node, findings.next(), hasOldSecrets(folder, node, step)) : node)
+                .map(node -> reportsKeys(folder, node)
+                        ? annotate(node, findings.next(), hasOldSecrets(folder, node, step))
+                        : node)
                 .toList();
     }
 
     /** One that waits for an upgrade takes no calls, and reads its keys anew when it goes on. */
     private static boolean reportsKeys(ClusterFolder folder, NodeStatus node) {
-return !folder.config().topology().isHeld(node.member().node()) && !node.isDown() && !Preparation.isWaiting(node);
+        return !folder.config().topology().isHeld(node.member().node())
+                && !node.isDown()
+                && !Preparation.isWaiting(node);
     }
 
     private static NodeStatus annotate(NodeStatus node, Finding finding, boolean oldSecrets) {

@@ -185,8 +185,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private String jvmFlags(int node, Options own) {
-        int heap = own.heapMegabytes() * Math.max(1, folder.config().topology().heldBy(node).size());
-List<String> flags = new ArrayList<>(heap > 0 ? List.of("-Xmx" + heap + "m") : List.of());
+        int heap = own.heapMegabytes()
+                * Math.max(1, folder.config().topology().heldBy(node).size());
+        List<String> flags = new ArrayList<>(heap > 0 ? List.of("-Xmx" + heap + "m") : List.of());
         String host = folder.config().member(node).host();
         long nodes = folder.config().processes().stream()
                 .filter(member -> member.host().equals(host))

@@ -1,8 +1,8 @@
 package dev.stillframe.cluster;
 
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,21 +36,23 @@ public record Member(
     }
 
     /** This replica at a node's address. Each key that the node has had since this replica's makes a new generation of it. */
-Member heldBy(Member holder) {
-List<byte[]> theirs = holder.publicKeys();
-List<byte[]> sinceOwn = theirs.stream().dropWhile(key -> !Arrays.equals(key, publicKey)).toList();
-var keys = new ArrayList<>(publicKeys());
-keys.addAll(sinceOwn.isEmpty() ? List.of(holder.publicKey) : sinceOwn.subList(1, sinceOwn.size()));
-byte[] present = keys.removeLast();
-return new Member(node, id, holder.host, holder.httpPort, holder.linkPort, holder.site, present, List.copyOf(keys));
-}
+    Member heldBy(Member holder) {
+        List<byte[]> theirs = holder.publicKeys();
+        List<byte[]> sinceOwn =
+                theirs.stream().dropWhile(key -> !Arrays.equals(key, publicKey)).toList();
+        var keys = new ArrayList<>(publicKeys());
+        keys.addAll(sinceOwn.isEmpty() ? List.of(holder.publicKey) : sinceOwn.subList(1, sinceOwn.size()));
+        byte[] present = keys.removeLast();
+        return new Member(
+                node, id, holder.host, holder.httpPort, holder.linkPort, holder.site, present, List.copyOf(keys));
+    }
 
-/** A replica that begins on this node. */
-Member holding(int seat, String name) {
-return new Member(seat, name, host, httpPort, linkPort, site, publicKey, List.of());
-}
+    /** A replica that begins on this node. */
+    Member holding(int seat, String name) {
+        return new Member(seat, name, host, httpPort, linkPort, site, publicKey, List.of());
+    }
 
-public boolean sharesHostWith(Member other) {
+    public boolean sharesHostWith(Member other) {
         return host.equals(other.host) || (isLoopback(host) && isLoopback(other.host));
     }
 

@@ -85,9 +85,12 @@ final class NewCluster {
                 if (!seeded || !cluster.config().topology().isVoter(member.node())) {
                     node.format(null);
                 }
-if (!seeded) {
-cluster.config().topology().heldBy(member.node()).forEach(seat -> cluster.node(seat).format(null));
-}
+                if (!seeded) {
+                    cluster.config()
+                            .topology()
+                            .heldBy(member.node())
+                            .forEach(seat -> cluster.node(seat).format(null));
+                }
                 return node;
             });
         }

@@ -1,15 +1,15 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.NodeSets;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.Collections;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +36,9 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort) {
                                 .orElseThrow()
                         + 1;
         var newcomers = new HashMap<Integer, Member>();
-for (int node : signingKeys.keySet().stream().sorted().toList()) {
-Address address = choose(addresses, node, next, seated);
-port = freePort(port, address, seated);
+        for (int node : signingKeys.keySet().stream().sorted().toList()) {
+            Address address = choose(addresses, node, next, seated);
+            port = freePort(port, address, seated);
             boolean known = node < everyMember.size();
             var member = new Member(
                     node,
@@ -54,34 +54,37 @@ port = freePort(port, address, seated);
             port += 2;
         }
         everyMember.replaceAll(member -> newcomers.getOrDefault(member.node(), member));
-for (int node = everyMember.size(); node < next.nodes(); node++) {
-int process = next.holderOf(node);
-Member holder = Objects.requireNonNullElseGet(newcomers.get(process), () -> everyMember.get(process));
-everyMember.add(process == node ? holder : holder.holding(node, next.nodeName(node)));
-}
-return new Roster(next, everyMember);
-}
+        for (int node = everyMember.size(); node < next.nodes(); node++) {
+            int process = next.holderOf(node);
+            Member holder = Objects.requireNonNullElseGet(newcomers.get(process), () -> everyMember.get(process));
+            everyMember.add(process == node ? holder : holder.holding(node, next.nodeName(node)));
+        }
+        return new Roster(next, everyMember);
+    }
 
-/** The same hosts, whatever nodes come and go. */
-Newcomers fixedFor(ClusterConfig config) {
-return new Newcomers(addresses(config).stream().map(Address::toString).toList(), firstPort);
-}
+    /** The same hosts, whatever nodes come and go. */
+    Newcomers fixedFor(ClusterConfig config) {
+        return new Newcomers(addresses(config).stream().map(Address::toString).toList(), firstPort);
+    }
 
-/**
- * The host with the fewest of a node's siblings, and then of all nodes. While the layout changes, nodes of the old one count only
- * after those, since they are about to leave.
- */
-private static Address choose(List<Address> addresses, int node, Topology next, List<Member> seated) {
-List<Integer> groups = next.groupsOn(node);
-Set<Integer> processes = Set.copyOf(next.processes());
-Predicate<Member> present = other -> processes.contains(other.node());
-Predicate<Member> alike = present.and(other -> next.groupsOn(other.node()).equals(groups));
-Predicate<Member> overlaps = present.and(other -> !Collections.disjoint(next.groupsOn(other.node()), groups));
-NodeSets sets = new NodeSets(next);
-return Collections.min(addresses, fewest(seated, alike)
-.thenComparing(fewest(seated, present.and(other -> sets.areOfOneLayout(node, other.node()))))
-.thenComparing(fewest(seated, overlaps)));
-}
+    /**
+     * The host with the fewest of a node's siblings, and then of all nodes. While the layout changes, nodes of the old one count only
+     * after those, since they are about to leave.
+     */
+    private static Address choose(List<Address> addresses, int node, Topology next, List<Member> seated) {
+        List<Integer> groups = next.groupsOn(node);
+        Set<Integer> processes = Set.copyOf(next.processes());
+        Predicate<Member> present = other -> processes.contains(other.node());
+        Predicate<Member> alike =
+                present.and(other -> next.groupsOn(other.node()).equals(groups));
+        Predicate<Member> overlaps = present.and(other -> !Collections.disjoint(next.groupsOn(other.node()), groups));
+        NodeSets sets = new NodeSets(next);
+        return Collections.min(
+                addresses,
+                fewest(seated, alike)
+                        .thenComparing(fewest(seated, present.and(other -> sets.areOfOneLayout(node, other.node()))))
+                        .thenComparing(fewest(seated, overlaps)));
+    }
 
     private List<Address> addresses(ClusterConfig config) {
         List<Address> given = hosts.stream().map(Address::parse).toList();

@@ -40,16 +40,16 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
                 .findAny()
                 .orElseGet(() -> cluster.config().member(id));
         if (cluster.config().topology().isHeld(member.node())) {
-// It is left from before its replica moved, and its generation will say so.
-return new NodeFolder(path, cluster.config(), member);
-}
-return cluster.node(member.node());
-}
+            // It is left from before its replica moved, and its generation will say so.
+            return new NodeFolder(path, cluster.config(), member);
+        }
+        return cluster.node(member.node());
+    }
 
-/** The same folder, as a replica that this node holds under that configuration uses it. */
-public NodeFolder replica(ClusterConfig latest, int seat) {
-return new NodeFolder(path, latest, latest.member(seat));
-}
+    /** The same folder, as a replica that this node holds under that configuration uses it. */
+    public NodeFolder replica(ClusterConfig latest, int seat) {
+        return new NodeFolder(path, latest, latest.member(seat));
+    }
 
     /** Makes the folder, with its signing key and nothing else. */
     void create(byte[] signingKey) throws IOException {
@@ -113,7 +113,7 @@ return new NodeFolder(path, latest, latest.member(seat));
     /** All that the node writes is in here. Each replica of a shared node has a folder inside the node's. */
     public Path data() {
         Path data = path.resolve("data");
-return config.topology().isHeld(member.node()) ? data.resolve(member.id()) : data;
+        return config.topology().isHeld(member.node()) ? data.resolve(member.id()) : data;
     }
 
     /** The same on every node. It authenticates tokens, and proves to a peer that this node is a member. */

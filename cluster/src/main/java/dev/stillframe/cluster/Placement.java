@@ -10,10 +10,10 @@ final class Placement {
 
     static int hostOf(int node, Topology topology, int hosts) {
         if (topology.isShared(node)) {
-// Each set of nodes takes the next run of hosts round a ring.
-return topology.seats().get(node).index() % hosts;
-}
-if (hosts >= topology.seats().stream().filter(Seat::hasGroup).count()) {
+            // Each set of nodes takes the next run of hosts round a ring.
+            return topology.seats().get(node).index() % hosts;
+        }
+        if (hosts >= topology.seats().stream().filter(Seat::hasGroup).count()) {
             return node;
         }
         // Each group takes the next run of hosts round a ring. Runs start only at multiples of the stride, so each

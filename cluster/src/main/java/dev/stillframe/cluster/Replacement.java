@@ -1,6 +1,5 @@
 package dev.stillframe.cluster;
 
-import java.util.stream.Stream;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +25,19 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
     public record Done(NodeFolder folder, List<String> untold) {}
 
     /** The other nodes that vote in one of the old node's groups, and how many of them must be told. */
-private record Fence(List<Integer> nodes, int needed) {
-static Stream<Fence> around(Member old, Topology topology) {
-return topology.groupsOn(old.node()).stream().map(group -> new Fence(
-topology.votersOf(group).stream().map(topology::holderOf).filter(node -> node != old.node()).toList(),
-topology.voting() - topology.majority() + 1));
-}
-}
+    private record Fence(List<Integer> nodes, int needed) {
+        static Stream<Fence> around(Member old, Topology topology) {
+            return topology.groupsOn(old.node()).stream()
+                    .map(group -> new Fence(
+                            topology.votersOf(group).stream()
+                                    .map(topology::holderOf)
+                                    .filter(node -> node != old.node())
+                                    .toList(),
+                            topology.voting() - topology.majority() + 1));
+        }
+    }
 
-public Done apply(ClusterFolder cluster) {
+    public Done apply(ClusterFolder cluster) {
         Address address = Address.parse(host);
         Member old = cluster.config().process(id);
         boolean voter = !cluster.config().topology().isApart(old.node());
@@ -46,14 +50,22 @@ public Done apply(ClusterFolder cluster) {
             var issuer = new Issuer(cluster, nodes);
             requireNoGroupAwaited(cluster.config(), nodes);
             Topology topology = cluster.config().topology();
-Topology running = running(cluster.config(), nodes, old);
-List<Fence> fences = Stream.of(running, topology).flatMap(each -> Fence.around(old, each)).distinct().toList();
-List<Member> siblings = fences.stream().flatMap(fence -> fence.nodes().stream()).distinct().map(cluster.config()::member).toList();
-List<NodeStatus> group = admin.status(Stream.concat(Stream.of(old), siblings.stream()).toList());
-if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.isDown())) {
+            Topology running = running(cluster.config(), nodes, old);
+            List<Fence> fences = Stream.of(running, topology)
+                    .flatMap(each -> Fence.around(old, each))
+                    .distinct()
+                    .toList();
+            List<Member> siblings = fences.stream()
+                    .flatMap(fence -> fence.nodes().stream())
+                    .distinct()
+                    .map(cluster.config()::member)
+                    .toList();
+            List<NodeStatus> group = admin.status(
+                    Stream.concat(Stream.of(old), siblings.stream()).toList());
+            if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.isDown())) {
                 throw new ClusterException(id + " is still running. Stop it first");
             }
-            
+
             List<Member> up = group.stream()
                     .filter(node -> !node.isDown())
                     .map(NodeStatus::member)
@@ -116,7 +128,9 @@ if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.
         boolean awaited = nodes.stream()
                 .anyMatch(node -> joining.contains(node.member().node())
                         && node.isDown()
-                        && joining.contains(config.topology().holderOf(node.member().node())) && !config.holderOf(node.member()).id().equals(id));
+                        && joining.contains(
+                                config.topology().holderOf(node.member().node()))
+                        && !config.holderOf(node.member()).id().equals(id));
         if (config.changes().unfinished().equals("group add") && !begun && awaited) {
             throw new ClusterException(
                     "`stillframe group add` has not finished. Start its nodes, or undo it with `stillframe group remove`");
@@ -162,8 +176,9 @@ if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.
     }
 
     private void require(Fence fence, List<Member> told, Collection<String> reasons) {
-int needed = fence.needed();
-        long informed = told.stream().map(Member::node).filter(fence.nodes()::contains).count();
+        int needed = fence.needed();
+        long informed =
+                told.stream().map(Member::node).filter(fence.nodes()::contains).count();
         if (informed < needed && !force) {
             throw new ClusterException("to keep the old " + id + " out, " + needed + " other replicas of its group must"
                     + " be told, and only " + informed
@@ -172,6 +187,4 @@ int needed = fence.needed();
                     + reasons.stream().map(reason -> "\n  " + reason).collect(Collectors.joining()));
         }
     }
-
-    
 }

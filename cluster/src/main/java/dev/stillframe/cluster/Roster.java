@@ -1,9 +1,8 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.base.cluster.NodeSets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.stillframe.core.base.cluster.Seat;
+import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,14 +24,16 @@ public record Roster(Topology topology, List<Member> everyMember) {
     public static final String FILE = "roster.toml";
 
     /** A held replica follows its node to each new address and machine. */
-public Roster {
-List<Member> given = everyMember;
-everyMember = given.stream()
-.map(member -> topology.isHeld(member.node()) ? member.heldBy(given.get(topology.holderOf(member.node()))) : member)
-.toList();
-}
+    public Roster {
+        List<Member> given = everyMember;
+        everyMember = given.stream()
+                .map(member -> topology.isHeld(member.node())
+                        ? member.heldBy(given.get(topology.holderOf(member.node())))
+                        : member)
+                .toList();
+    }
 
-/** The cluster version under which this text was written. */
+    /** The cluster version under which this text was written. */
     public static int versionOf(String text) throws IOException {
         return RosterText.versionOf(ClusterFile.fields(text));
     }
@@ -70,11 +71,12 @@ everyMember = given.stream()
     }
 
     /**
- * The same machines, as far as this epoch or an earlier one has them. An epoch that moves replicas to other nodes is never taken
- * back, since the machines that held them before are no longer among these.
- */
+     * The same machines, as far as this epoch or an earlier one has them. An epoch that moves replicas to other nodes is never taken
+     * back, since the machines that held them before are no longer among these.
+     */
     public Roster under(Topology earlier) {
-        return earlier.epoch() < topology.epoch() && NodeSets.moved(earlier, topology).isEmpty()
+        return earlier.epoch() < topology.epoch()
+                        && NodeSets.moved(earlier, topology).isEmpty()
                 ? new Roster(earlier, List.copyOf(everyMember.subList(0, earlier.nodes())))
                 : this;
     }
@@ -95,7 +97,9 @@ everyMember = given.stream()
                     && (own.generation() != theirs.generation() || Arrays.equals(own.publicKey(), theirs.publicKey()));
         }
         if (other.epoch() == topology.epoch()) {
-            agree &= other.nodeNumbers().equals(topology.nodeNumbers()) && other.voting() == topology.voting() && NodeSets.moved(other, topology).isEmpty();
+            agree &= other.nodeNumbers().equals(topology.nodeNumbers())
+                    && other.voting() == topology.voting()
+                    && NodeSets.moved(other, topology).isEmpty();
         }
         if (!agree) {
             throw new ClusterException("two accounts of the cluster disagree: " + topology + ", and " + other
@@ -109,6 +113,4 @@ everyMember = given.stream()
                 .collect(Collectors.joining("", RosterText.head(topology), ""))
                 .getBytes(UTF_8);
     }
-
-    
 }

@@ -1,6 +1,5 @@
 package dev.stillframe.cluster;
 
-import java.util.Arrays;
 import static dev.stillframe.cluster.ClusterFileText.quoted;
 import static java.util.stream.Collectors.joining;
 
@@ -10,6 +9,7 @@ import dev.stillframe.core.base.cluster.Seat.Kind;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,7 +23,7 @@ final class RosterText {
     private static final int FORMAT = 2;
     private static final int PUBLIC_KEY_BYTES = 32;
     private static final Pattern ID = Pattern.compile("g([0-9]{1,3})-r([0-9]{1,2})|(reader|node)-([0-9]{1,5})");
-private static final String HELD = "held_replicas";
+    private static final String HELD = "held_replicas";
 
     private record Listed(Seat seat, Member member) {}
 
@@ -50,14 +50,14 @@ private static final String HELD = "held_replicas";
     }
 
     static String of(Member member, Topology topology) {
-if (topology.isHeld(member.node())) {
-return "\n[[" + HELD + "]]\n"
-+ quoted("id", member.id())
-+ ("number = " + member.node() + "\n")
-+ quoted("node", topology.nodeName(topology.holderOf(member.node())))
-+ keysOf(member);
-}
-Seat seat = topology.seats().get(member.node());
+        if (topology.isHeld(member.node())) {
+            return "\n[[" + HELD + "]]\n"
+                    + quoted("id", member.id())
+                    + ("number = " + member.node() + "\n")
+                    + quoted("node", topology.nodeName(topology.holderOf(member.node())))
+                    + keysOf(member);
+        }
+        Seat seat = topology.seats().get(member.node());
         return (seat.kind() == Kind.GONE ? "\n[[former_nodes]] # for checking old proofs\n" : "\n[[nodes]]\n")
                 + quoted("id", member.id())
                 + ("number = " + member.node() + "\n")
@@ -65,11 +65,12 @@ Seat seat = topology.seats().get(member.node());
                 + ("http_port = " + member.httpPort() + "\n")
                 + ("link_port = " + member.linkPort() + "\n")
                 + (member.site() == null ? "" : quoted("site", member.site()))
-                + (seat.kind() == Kind.READER && !topology.isApart(member.node()) ? "reader = true\n" : "") + keysOf(member);
-}
+                + (seat.kind() == Kind.READER && !topology.isApart(member.node()) ? "reader = true\n" : "")
+                + keysOf(member);
+    }
 
-private static String keysOf(Member member) {
-return quoted("public_key", HexFormat.of().formatHex(member.publicKey()))
+    private static String keysOf(Member member) {
+        return quoted("public_key", HexFormat.of().formatHex(member.publicKey()))
                 + (member.generation() == 0
                         ? ""
                         : member.retiredKeys().stream()
@@ -105,11 +106,13 @@ return quoted("public_key", HexFormat.of().formatHex(member.publicKey()))
                     + Version.release() + " runs only under " + Version.CURRENT);
         }
         var listed = new TreeMap<Integer, Listed>();
-        int count = file.tables("nodes").size() + file.tables("former_nodes").size() + file.tables(HELD).size();
+        int count = file.tables("nodes").size()
+                + file.tables("former_nodes").size()
+                + file.tables(HELD).size();
         file.tables("nodes").forEach(table -> list(listed, table, count, false, tls));
         file.tables("former_nodes").forEach(table -> list(listed, table, count, true, tls));
         file.tables(HELD).forEach(table -> listHeld(listed, table, count));
-List<Seat> seats = listed.values().stream().map(Listed::seat).toList();
+        List<Seat> seats = listed.values().stream().map(Listed::seat).toList();
         long voters = seats.stream()
                 .filter(seat -> seat.hasGroup() && seat.kind() != Kind.GONE)
                 .count();
@@ -135,48 +138,55 @@ List<Seat> seats = listed.values().stream().map(Listed::seat).toList();
 
     private static void list(Map<Integer, Listed> listed, Fields table, int count, boolean former, boolean tls) {
         Seat seat = seatOf(table);
-seat = former ? seat.as(Kind.GONE) : table.flag("reader") ? seat.as(Kind.READER) : seat;
-put(listed, table, new Listed(seat, member((int) table.number("number", 0, count - 1), table, tls)));
-}
+        seat = former ? seat.as(Kind.GONE) : table.flag("reader") ? seat.as(Kind.READER) : seat;
+        put(listed, table, new Listed(seat, member((int) table.number("number", 0, count - 1), table, tls)));
+    }
 
-private static void listHeld(Map<Integer, Listed> listed, Fields table, int count) {
-Seat seat = seatOf(table);
-if (!seat.hasGroup()) {
-throw table.wrong("id", "a replica's name, such as g0-r0");
-}
-String name = table.text("node");
-Member holder = listed.values().stream()
-.filter(node -> node.seat().isShared() && node.seat().kind() != Kind.GONE)
-.map(Listed::member)
-.filter(node -> node.id().equals(name))
-.findAny()
-.orElseThrow(() -> table.wrong("node", "the id of one of the shared [[nodes]], such as node-0"));
-if (!Arrays.equals(table.hex("public_key", PUBLIC_KEY_BYTES), holder.publicKey())) {
-throw table.wrong("public_key", "that of " + name + ". Only `stillframe layout` may move a replica");
-}
-var member = new Member((int) table.number("number", 0, count - 1), seat.name(), holder.host(), holder.httpPort(), holder.linkPort(),
-holder.site(), holder.publicKey(), table.hexes("retired_keys", PUBLIC_KEY_BYTES));
-table.done();
-put(listed, table, new Listed(seat.heldBy(holder.node()), member));
-}
+    private static void listHeld(Map<Integer, Listed> listed, Fields table, int count) {
+        Seat seat = seatOf(table);
+        if (!seat.hasGroup()) {
+            throw table.wrong("id", "a replica's name, such as g0-r0");
+        }
+        String name = table.text("node");
+        Member holder = listed.values().stream()
+                .filter(node -> node.seat().isShared() && node.seat().kind() != Kind.GONE)
+                .map(Listed::member)
+                .filter(node -> node.id().equals(name))
+                .findAny()
+                .orElseThrow(() -> table.wrong("node", "the id of one of the shared [[nodes]], such as node-0"));
+        if (!Arrays.equals(table.hex("public_key", PUBLIC_KEY_BYTES), holder.publicKey())) {
+            throw table.wrong("public_key", "that of " + name + ". Only `stillframe layout` may move a replica");
+        }
+        var member = new Member(
+                (int) table.number("number", 0, count - 1),
+                seat.name(),
+                holder.host(),
+                holder.httpPort(),
+                holder.linkPort(),
+                holder.site(),
+                holder.publicKey(),
+                table.hexes("retired_keys", PUBLIC_KEY_BYTES));
+        table.done();
+        put(listed, table, new Listed(seat.heldBy(holder.node()), member));
+    }
 
-private static Seat seatOf(Fields table) {
-Matcher id = ID.matcher(table.text("id"));
-if (!id.matches()) {
-throw table.wrong("id", "a name such as g0-r0, node-0 or reader-0");
-}
-if (id.group(3) == null) {
-return Seat.replica(Integer.parseInt(id.group(1)), Integer.parseInt(id.group(2)));
-}
-int index = Integer.parseInt(id.group(4));
-return id.group(3).equals("node") ? Seat.shared(index) : Seat.apart(index);
-}
+    private static Seat seatOf(Fields table) {
+        Matcher id = ID.matcher(table.text("id"));
+        if (!id.matches()) {
+            throw table.wrong("id", "a name such as g0-r0, node-0 or reader-0");
+        }
+        if (id.group(3) == null) {
+            return Seat.replica(Integer.parseInt(id.group(1)), Integer.parseInt(id.group(2)));
+        }
+        int index = Integer.parseInt(id.group(4));
+        return id.group(3).equals("node") ? Seat.shared(index) : Seat.apart(index);
+    }
 
-private static void put(Map<Integer, Listed> listed, Fields table, Listed entry) {
-if (listed.put(entry.member().node(), entry) != null) {
-throw table.wrong("number", "a number that no other node has");
-}
-}
+    private static void put(Map<Integer, Listed> listed, Fields table, Listed entry) {
+        if (listed.put(entry.member().node(), entry) != null) {
+            throw table.wrong("number", "a number that no other node has");
+        }
+    }
 
     /** Release 0.1.0 numbered nodes by their names. It had no readers, so such a cluster gets the usual ones. */
     private static Roster readFirstFormat(Fields file, Topology shape, boolean tls) {

@@ -1,12 +1,16 @@
 package dev.stillframe.drill;
 
 import dev.stillframe.cluster.Member;
+import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.history.Span;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 
-/** One playing of a scenario, aimed at one group. It starts and ends with every replica of that group ready. */
+/**
+ * One playing of a scenario, aimed at one group. It starts and ends with every replica of that group ready. Its members are
+ * the nodes that hold those replicas, so a fault strikes all that a shared node holds.
+ */
 record Act(Stage stage, int group, Random random) {
     /** Long enough for an election, for the staleness limit to pass, and for calls to fail after that. */
     static final Duration SPELL = Duration.ofSeconds(4);
@@ -34,7 +38,12 @@ record Act(Stage stage, int group, Random random) {
     }
 
     List<Member> members() {
-        return stage.config.membersOf(group);
+        return stage.nodesOf(group);
+    }
+
+    /** The status of this group's replica on one of its nodes. */
+    NodeStatus statusOn(Member node) {
+        return stage.admin.status(stage.config.topology().node(group, members().indexOf(node)));
     }
 
     Member anyMember() {

@@ -71,7 +71,7 @@ final class CrashScenarios {
             stage.revive(receiver);
             stage.await(
                     "a state transfer",
-                    () -> stage.admin.status(receiver.getFirst().node()).warnings().stream()
+                    () -> act.statusOn(receiver.getFirst()).warnings().stream()
                             .anyMatch(warning -> warning.contains("taking its group's state")));
             Time.pass(Duration.ofMillis(3 * LINK_DELAY_MS));
             stage.kill(victims);
@@ -83,7 +83,9 @@ final class CrashScenarios {
     static void inDeployment(Act act) {
         Stage stage = act.stage();
         for (boolean coordinator : List.of(true, false)) {
-            List<Member> victim = coordinator ? stage.config.members().subList(0, 1) : act.leader();
+            List<Member> victim = coordinator
+                    ? List.of(stage.config.holderOf(stage.config.members().getFirst()))
+                    : act.leader();
             Path jar = newVersion(stage.diskOf(victim.getFirst()).path().resolveSibling("probe.jar"), act.random());
             stage.inject("slow the disk of", act.members(), Faults.of(new DiskFaults(SYNC_MS, false, false)));
             var deployment =
@@ -112,7 +114,7 @@ final class CrashScenarios {
         Stage stage = act.stage();
         List<Member> lineUp = act.lineUp();
         List<Member> leader = lineUp.subList(0, 1);
-        Map<String, Integer> delays = stage.config.members().stream()
+        Map<String, Integer> delays = stage.config.processes().stream()
                 .filter(member -> !lineUp.contains(member))
                 .collect(Collectors.toMap(Member::id, _ -> LINK_DELAY_MS));
         stage.inject("delay other groups at", leader, Faults.delay(delays));

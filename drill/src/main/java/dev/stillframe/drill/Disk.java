@@ -1,5 +1,6 @@
 package dev.stillframe.drill;
 
+import dev.stillframe.cluster.ClusterFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,15 +16,20 @@ import java.util.stream.Stream;
 /** A node's data folder, and the harm that can come to it while the node is down. */
 record Disk(Path path) {
     boolean isWritingCheckpoint() {
-        return Files.exists(path.resolve("checkpoint-unfinished"));
+        try (Stream<Path> inside = Files.list(path)) {
+            return Stream.concat(Stream.of(path), inside)
+                    .anyMatch(folder -> Files.exists(folder.resolve("checkpoint-unfinished")));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    /** Every file's contents, by name. */
+    /** Every file's contents, by its path in the folder. */
     Map<String, byte[]> copy() {
         Map<String, byte[]> copy = new TreeMap<>();
-        try (Stream<Path> files = Files.list(path)) {
-            for (Path file : files.toList()) {
-                copy.put(file.getFileName().toString(), Files.readAllBytes(file));
+        try (Stream<Path> files = Files.walk(path)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                copy.put(path.relativize(file).toString(), Files.readAllBytes(file));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -34,10 +40,9 @@ record Disk(Path path) {
     /** Leaves exactly these files. */
     void replaceWith(Map<String, byte[]> copy) {
         try (Stream<Path> files = Files.list(path)) {
-            for (Path file : files.toList()) {
-                Files.delete(file);
-            }
+            files.toList().forEach(ClusterFolder::delete);
             for (var file : copy.entrySet()) {
+                Files.createDirectories(path.resolve(file.getKey()).getParent());
                 Files.write(path.resolve(file.getKey()), file.getValue());
             }
         } catch (IOException e) {
@@ -51,7 +56,7 @@ record Disk(Path path) {
         List<String> harm = new ArrayList<>();
         files.replaceAll((name, bytes) -> {
             int used = usedLength(bytes);
-            if (!name.startsWith(kind) || used == 0) {
+            if (!Path.of(name).getFileName().toString().startsWith(kind) || used == 0) {
                 return bytes;
             }
             int at = random.nextInt(used);

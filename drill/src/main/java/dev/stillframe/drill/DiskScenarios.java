@@ -87,7 +87,7 @@ final class DiskScenarios {
                 .toList();
         List<Member> trailing = others.subList(0, stage.minority());
         List<Member> knowing = others.subList(stage.minority(), others.size());
-        stage.cut(trailing, stage.config.members());
+        stage.cut(trailing, stage.config.processes());
         Time.pass(Act.MOMENT);
         stage.kill(Stream.concat(Stream.of(forgetful), knowing.stream()).toList());
         stage.diskOf(forgetful).replaceWith(files);

@@ -80,10 +80,16 @@ public final class Drill implements AutoCloseable {
     }
 
     /** A cluster on this machine with readers of both kinds. */
-    public static ClusterPlan plan(int groups, int replicas) {
+    public static ClusterPlan plan(int groups, int replicas, int sharedNodes) {
         List<String> loopback = List.of("127.0.0.1");
-        Topology topology = ReaderChoice.addFollowers(ClusterPlan.shape(groups, replicas), 2, _ -> loopback);
-        return new ClusterPlan(topology, FreePorts.find(2 * (topology.nodes() + 1)), loopback, false, Limits.DEFAULTS)
+        Topology voters = ClusterPlan.shape(groups, replicas).onSharedNodes(sharedNodes);
+        Topology topology = ReaderChoice.addFollowers(voters, 2, _ -> loopback);
+        return new ClusterPlan(
+                        topology,
+                        FreePorts.find(2 * (topology.processes().size() + 1)),
+                        loopback,
+                        false,
+                        Limits.DEFAULTS)
                 .withReaderHosts(loopback);
     }
 
@@ -102,7 +108,7 @@ public final class Drill implements AutoCloseable {
         try (Drill drill = new Drill(folder, options)) {
             Span span = drill.play(() -> drill.narrate(length));
             folder.config()
-                    .members()
+                    .processes()
                     .forEach(member -> drill.circumstances.add(new Circumstance.Freeze(member.id(), span)));
             return drill.conclude(span, List::of);
         }

@@ -35,14 +35,14 @@ final class Impairments {
     List<Circumstance> calms(Span run) {
         List<Circumstance> calms = new ArrayList<>(calms(run, _ -> true));
         for (int group : topology.groupNumbers()) {
-            calms.addAll(calms(run, node -> topology.groupOf(node) == group));
+            calms.addAll(calms(run, node -> topology.groupsOn(node).contains(group)));
         }
         return calms;
     }
 
     private List<Circumstance> calms(Span run, IntPredicate concerned) {
         Set<Integer> sound =
-                topology.nodeNumbers().stream().filter(concerned::test).collect(Collectors.toCollection(HashSet::new));
+                topology.processes().stream().filter(concerned::test).collect(Collectors.toCollection(HashSet::new));
         List<Circumstance> calms = new ArrayList<>();
         long fromMicros = run.fromMicros();
         for (Change change : changes) {
@@ -62,11 +62,11 @@ final class Impairments {
     private Circumstance calmOf(Set<Integer> sound, Span span) {
         Set<String> groups = new TreeSet<>();
         Set<String> nodes = new TreeSet<>();
-        sound.stream().collect(Collectors.groupingBy(topology::groupOf)).forEach((group, replicas) -> {
-            if (group == Topology.NO_GROUP) {
+        sound.stream().collect(Collectors.groupingBy(topology::groupsOn)).forEach((held, replicas) -> {
+            if (held.isEmpty()) {
                 replicas.forEach(node -> nodes.add(topology.nodeName(node)));
             } else if (replicas.size() >= topology.majority()) {
-                groups.add(Topology.groupName(group));
+                held.forEach(group -> groups.add(Topology.groupName(group)));
                 replicas.forEach(node -> nodes.add(topology.nodeName(node)));
             }
         });

@@ -71,7 +71,7 @@ final class Load {
 
     /** Has every node take an update and then show a whole cell, so that each cell is seen at least once. */
     void audit() {
-        List<Member> members = config.members();
+        List<Member> members = config.processes();
         for (int i = 0; i < Math.max(cells.size(), members.size()); i++) {
             Member member = members.get(i % members.size());
             String cell = cells.get(i % cells.size());
@@ -108,11 +108,11 @@ final class Load {
     }
 
     private void callAny() {
-        Member member = pick(config.members());
+        Member member = pick(config.processes());
         if (random.nextInt(CALLS_PER_BURST) == 0) {
             burst(member);
         }
-        List<String> own = cellsOf(config.topology().groupOf(member.node()));
+        List<String> own = cellsAt(member);
         List<String> scope = own.size() > 1 && random.nextInt(3) == 0 ? own : cells;
         String cell = pick(scope);
         if (random.nextBoolean()) {
@@ -126,7 +126,7 @@ final class Load {
      * Overlapping reads of every group, which all start in one cell.
      */
     private void burst(Member member) {
-        String home = Stream.concat(cellsOf(config.topology().groupOf(member.node())).stream(), cells.stream())
+        String home = Stream.concat(cellsAt(member).stream(), cells.stream())
                 .findFirst()
                 .orElseThrow();
         for (int i = 0; i < BURST_READS; i++) {
@@ -144,8 +144,8 @@ final class Load {
     /** Real-time order is hardest to keep for a call that follows an acknowledgement at once. */
     private void chase(String cell) {
         switch (random.nextInt(4)) {
-            case 0 -> read(pick(config.members()), cell, workload.everything());
-            case 1 -> update(pick(config.members()), pick(cells), workload.append());
+            case 0 -> read(pick(config.processes()), cell, workload.everything());
+            case 1 -> update(pick(config.processes()), pick(cells), workload.append());
             default -> {}
         }
     }
@@ -163,7 +163,7 @@ final class Load {
             if (key == null || attempt == MOST_ATTEMPTS || (answered && random.nextInt(10) > 0)) {
                 return answered;
             }
-            member = pick(config.members());
+            member = pick(config.processes());
         }
     }
 
@@ -188,6 +188,12 @@ final class Load {
     private long deadlineMicros() {
         long micros = random.nextInt(30) == 0 ? 20_000 : 2_000_000;
         return Math.min(micros, config.limits().micros(Limit.MAX_DEADLINE_MS));
+    }
+
+    /** Those of one of the groups that a node holds. */
+    private List<String> cellsAt(Member node) {
+        List<Integer> groups = config.topology().groupsOn(node.node());
+        return groups.isEmpty() ? List.of() : cellsOf(pick(groups));
     }
 
     private List<String> cellsOf(int group) {

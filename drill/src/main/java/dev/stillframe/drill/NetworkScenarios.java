@@ -25,7 +25,7 @@ final class NetworkScenarios {
 
     /** The group keeps its majority, and acknowledges updates without the others' seals. */
     static void splitGroups(Act act) {
-        act.stage().cut(act.members(), act.stage().config.members());
+        act.stage().cut(act.members(), act.stage().config.processes());
         act.endure(Act.SPELL, act.members());
     }
 
@@ -33,7 +33,7 @@ final class NetworkScenarios {
         Stage stage = act.stage();
         Set<String> ids = minority.stream().map(Member::id).collect(Collectors.toSet());
         long stalenessMicros = stage.config.limits().micros(Limit.STALENESS_MS);
-        long cutMicros = stage.cut(minority, stage.config.members()).toMicros();
+        long cutMicros = stage.cut(minority, stage.config.processes()).toMicros();
         Time.pass(Act.SPELL);
         long endMicros = Time.nowMicros();
         stage.expect.noneAnswered(

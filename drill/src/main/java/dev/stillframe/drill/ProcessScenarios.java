@@ -1,6 +1,7 @@
 package dev.stillframe.drill;
 
 import dev.stillframe.cluster.Member;
+import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.history.Span;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,17 +47,17 @@ final class ProcessScenarios {
     static void killAll(Act act) {
         Stage stage = act.stage();
         List<Member> minorities = new ArrayList<>();
-        for (int group : stage.config.topology().groupNumbers()) {
-            List<Member> members = new ArrayList<>(stage.config.membersOf(group));
+        for (List<Integer> set : new NodeSets(stage.config.topology()).sets()) {
+            List<Member> members = new ArrayList<>(stage.nodesOf(set.getFirst()));
             Collections.shuffle(members, act.random());
             minorities.addAll(members.subList(0, stage.minority()));
         }
         stage.kill(minorities);
         Time.pass(Act.SPELL);
-        stage.kill(stage.config.members().stream()
+        stage.kill(stage.config.processes().stream()
                 .filter(member -> !minorities.contains(member))
                 .toList());
-        stage.heal(stage.config.members());
+        stage.heal(stage.config.processes());
     }
 
     static void noMajority(Act act) {

@@ -24,7 +24,7 @@ final class ReaderScenarios {
     /** Clients still reach them, and they must not answer from what they held. */
     static void cutOff(Act act) {
         List<Member> readers = readers(act.stage());
-        act.stage().cut(readers, act.stage().config.members());
+        act.stage().cut(readers, act.stage().config.processes());
         act.endure(Act.SPELL, readers);
     }
 
@@ -32,11 +32,11 @@ final class ReaderScenarios {
     private static List<Member> readers(Stage stage) {
         Topology topology = stage.config.topology();
         return stage.config.readers().stream()
-                .collect(Collectors.groupingBy(reader -> topology.groupOf(reader.node())))
+                .collect(Collectors.groupingBy(reader -> topology.groupsOn(reader.node())))
                 .entrySet()
                 .stream()
-                .flatMap(group -> group.getValue().stream()
-                        .limit(group.getKey() == Topology.NO_GROUP ? Long.MAX_VALUE : stage.minority()))
+                .flatMap(group ->
+                        group.getValue().stream().limit(group.getKey().isEmpty() ? Long.MAX_VALUE : stage.minority()))
                 .toList();
     }
 }

@@ -1,5 +1,6 @@
 package dev.stillframe.drill;
 
+import dev.stillframe.core.base.cluster.NodeSets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,12 +41,14 @@ public abstract class Script {
     }
 
     private static List<Runnable> drawRound(Stage stage, Random random) {
-        List<Integer> groups = stage.config.topology().groupNumbers();
-        int first = random.nextInt(groups.size());
+        List<List<Integer>> sets = new NodeSets(stage.config.topology()).sets();
+        int first = random.nextInt(sets.size());
         List<Runnable> round = new ArrayList<>();
-        for (int struck = 0, most = 1 + random.nextInt(groups.size()); struck < most; struck++) {
+        for (int struck = 0, most = 1 + random.nextInt(sets.size()); struck < most; struck++) {
+            // Groups that share nodes share their faults, so only one of them is aimed at.
+            List<Integer> groups = sets.get((first + struck) % sets.size());
             Scenario scenario = Scenario.values()[random.nextInt(Scenario.values().length)];
-            Act act = new Act(stage, groups.get((first + struck) % groups.size()), new Random(random.nextLong()));
+            Act act = new Act(stage, groups.get(scenario.ordinal() % groups.size()), new Random(random.nextLong()));
             if (scenario.reach() == Scenario.Reach.CLUSTER) {
                 return List.of(() -> scenario.play(act));
             }

@@ -58,12 +58,23 @@ final class Stage {
         Time.await(what, options.patience(), condition);
     }
 
-    /** The group's replicas: its leader first, and the others in random order. */
+    /** The nodes that hold a group's replicas. */
+    List<Member> nodesOf(int group) {
+        return config.membersOf(group).stream().map(config::holderOf).toList();
+    }
+
+    /** Whether a node and all of its replicas are ready. */
+    private boolean isReady(Member node) {
+        return admin.isReady(node.node())
+                && config.topology().heldBy(node.node()).stream().allMatch(admin::isReady);
+    }
+
+    /** The group's nodes: its leader's first, and the others in random order. */
     List<Member> lineUp(int group, Random random) {
-        List<Member> members = new ArrayList<>(config.membersOf(group));
+        List<Member> members = new ArrayList<>(nodesOf(group));
         Collections.shuffle(members, random);
         await("a leader of " + Topology.groupName(group), () -> {
-            Optional<Member> leader = admin.leader(group);
+            Optional<Member> leader = admin.leader(group).map(config::holderOf);
             leader.ifPresent(member -> Collections.swap(members, 0, members.indexOf(member)));
             return leader.isPresent();
         });
@@ -152,9 +163,7 @@ final class Stage {
     void heal(List<Member> members) {
         revive(members);
         for (Member member : members) {
-            await(
-                    member.id() + " to be ready",
-                    () -> admin.isReady(member.node()) || !cluster.isRunning(member.node()));
+            await(member.id() + " to be ready", () -> isReady(member) || !cluster.isRunning(member.node()));
             if (!cluster.isRunning(member.node())) {
                 throw new ClusterException(member.id() + " exited as it started");
             }

@@ -33,7 +33,7 @@ class DrillTest {
     static void drill(@TempDir Path dir) {
         Script script = Script.of(List.of(
                 Scenario.FREEZE_LEADER, Scenario.KILL_ALL, Scenario.CUT_OFF_READERS, Scenario.OLD_DISK_WHILE_DOWN));
-        try (LocalCluster cluster = LocalCluster.start(Drill.plan(2, 3).create(dir), TestCluster.OPTIONS)) {
+        try (LocalCluster cluster = LocalCluster.start(Drill.plan(2, 3, 0).create(dir), TestCluster.OPTIONS)) {
             report = Drill.of(cluster, script, new Drill.Options(40, 1, TestCluster.PATIENCE, _ -> {}));
 
             Consumer<String> operator = line -> {

@@ -16,7 +16,7 @@ record ReaderVictims(Topology topology) {
      */
     Victims choose(Fault.Who who, int turn, IntPredicate taken, IntPredicate sheltered) {
         List<Integer> readers = new ArrayList<>(topology.readers());
-        readers.removeIf(node -> who == Fault.Who.TENTH && topology.isVoter(node));
+        readers.removeIf(node -> who == Fault.Who.TENTH && !topology.isApart(node));
         int wanted = who == Fault.Who.READER ? 1 : Math.ceilDiv(readers.size(), who == Fault.Who.TENTH ? 10 : 3);
         Collections.rotate(readers, -turn * wanted);
         List<Integer> struck = new ArrayList<>();
@@ -29,10 +29,10 @@ record ReaderVictims(Topology topology) {
     }
 
     private boolean leavesMajority(int node, IntPredicate down) {
-        return !topology.isVoter(node)
-                || topology.nodesOf(topology.groupOf(node)).stream()
-                                .filter(sibling -> !down.test(sibling))
+        return topology.groupsOn(node).stream()
+                .allMatch(group -> topology.nodesOf(group).stream()
+                                .filter(sibling -> !down.test(topology.holderOf(sibling)))
                                 .count()
-                        > topology.majority();
+                        > topology.majority());
     }
 }

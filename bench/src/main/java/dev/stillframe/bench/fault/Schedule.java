@@ -8,7 +8,6 @@ import dev.stillframe.bench.workload.Fault;
 import dev.stillframe.bench.workload.Workload;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
-import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.core.base.cluster.Topology;
 import java.io.PrintWriter;
@@ -17,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -106,7 +104,7 @@ public final class Schedule {
             return fault.drawn()
                     && fault.who() == Fault.Who.FOLLOWER
                     && number % 2 == 0
-                    && topology.readers().stream().anyMatch(node -> !topology.isVoter(node));
+                    && topology.readers().stream().anyMatch(topology::isApart);
         }
 
         private void chooseInGroups() {
@@ -116,11 +114,24 @@ public final class Schedule {
                             .map(service -> List.of(layout.groupOf(new Shard(service, 0))))
                             .orElse(IntStream.range(0, layout.groups()).boxed().toList());
             // Each host looks only at its own groups. If all asked all, their handshakes would be a fault of its own.
-            sideBySide(groups.stream().filter(Schedule.this::hasOwnNodes).toList(), this::chooseIn);
+            sideBySide(
+                    VoterVictims.of(config.topology(), groups).stream()
+                            .filter(set -> !own(set.nodes()).isEmpty())
+                            .toList(),
+                    this::chooseIn);
         }
 
-        private void chooseIn(int group) {
-            take(fault.who() == Fault.Who.TENTH ? tenthOf(group) : byRole(group));
+        private void chooseIn(VoterVictims set) {
+            List<Integer> free =
+                    set.nodes().stream().filter(node -> !taken.contains(node)).toList();
+            take(
+                    fault.who() == Fault.Who.TENTH
+                            ? set.tenth(number, free)
+                            : set.byRole(
+                                    fault.who(),
+                                    number,
+                                    replicasOn(free),
+                                    node -> fault.drawn() && shelter.holds(node)));
         }
 
         private void take(Victims chosen) {
@@ -130,43 +141,18 @@ public final class Schedule {
             own(chosen.spared()).forEach(node -> record.add(new Strike(number, id(node), now, now, true)));
         }
 
-        /** This asks for no status, which a thousand hosts could not do at once. */
-        private Victims tenthOf(int group) {
-            List<Integer> free = config.membersOf(group).stream()
-                    .map(Member::node)
-                    .filter(node -> !taken.contains(node))
-                    .toList();
-            List<Integer> wanted =
-                    free.stream().filter(node -> node % 10 == number % 10).toList();
-            return Victims.within(wanted, config.topology().replicas(), free.size());
-        }
-
-        private Victims byRole(int group) {
-            List<Member> free = config.membersOf(group).stream()
-                    .filter(member -> !taken.contains(member.node()))
-                    .toList();
-            List<NodeStatus> statuses = striker.admin().status(free);
+        private List<NodeStatus> replicasOn(List<Integer> nodes) {
+            List<NodeStatus> statuses = striker.admin()
+                    .status(nodes.stream()
+                            .flatMap(node -> config.topology().replicasOn(node).stream())
+                            .map(config::member)
+                            .toList());
             statuses.stream()
                     .filter(status -> !status.isReady())
                     .forEach(status -> progress.printf(
                             "fault %d: %s is not ready %s%n",
                             number, status.member().id(), status.warnings()));
-            List<NodeStatus> ready =
-                    statuses.stream().filter(NodeStatus::isReady).toList();
-            OptionalInt leader = ready.stream()
-                    .filter(NodeStatus::isLeader)
-                    .sorted(Comparator.comparingLong(NodeStatus::term).reversed())
-                    .mapToInt(status -> status.member().node())
-                    .findFirst();
-            List<Integer> healthy =
-                    ready.stream().map(status -> status.member().node()).toList();
-            return Victims.choose(
-                    fault.who(),
-                    config.topology().replicas(),
-                    healthy,
-                    leader,
-                    number + group,
-                    node -> fault.drawn() && shelter.holds(node));
+            return statuses;
         }
 
         void strike() {
@@ -189,11 +175,6 @@ public final class Schedule {
             });
             victims.forEach(taken::remove);
         }
-    }
-
-    private boolean hasOwnNodes(int group) {
-        return config.membersOf(group).stream()
-                .anyMatch(member -> striker.nodes().contains(member.node()));
     }
 
     private List<Integer> own(List<Integer> nodes) {

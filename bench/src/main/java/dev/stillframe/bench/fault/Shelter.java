@@ -4,7 +4,8 @@ import dev.stillframe.core.base.cluster.Topology;
 
 /**
  * The nodes that random faults pass over, so that some processes live for the whole run and a slow leak shows: the last
- * group of several, with its leader, and in every group one follower, which sees its peers come and go.
+ * group of several, with its leader, and in every group one follower, which sees its peers come and go. Groups that
+ * share nodes share their faults, and the follower of the first of them.
  */
 record Shelter(Topology topology) {
     /** Groups take turns, which gives each the most time to recover. */
@@ -14,9 +15,11 @@ record Shelter(Topology topology) {
 
     /** Whether this is its group's sheltered follower, the replica before the preferred leader, or the last reader. */
     boolean holds(int node) {
-        if (!topology.isVoter(node)) {
+        if (topology.isApart(node)) {
             return node == topology.readers().getLast();
         }
-        return (topology.replicaOf(node) + 1) % topology.replicas() == topology.groupOf(node) % topology.replicas();
+        int replica = topology.replicasOn(node).getFirst();
+        return (topology.replicaOf(replica) + 1) % topology.replicas()
+                == topology.groupOf(replica) % topology.replicas();
     }
 }

@@ -13,6 +13,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -34,7 +35,7 @@ public record Striker(
                 admin,
                 config,
                 processes,
-                config.members().stream().map(Member::node).collect(Collectors.toSet()));
+                config.processes().stream().map(Member::node).collect(Collectors.toSet()));
     }
 
     public boolean canApply(Fault fault) {
@@ -73,9 +74,7 @@ public record Striker(
 
     private static void empty(Path data) {
         try (Stream<Path> files = Files.list(data)) {
-            for (Path file : files.toList()) {
-                Files.delete(file);
-            }
+            files.toList().forEach(ClusterFolder::delete);
         } catch (IOException e) {
             throw ClusterException.of("cannot empty " + data, e);
         }
@@ -86,14 +85,15 @@ public record Striker(
         new Replacement(lost.id(), lost.host(), null, false).apply(ClusterFolder.open(cluster));
     }
 
-    /** Those whose traffic a fault acts on: a replica's group, or all for a reader. */
+    /** Those whose traffic a fault acts on: the other nodes of its groups, or all for a reader. */
     private List<String> peersOf(int node, Fault fault, List<Integer> left) {
         Topology topology = config.topology();
-        boolean all = fault.who().isAmongReaders() || !topology.isVoter(node);
-        return (all ? config.members() : config.membersOf(topology.groupOf(node)))
-                .stream()
-                        .filter(member -> !left.contains(member.node()))
-                        .map(Member::id)
-                        .toList();
+        boolean all = fault.who().isAmongReaders() || topology.isApart(node);
+        return config.processes().stream()
+                .filter(member ->
+                        all || !Collections.disjoint(topology.groupsOn(node), topology.groupsOn(member.node())))
+                .filter(member -> !left.contains(member.node()))
+                .map(Member::id)
+                .toList();
     }
 }

@@ -95,8 +95,8 @@ public record Aftermath(
         Requests atVictims = Requests.NONE;
         Map<Integer, Double> resumedMs = new HashMap<>();
         victims.stream()
-                .filter(topology::isVoter)
-                .forEach(node -> resumedMs.put(topology.groupOf(node), Double.POSITIVE_INFINITY));
+                .flatMap(node -> topology.groupsOn(node).stream())
+                .forEach(group -> resumedMs.put(group, Double.POSITIVE_INFINITY));
         for (int second = first; second <= last; second++) {
             List<Mark> marks = results.timeline().second(second);
             elsewhere = elsewhere.plus(Requests.ofSecond(marks.stream()
@@ -123,13 +123,16 @@ public record Aftermath(
                 atVictims);
     }
 
+    /** A shared node is ready when the last of its replicas is. */
     private static double readyS(Results results, Strike strike) {
         return results.nodes().stream()
-                .filter(node -> node.id().equals(strike.node()))
-                .flatMap(node -> node.sightings().stream())
-                .filter(seen -> seen.ready() && seen.atMs() >= strike.toMs())
-                .mapToDouble(seen -> (double) (seen.atMs() - strike.toMs()) / 1000)
-                .findFirst()
+                .filter(node -> node.process().equals(strike.node()))
+                .mapToDouble(node -> node.sightings().stream()
+                        .filter(seen -> seen.ready() && seen.atMs() >= strike.toMs())
+                        .mapToDouble(seen -> (double) (seen.atMs() - strike.toMs()) / 1000)
+                        .findFirst()
+                        .orElse(Double.POSITIVE_INFINITY))
+                .max()
                 .orElse(Double.POSITIVE_INFINITY);
     }
 }

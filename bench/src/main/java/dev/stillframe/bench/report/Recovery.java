@@ -70,7 +70,7 @@ public record Recovery(long elections, long calmElections, Map<String, Kind> byK
 
     private static long calmElections(List<Usage> group, List<Aftermath> faults, long originMs) {
         List<Aftermath> own = faults.stream()
-                .filter(fault -> group.stream().anyMatch(node -> fault.victims().contains(node.id())))
+                .filter(fault -> group.stream().anyMatch(node -> fault.victims().contains(node.process())))
                 .toList();
         List<Usage.Sighting> sightings = group.stream()
                 .flatMap(node -> node.sightings().stream())

@@ -35,7 +35,7 @@ public record Resources(int periodS, Map<String, Trend> neverStruck, Map<String,
         List<Usage> unstruck = new ArrayList<>();
         for (Usage node : results.nodes()) {
             long strikes = results.strikes().stream()
-                    .filter(strike -> !strike.spared() && strike.node().equals(node.id()))
+                    .filter(strike -> !strike.spared() && strike.node().equals(node.process()))
                     .count();
             Map<String, long[]> most = new TreeMap<>();
             node.held().forEach((resource, amounts) -> most.put(resource.label(), amounts));
@@ -45,9 +45,12 @@ public record Resources(int periodS, Map<String, Trend> neverStruck, Map<String,
             }
         }
         Map<String, Trend> trends = new TreeMap<>();
-        if (!unstruck.isEmpty()) {
-            for (Resource resource : Resource.values()) {
-                trends.put(resource.label(), trend(unstruck, resource));
+        for (Resource resource : Resource.values()) {
+            List<Usage> holders = unstruck.stream()
+                    .filter(node -> node.held().containsKey(resource))
+                    .toList();
+            if (!holders.isEmpty()) {
+                trends.put(resource.label(), trend(holders, resource));
             }
         }
         return new Resources(Usage.periodS(results.setup().workload().seconds()), trends, nodes);

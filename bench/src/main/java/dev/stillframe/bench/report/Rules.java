@@ -143,7 +143,7 @@ final class Rules {
 
     private Stream<Strike> strikes(Usage node, Predicate<Fault.Kind> kind) {
         return results.strikes().stream()
-                .filter(strike -> !strike.spared() && strike.node().equals(node.id()))
+                .filter(strike -> !strike.spared() && strike.node().equals(node.process()))
                 .filter(strike -> kind.test(faults.get(strike.fault() - 1).kind()));
     }
 

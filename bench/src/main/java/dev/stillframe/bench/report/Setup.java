@@ -12,6 +12,7 @@ import java.util.Map;
  * @param workload as it was played, after the scale and the overrides
  * @param overrides the options that changed what the file says
  * @param groups 0 for a system that is not a Stillframe cluster
+ * @param sharedNodes 0 if each replica is a node
  */
 public record Setup(
         String file,
@@ -23,6 +24,7 @@ public record Setup(
         String consistency,
         int groups,
         int replicas,
+        int sharedNodes,
         List<String> readers,
         boolean anyNode,
         int spread,
@@ -31,8 +33,8 @@ public record Setup(
         String start) {
     /** The names and groups of the nodes. */
     Topology topology() {
-        return new Topology(groups, replicas).withReadersApart((int)
-                readers.stream().filter(id -> !id.matches("g\\d+-r\\d+")).count());
+        return new Topology(groups, replicas).onSharedNodes(sharedNodes).withReadersApart((int)
+                readers.stream().filter(id -> id.startsWith("reader-")).count());
     }
 
     /** When the warm-up ended, by the wall clock. */

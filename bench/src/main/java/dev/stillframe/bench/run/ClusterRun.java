@@ -149,7 +149,7 @@ public record ClusterRun(
         return config.members().stream()
                 .filter(member -> generator.owns(
                         topology.isVoter(member.node()) ? topology.groupOf(member.node()) : member.node()))
-                .map(member -> Subject.node(admin, member, config.topology().groupOf(member.node()), agreement))
+                .map(member -> Subject.node(admin, config, member, agreement))
                 .toList();
     }
 

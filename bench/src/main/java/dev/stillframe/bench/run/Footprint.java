@@ -6,6 +6,7 @@ import dev.stillframe.bench.market.Service;
 import dev.stillframe.bench.market.Shard;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.core.base.cluster.Topology;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -31,11 +32,11 @@ public record Footprint(Set<Service> spared, boolean logsAfter, boolean anyNode)
         Set<Integer> sparedGroups = spared.stream()
                 .map(service -> layout.groupOf(new Shard(service, 0)))
                 .collect(Collectors.toSet());
-        List<Integer> all = topology.nodeNumbers().stream()
-                .filter(node -> !sparedGroups.contains(topology.groupOf(node)))
+        List<Integer> all = topology.processes().stream()
+                .filter(node -> Collections.disjoint(sparedGroups, topology.groupsOn(node)))
                 .toList();
         if (all.isEmpty()) {
-            throw new ClusterException("every group is spared, so no node is left to take requests");
+            throw new ClusterException("every node holds a group that is spared, so none is left to take requests");
         }
         if (all.size() <= Math.max(MOST_NODES_FOR_ALL, generator.of())) {
             return all;

@@ -26,7 +26,7 @@ public record HostRun(ClusterFolder folder, String host, int spread, int heapMb,
 
     /** Serves until it is interrupted, or until a node exits by itself. */
     public void run(Workload workload, Instant start, Path record) {
-        Set<Integer> nodes = folder.config().members().stream()
+        Set<Integer> nodes = folder.config().processes().stream()
                 .filter(member -> member.host().equals(host))
                 .map(Member::node)
                 .collect(Collectors.toSet());

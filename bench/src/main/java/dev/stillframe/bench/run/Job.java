@@ -55,6 +55,7 @@ public record Job(
                 consistency.name().toLowerCase(Locale.ROOT),
                 topology.groupBound(),
                 topology.replicas(),
+                topology.sharedNodes().size(),
                 topology.readers().stream().map(topology::nodeName).toList(),
                 anyNode,
                 plan.market().layout().spread(),

@@ -58,11 +58,12 @@ public record LocalRun(
         Runtime.getRuntime().addShutdownHook(onInterrupt);
         try {
             progress.printf(
-                    "starting %d groups of %d and %d readers, with %,d MB of heap each, in %s%n",
+                    "starting %d groups of %d and %d readers, with %,d MB of heap each, as %d nodes in %s%n",
                     topology.groupCount(),
                     topology.replicas(),
                     folder.config().topology().readers().size(),
                     heap,
+                    folder.config().processes().size(),
                     path);
             cluster.startAll();
             return new ClusterRun(folder, cluster.admin(), OptionalInt.of(spread), false, footprint, progress)

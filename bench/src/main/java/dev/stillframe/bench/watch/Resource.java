@@ -2,6 +2,7 @@ package dev.stillframe.bench.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.bench.workload.Labelled;
+import java.util.OptionalLong;
 
 /** What a node holds, and should not hold ever more of. */
 public enum Resource implements Labelled {
@@ -18,7 +19,8 @@ public enum Resource implements Labelled {
         this.pointer = pointer;
     }
 
-    long in(JsonNode status) {
-        return status.at(pointer).asLong();
+    OptionalLong in(JsonNode status) {
+        JsonNode amount = status.at(pointer);
+        return amount.isMissingNode() ? OptionalLong.empty() : OptionalLong.of(amount.asLong());
     }
 }

@@ -2,6 +2,7 @@ package dev.stillframe.bench.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.cluster.AdminClient;
+import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeStatus;
@@ -18,17 +19,24 @@ import java.util.function.Supplier;
 /** A process to watch: a node, through its status, or any process of this machine. */
 public final class Subject {
     private final String id;
+    private final String node;
     private final String group;
     private final Supplier<Optional<Reading>> reader;
 
-    private Subject(String id, String group, Supplier<Optional<Reading>> reader) {
+    private Subject(String id, String node, String group, Supplier<Optional<Reading>> reader) {
         this.id = id;
+        this.node = node;
         this.group = group;
         this.reader = reader;
     }
 
-    public static Subject node(AdminClient admin, Member member, int group, Agreement agreement) {
-        return new Subject(member.id(), group == Topology.NO_GROUP ? "readers" : Topology.groupName(group), () -> {
+    /** A held replica reports none of its node's CPU and memory. */
+    public static Subject node(AdminClient admin, ClusterConfig config, Member member, Agreement agreement) {
+        Topology topology = config.topology();
+        String group = topology.isVoter(member.node())
+                ? Topology.groupName(topology.groupOf(member.node()))
+                : topology.isShared(member.node()) ? "shared_nodes" : "readers";
+        return new Subject(member.id(), config.holderOf(member).id(), group, () -> {
             NodeStatus status = admin.status(member.node());
             agreement.heard(status);
             return status.isDown() ? Optional.empty() : Optional.of(reading(status.json()));
@@ -42,6 +50,7 @@ public final class Subject {
         return new Subject(
                 id,
                 id,
+                id,
                 () -> process.info()
                         .totalCpuDuration()
                         .map(cpu -> new Reading(cpu.toNanos() / 1000, peakMemoryBytes(pid))));
@@ -49,6 +58,10 @@ public final class Subject {
 
     String id() {
         return id;
+    }
+
+    String process() {
+        return node;
     }
 
     String group() {
@@ -65,7 +78,7 @@ public final class Subject {
         counters.put("gc_pause_ms", status.path("gc_pause_ms").asLong());
         Map<Resource, Long> held = new EnumMap<>(Resource.class);
         for (Resource resource : Resource.values()) {
-            held.put(resource, resource.in(status));
+            resource.in(status).ifPresent(amount -> held.put(resource, amount));
         }
         return new Reading(
                 status.path("cpu_us").asLong(),

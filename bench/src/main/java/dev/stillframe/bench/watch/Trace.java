@@ -51,8 +51,8 @@ final class Trace {
         lastMs = askedMs;
     }
 
-    Usage usage(String id, String group) {
-        return new Usage(id, group, cpuMicros, peakMemoryBytes, counters, restarts, sightings, held, alive);
+    Usage usage(String id, String process, String group) {
+        return new Usage(id, process, group, cpuMicros, peakMemoryBytes, counters, restarts, sightings, held, alive);
     }
 
     private void hold(Resource resource, int second, long amount) {

@@ -5,8 +5,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What one process did after the warm-up.
+ * What one process, or one replica of a shared node, did after the warm-up.
  *
+ * @param process the id of the node that runs it, which is what faults strike
  * @param cpuMicros for each second
  * @param counters how much each rose
  * @param restarts the pairs of looks between which it was started again
@@ -16,6 +17,7 @@ import java.util.Map;
  */
 public record Usage(
         String id,
+        String process,
         String group,
         long[] cpuMicros,
         long peakMemoryBytes,

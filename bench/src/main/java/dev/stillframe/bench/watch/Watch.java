@@ -50,6 +50,6 @@ public final class Watch {
                 }
             }
         }
-        return trace.usage(subject.id(), subject.group());
+        return trace.usage(subject.id(), subject.process(), subject.group());
     }
 }

@@ -34,6 +34,7 @@ class RecoveryTest {
     private void node(String id, long[] descriptors, Usage.Sighting... sightings) {
         nodes.add(new Usage(
                 id,
+                id,
                 id.substring(0, 2),
                 new long[60],
                 0,
@@ -61,6 +62,7 @@ class RecoveryTest {
                         "frame",
                         2,
                         2,
+                        0,
                         List.of(),
                         false,
                         1,

@@ -65,7 +65,16 @@ class ReportTest {
                 .collect(new Scorer(workload).toTally());
         long[] cpuMicros = IntStream.range(0, 20).mapToLong(_ -> 100_000).toArray();
         var node = new Usage(
-                "g0-r0", "g0", cpuMicros, 1 << 20, Map.of("batches_sent", 8000L), restarts, sightings, Map.of(), true);
+                "g0-r0",
+                "g0-r0",
+                "g0",
+                cpuMicros,
+                1 << 20,
+                Map.of("batches_sent", 8000L),
+                restarts,
+                sightings,
+                Map.of(),
+                true);
         return new Results(
                 new Setup(
                         "test.toml",
@@ -77,6 +86,7 @@ class ReportTest {
                         "frame",
                         1,
                         1,
+                        0,
                         List.of(),
                         false,
                         1,

@@ -23,7 +23,7 @@ class TraceTest {
         look(2, 1500, 60);
         look(4, 80, 5);
 
-        Usage usage = trace.usage("g0-r0", "g0");
+        Usage usage = trace.usage("g0-r0", "g0-r0", "g0");
         assertThat(usage.cpuMicros()).containsExactly(100, 300, 40, 40);
         assertThat(usage.counters()).containsEntry("reads", 10L + 30 + 5);
         assertThat(usage.held().get(Resource.DISK_BYTES)).containsExactly(0, 30, 60, 0);

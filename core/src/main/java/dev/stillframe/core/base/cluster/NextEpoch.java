@@ -1,13 +1,13 @@
 package dev.stillframe.core.base.cluster;
 
-import java.util.Collections;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Comparator;
 import dev.stillframe.core.base.cluster.Seat.Kind;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * The steps by which a running cluster's topology changes. Each gives the next epoch, which may begin only once the
@@ -27,42 +27,49 @@ public final class NextEpoch {
     }
 
     /** On shared nodes, each joins the set that has the fewest groups. */
-public static Topology addGroups(Topology now, int count) {
-if (now.sharedNodes().isEmpty()) {
-return addGroupsOnNewNodes(now, count);
-}
-var next = new NextEpoch(now);
-List<List<Integer>> sets = new NodeSets(now).sets().stream().<List<Integer>>map(ArrayList::new).toList();
-for (int group : next.newGroups(count)) {
-List<Integer> set = Collections.min(sets, Comparator.comparingInt(List::size));
-now.nodesOf(set.getFirst()).forEach(model -> next.take(Seat.replica(group, now.replicaOf(model)).heldBy(now.seats().get(model).holder())));
-set.add(group);
-}
-return next.build();
-}
+    public static Topology addGroups(Topology now, int count) {
+        if (now.sharedNodes().isEmpty()) {
+            return addGroupsOnNewNodes(now, count);
+        }
+        var next = new NextEpoch(now);
+        List<List<Integer>> sets = new NodeSets(now)
+                .sets().stream().<List<Integer>>map(ArrayList::new).toList();
+        for (int group : next.newGroups(count)) {
+            List<Integer> set = Collections.min(sets, Comparator.comparingInt(List::size));
+            now.nodesOf(set.getFirst())
+                    .forEach(model -> next.take(Seat.replica(group, now.replicaOf(model))
+                            .heldBy(now.seats().get(model).holder())));
+            set.add(group);
+        }
+        return next.build();
+    }
 
-/** In a cluster with shared nodes, they form one new set. */
-public static Topology addGroupsOnNewNodes(Topology now, int count) {
-var next = new NextEpoch(now);
-next.fill(next.newGroups(count), 0);
-return next.build();
-}
+    /** In a cluster with shared nodes, they form one new set. */
+    public static Topology addGroupsOnNewNodes(Topology now, int count) {
+        var next = new NextEpoch(now);
+        next.fill(next.newGroups(count), 0);
+        return next.build();
+    }
 
-/**
- * Moves one replica of every group to new nodes, for a layout with this many sets of shared nodes, or with none. A reader that
- * leaves passes the role to a node that takes one of its replicas.
- */
-public static Topology move(Topology now, int replica, int sets) {
-var next = new NextEpoch(now);
-for (List<Integer> groups : new NodeSets(now).division(sets)) {
-int holder = sets == 0 ? Seat.ALONE : next.newSharedNode();
-groups.forEach(group -> next.seats.set(now.node(group, replica), Seat.replica(group, replica).heldBy(holder)));
-}
-for (int reader : now.readers()) {
-now.replicasOn(reader).stream().filter(node -> now.replicaOf(node) == replica).findFirst().ifPresent(next::makeReaderAround);
-}
-return next.build();
-}
+    /**
+     * Moves one replica of every group to new nodes, for a layout with this many sets of shared nodes, or with none. A reader that
+     * leaves passes the role to a node that takes one of its replicas.
+     */
+    public static Topology move(Topology now, int replica, int sets) {
+        var next = new NextEpoch(now);
+        for (List<Integer> groups : new NodeSets(now).division(sets)) {
+            int holder = sets == 0 ? Seat.ALONE : next.newSharedNode();
+            groups.forEach(group -> next.seats.set(
+                    now.node(group, replica), Seat.replica(group, replica).heldBy(holder)));
+        }
+        for (int reader : now.readers()) {
+            now.replicasOn(reader).stream()
+                    .filter(node -> now.replicaOf(node) == replica)
+                    .findFirst()
+                    .ifPresent(next::makeReaderAround);
+        }
+        return next.build();
+    }
 
     public static Topology removeGroup(Topology now, int group) {
         var next = new NextEpoch(now);
@@ -116,39 +123,43 @@ return next.build();
     }
 
     private List<Integer> newGroups(int count) {
-return IntStream.range(now.groupBound(), now.groupBound() + count).boxed().toList();
-}
+        return IntStream.range(now.groupBound(), now.groupBound() + count)
+                .boxed()
+                .toList();
+    }
 
-/** Gives these groups their replicas from a number on. If the cluster has shared nodes, they share new ones. */
-private void fill(List<Integer> groups, int firstReplica) {
-int[] holders = new int[replicas];
-for (int replica = firstReplica; replica < replicas; replica++) {
-holders[replica] = now.sharedNodes().isEmpty() ? Seat.ALONE : newSharedNode();
-}
-for (int group : groups) {
-for (int replica = firstReplica; replica < replicas; replica++) {
-take(Seat.replica(group, replica).heldBy(holders[replica]));
-}
-}
-}
+    /** Gives these groups their replicas from a number on. If the cluster has shared nodes, they share new ones. */
+    private void fill(List<Integer> groups, int firstReplica) {
+        int[] holders = new int[replicas];
+        for (int replica = firstReplica; replica < replicas; replica++) {
+            holders[replica] = now.sharedNodes().isEmpty() ? Seat.ALONE : newSharedNode();
+        }
+        for (int group : groups) {
+            for (int replica = firstReplica; replica < replicas; replica++) {
+                take(Seat.replica(group, replica).heldBy(holders[replica]));
+            }
+        }
+    }
 
-/** Its name is never used again, since an old folder of that name would hold other replicas. */
-private int newSharedNode() {
-seats.add(Seat.shared((int) seats.stream().filter(Seat::isShared).count()));
-return seats.size() - 1;
-}
+    /** Its name is never used again, since an old folder of that name would hold other replicas. */
+    private int newSharedNode() {
+        seats.add(Seat.shared((int) seats.stream().filter(Seat::isShared).count()));
+        return seats.size() - 1;
+    }
 
-private void makeReaderAround(int replica) {
-set(seats.get(replica).isHeld() ? seats.get(replica).holder() : replica, Kind.READER);
-}
+    private void makeReaderAround(int replica) {
+        set(seats.get(replica).isHeld() ? seats.get(replica).holder() : replica, Kind.READER);
+    }
 
     /** A reader among those that leave passes the role to a follower that stays. */
     private void trim(int group) {
         List<Integer> nodes = now.nodesOf(group);
         for (int node : nodes.subList(replicas, nodes.size())) {
             set(node, Kind.GONE);
-            if (now.isOnReader(node) && replicas > 1 && now.groupsOn(now.holderOf(node)).getFirst() == group) {
-makeReaderAround(nodes.get(replicas - (now.preferredLeader(group) == replicas - 1 ? 2 : 1)));
+            if (now.isOnReader(node)
+                    && replicas > 1
+                    && now.groupsOn(now.holderOf(node)).getFirst() == group) {
+                makeReaderAround(nodes.get(replicas - (now.preferredLeader(group) == replicas - 1 ? 2 : 1)));
             }
         }
     }
@@ -167,13 +178,13 @@ makeReaderAround(nodes.get(replicas - (now.preferredLeader(group) == replicas - 
 
     private void set(int node, Kind kind) {
         Seat seat = seats.get(node).as(kind);
-seats.set(node, kind == Kind.GONE && seat.isHeld() ? seat.heldBy(Seat.ALONE) : seat);
+        seats.set(node, kind == Kind.GONE && seat.isHeld() ? seat.heldBy(Seat.ALONE) : seat);
     }
 
     /** A shared node leaves with its last replica. */
-private Topology build() {
-Set<Integer> holders = seats.stream().map(Seat::holder).collect(Collectors.toSet());
-now.sharedNodes().stream().filter(node -> !holders.contains(node)).forEach(node -> set(node, Kind.GONE));
+    private Topology build() {
+        Set<Integer> holders = seats.stream().map(Seat::holder).collect(Collectors.toSet());
+        now.sharedNodes().stream().filter(node -> !holders.contains(node)).forEach(node -> set(node, Kind.GONE));
         return new Topology(now.epoch() + 1, now.foundingGroups(), replicas, voting, seats);
     }
 }

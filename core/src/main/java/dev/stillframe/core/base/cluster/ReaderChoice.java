@@ -49,10 +49,13 @@ public final class ReaderChoice {
 
     private static List<Integer> candidates(Topology topology) {
         return topology.processes().stream()
-.filter(node -> !topology.isReader(node))
-// The node that leads the first group of a set is left to lead them all.
-.filter(node -> topology.replicasOn(node).stream().limit(1).noneMatch(first -> topology.replicaOf(first) == topology.preferredLeader(topology.groupOf(first))))
-.toList();
+                .filter(node -> !topology.isReader(node))
+                // The node that leads the first group of a set is left to lead them all.
+                .filter(node -> topology.replicasOn(node).stream()
+                        .limit(1)
+                        .noneMatch(first ->
+                                topology.replicaOf(first) == topology.preferredLeader(topology.groupOf(first))))
+                .toList();
     }
 
     private static Comparator<Integer> fewest(List<Integer> among, IntFunction<?> trait) {

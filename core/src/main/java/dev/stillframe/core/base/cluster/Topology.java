@@ -137,8 +137,10 @@ public final class Topology {
      * groups take the sets in turn. A replica that is a reader passes the role to its node.
      */
     public Topology onSharedNodes(int count) {
-        if (count == 0) { return this; }
-require(count > 0 && count % replicas == 0, "shared nodes come in sets of " + replicas);
+        if (count == 0) {
+            return this;
+        }
+        require(count > 0 && count % replicas == 0, "shared nodes come in sets of " + replicas);
         List<Seat> changed = new ArrayList<>(seats);
         int first = (int) seats.stream().filter(Seat::isShared).count();
         IntStream.range(first, first + count).mapToObj(Seat::shared).forEach(changed::add);
@@ -266,25 +268,25 @@ require(count > 0 && count % replicas == 0, "shared nodes come in sets of " + re
     }
 
     /** The replicas that run in a process: those that it holds, or else itself if it is one. */
-public List<Integer> replicasOn(int node) {
-return isVoter(node) ? List.of(node) : heldBy(node);
-}
+    public List<Integer> replicasOn(int node) {
+        return isVoter(node) ? List.of(node) : heldBy(node);
+    }
 
-/** The groups of those. */
-public List<Integer> groupsOn(int node) {
-return replicasOn(node).stream().map(this::groupOf).sorted().toList();
-}
+    /** The groups of those. */
+    public List<Integer> groupsOn(int node) {
+        return replicasOn(node).stream().map(this::groupOf).sorted().toList();
+    }
 
-/** Whether it is a reader with no vote. */
-public boolean isApart(int node) {
-return !seats.get(node).hasGroup() && !isShared(node);
-}
+    /** Whether it is a reader with no vote. */
+    public boolean isApart(int node) {
+        return !seats.get(node).hasGroup() && !isShared(node);
+    }
 
-public List<Integer> sharedNodes() {
-return processes.stream().filter(this::isShared).toList();
-}
+    public List<Integer> sharedNodes() {
+        return processes.stream().filter(this::isShared).toList();
+    }
 
-/** The seats that are processes, with an address and a folder: all but those that are held. */
+    /** The seats that are processes, with an address and a folder: all but those that are held. */
     public List<Integer> processes() {
         return processes;
     }
