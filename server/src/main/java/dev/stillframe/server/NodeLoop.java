@@ -8,18 +8,23 @@ import dev.stillframe.cluster.Identity;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Roster;
+import dev.stillframe.core.base.cluster.Kinship;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.replica.HostedReplica;
+import dev.stillframe.core.replica.NodeReplicas;
 import dev.stillframe.core.replica.Replica;
+import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.survey.Vitals;
 import dev.stillframe.server.conversion.Adoption;
 import dev.stillframe.server.conversion.Conversion;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.lane.CallStats;
 import dev.stillframe.server.lane.Lanes;
+import dev.stillframe.server.lane.SideLane;
 import dev.stillframe.server.link.FaultyInbox;
 import dev.stillframe.server.link.Inbox;
 import dev.stillframe.server.link.Links;
@@ -31,23 +36,28 @@ import dev.stillframe.server.routes.Access;
 import dev.stillframe.server.routes.AdminRoutes;
 import dev.stillframe.server.routes.Health;
 import dev.stillframe.server.routes.ReplicaGuard;
+import dev.stillframe.server.routes.ReplicaRoutes;
 import dev.stillframe.server.routes.Reports;
-import dev.stillframe.server.routes.Routes;
 import dev.stillframe.server.routes.Shared;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Joins a replica to its sockets and disk, and gives it turns. The thread that makes a node owns it, until its {@link Standby} takes over. */
+/** Joins a node's replicas to its sockets and disk, and gives them turns. The thread that makes a node owns it, until its {@link Standby} takes over. */
 final class NodeLoop {
     /** Service code runs on the node's stack, and must meet its counted depth limit before it meets the real one. */
     static final long STACK_BYTES = 64 << 20;
@@ -58,6 +68,8 @@ final class NodeLoop {
     private static final long SWEEP_NANOS = 1_000_000_000;
     private static final long ADOPTION_WAIT_NANOS = 100_000;
     private static final long LEAVING_SECONDS = 3;
+    /** How long bundles and writes may wait for the blocks that other groups are making on this thread. */
+    private static final long GATHER_NANOS = 2_000_000;
 
     private final Transport transport = new Transport();
     private final PolledLoop loop = transport.loop();
@@ -65,17 +77,20 @@ final class NodeLoop {
     private final Standby standby = new Standby(this::takeTurns);
     private final InlineWorker log = new InlineWorker(new ThreadWorker("log", loop), loop, standby, this::isAtEase);
     private final CountDownLatch stopped = new CountDownLatch(1);
-    private final FaultyDisk disk;
-    private final RealHost host;
+    private final RealSeats seats;
     private final RosterFile rosterFile;
     private final Settings settings;
     private final FaultyInbox inbox;
     private final Links links;
+    private final NodeReplicas replicas;
+    /** That of its own seat. */
     private final Replica replica;
+    /** The held replicas that run, by name. Lanes read this. */
+    private final Map<String, HostedReplica> held = new ConcurrentHashMap<>();
+
     private final HttpBudget httpBudget;
     private final Lanes lanes;
     private final Stalls stalls = new Stalls(this::restart);
-    private final ServiceRunner service = new ServiceRunner(loop, stalls, standby, this::isAtEase);
     private final Health health = new Health(System::nanoTime);
     private final HeapTarget heap;
     private final boolean storeBorrows;
@@ -92,6 +107,9 @@ final class NodeLoop {
     private boolean restarting;
     private boolean removed;
     private long turnNanos;
+    private long flushNanos;
+    /** With the roster that is being taken. */
+    private ClusterConfig newest;
 
     /** Whether there has been any event but batches and the log's writes since the last turn. */
     private boolean tasked;
@@ -103,7 +121,6 @@ final class NodeLoop {
         nodeKeys = NodeKeys.read(folder);
         tls = new Tls.Latest(nodeKeys.tls());
         DataFolder data = DataFolder.lock(folder.data());
-        disk = new FaultyDisk(data);
         Identity.check(folder, data);
         rosterFile = new RosterFile(folder, data);
         var conversion = new Conversion(folder, data);
@@ -112,29 +129,49 @@ final class NodeLoop {
         }
         conversion.finish();
         ClusterConfig config = rosterFile.load();
-        settings = NodeSettings.of(folder, config, options);
+        newest = config;
+        seats = new RealSeats(
+                NodeSettings.of(folder, config, options),
+                data,
+                new RealSeats.Parts(
+                        seat -> new NodeFolder(folder.path(), newest, newest.member(seat)),
+                        () -> new ServiceRunner(loop, stalls, standby, this::isAtEase),
+                        this::newHost,
+                        this::started,
+                        life -> held.values().remove(life)));
+        settings = seats.settingsOf(self.node(), config.topology());
         settings.rotate(nodeKeys.secrets());
         var membership = new Membership(config, this::take);
         inbox = new FaultyInbox(membership, options.linkDelayMicros(), loop, new ReplicaInbox());
         links = new Links(
                 membership, self.node(), settings::secrets, heapBytes, transport, tls, threads("resolver", 4), inbox);
         // Recover before listening: a peer or client that is refused goes elsewhere at once.
-        host = new RealHost(links, inbox, disk, loop, log, service);
-        replica = Replica.start(settings, host);
+        replicas = NodeReplicas.start(settings, seats);
+        replica = replicas.own().replica();
         if (Identity.versionOf(data) == 0) {
             Adoption.adopt(folder, data, replica, () -> loop.run(ADOPTION_WAIT_NANOS));
         }
         links.listen(address(self, self.linkPort()));
 
         Executor aside = threads("reports", 1);
-        ReplicaGuard guard = use -> Halt.onFailure(() -> use.accept(replica));
         var access = new Access(config, Identity.fingerprintOf(folder));
-        var reports = new Reports(
-                membership::config, self.id(), folder.data(), guard, this::gauges, this::calls, aside, loop);
-        var admin = new AdminRoutes(
-                guard, replica.hasGroup(), reports, links::announce, options.allowFaults() ? this::inject : null);
+        Function<HostedReplica, Shared> routesOf = life -> {
+            ReplicaGuard guard = use -> Halt.onFailure(() -> life.run(use));
+            Predicate<Replica> isReady = life.seat() == self.node() ? _ -> replicas.isReady() : Replica::isReady;
+            Path path =
+                    new NodeFolder(folder.path(), config, membership.config().member(life.seat())).data();
+            var reports = new Reports(
+                    membership::config, life.name(), path, guard, isReady, this::gauges, this::calls, aside, loop);
+            var admin = new AdminRoutes(
+                    guard,
+                    life.settings().hasGroup(),
+                    reports,
+                    links::announce,
+                    options.allowFaults() ? this::inject : null);
+            return new Shared(config.limits(), replica::likelyCatalog, access, loop, guard, reports, admin, health);
+        };
         health.beat();
-        var shared = new Shared(config.limits(), replica::likelyCatalog, access, loop, guard, reports, admin, health);
+        Shared shared = routesOf.apply(replicas.own());
         httpBudget = new HttpBudget(
                 HttpBudget.connectionsWithin(heapBytes, Machine.descriptorsForClients()),
                 replica.memory().httpBytes());
@@ -149,16 +186,26 @@ final class NodeLoop {
                         tls,
                         replica,
                         loop::wake,
-                        lane -> new Routes(shared, lane),
+                        lane -> new ReplicaRoutes(
+                                shared,
+                                name -> Optional.ofNullable(held.get(name))
+                                        .map(routesOf)
+                                        .orElse(null),
+                                lane),
                         replica::tryToParse,
                         thread -> stalls.add(thread, turnNanos)));
         var keys = new KeyWatcher(folder.clusterFile(), access::replaceKeys);
         var ownKeys = new NodeKeys.Watcher(folder, nodeKeys, later -> loop.execute(() -> rotate(later)));
-        heap = new HeapTarget(laneCount);
+        heap = new HeapTarget(laneCount + held.size() / 2);
         storeBorrows = NodeSettings.storeBorrows(config, self, options);
         lendToStore();
         chores = () -> {
-            long snapshotBytes = storeBorrows ? 0 : replica.snapshotBytes();
+            long snapshotBytes = storeBorrows
+                    ? 0
+                    : replica.snapshotBytes()
+                            + held.values().stream()
+                                    .mapToLong(life -> life.replica().snapshotBytes())
+                                    .sum();
             aside.execute(() -> {
                 keys.run();
                 ownKeys.run();
@@ -179,6 +226,16 @@ final class NodeLoop {
                         laneCount,
                         transport.name(),
                         tls.name());
+    }
+
+    private RealHost newHost(Disk disk, ServiceRunner service) {
+        return new RealHost(links, inbox, disk, loop, log, service);
+    }
+
+    private void started(HostedReplica life) {
+        SideLane.openAll(
+                life, task -> loop.execute(() -> Halt.onFailure(task)), thread -> stalls.add(thread, turnNanos));
+        held.put(life.name(), life);
     }
 
     /** For the thread that made it. */
@@ -208,32 +265,72 @@ final class NodeLoop {
         return true;
     }
 
-    /** A turn, and then a job or a wait. It is a method of its own, since the loop would stay interpreted for minutes. */
+    /** A round, and then jobs or a wait. It is a method of its own, since the loop would stay interpreted for minutes. */
     private boolean step() {
         turnNanos = System.nanoTime();
         if (links.isGreeting()) {
-            replica.expectCaller();
+            replicas.forEach(life -> life.replica().expectCaller());
         }
-        long idleMicros = tasked ? replica.turn() : replica.turnAfterBatches();
+        if (tasked) {
+            replicas.own().run(_ -> {});
+        }
+        long idleMicros = replicas.round();
+        boolean hasServiceJob = hasServiceJob();
+        if (!hasServiceJob || turnNanos - flushNanos >= 0) {
+            replicas.flush();
+            flushNanos = turnNanos + GATHER_NANOS;
+        }
         httpBudget.resize(replica.memory().httpBytes());
         listenIfDue();
         sweepIfDue();
-        InlineWorker worker = log.hasKept() ? log : service.worker;
-        if (!worker.hasKept()) {
+        if (log.hasKept()) {
+            if (!runJob(log, settings.self())) {
+                return false;
+            }
+            tasked = loop.run(0);
+        } else if (hasServiceJob) {
+            if (!runServiceJobs()) {
+                return false;
+            }
+            tasked = loop.run(0) || settings.hasGroup();
+        } else {
             tasked = awaitEvents(stopping ? Math.min(idleMicros, STOPPING_WAIT_MICROS) : idleMicros);
-            return true;
+            flushNanos = System.nanoTime() + GATHER_NANOS;
         }
+        return true;
+    }
+
+    private boolean hasServiceJob() {
+        for (RealSeats.Seat seat : seats.all()) {
+            if (seat.service().worker.hasKept()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Each is quick, or else loses this thread the node. */
+    private boolean runServiceJobs() {
+        for (RealSeats.Seat seat : seats.all()) {
+            if (seat.service().worker.hasKept() && !runJob(seat.service().worker, seat.number())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns false if another thread has taken over meanwhile. */
+    private boolean runJob(InlineWorker worker, int seat) {
         long beganNanos = System.nanoTime();
         if (!worker.runKept()) {
             return false;
         }
-        replica.ranJob((System.nanoTime() - beganNanos) / 1000);
-        tasked = loop.run(0) || !worker.equals(log);
+        replicas.ranJob(seat, (System.nanoTime() - beganNanos) / 1000);
         return true;
     }
 
     private boolean isAtEase() {
-        return replica.isAtEase();
+        return replicas.isAtEase();
     }
 
     /** Whether it stopped only to be started again. */
@@ -274,7 +371,8 @@ final class NodeLoop {
             Restart.now();
         }
         if (next.epoch() > settings.topology().epoch()) {
-            Halt.onFailure(() -> replica.adopt(next));
+            newest = newest.with(roster);
+            Halt.onFailure(() -> replicas.adopt(next));
         }
         return true;
     }
@@ -288,9 +386,9 @@ final class NodeLoop {
         }
     }
 
-    /** It is asked for again each second, for as long as there is a reason. */
+    /** It is asked for again each second, for as long as there is a reason. No group's reason may cost another its majority. */
     private void restart(String reason) {
-        if (!stopping && !restarting && (stalls.areTooManyToWait() || isItsTurnToRestart())) {
+        if (!stopping && !restarting && ((stalls.areTooManyToWait() && held.size() <= 1) || isItsTurnToRestart())) {
             LOG.error("restarting: {}", reason);
             restarting = true;
             loop.execute(() -> Halt.onFailure(this::drain));
@@ -312,13 +410,13 @@ final class NodeLoop {
             stopping = true;
             LOG.info("stopping: handing over, and finishing the calls under way");
             lanes.drain();
-            replica.drain(lanes::stop);
+            replicas.drain(lanes::stop);
         }
     }
 
     private void listenIfDue() {
         if (!listening
-                && Opening.isDue(replica.isReady(), replica.clockMicros() > 0, alone, turnNanos - startedNanos)) {
+                && Opening.isDue(replicas.isReady(), replica.clockMicros() > 0, alone, turnNanos - startedNanos)) {
             listening = true;
             var _ = lanes.listen().whenComplete((_, failure) -> {
                 if (failure != null) {
@@ -337,13 +435,16 @@ final class NodeLoop {
             health.beat();
             links.sweep();
             stalls.check(sweptNanos);
+            if (seats.isOvercommitted()) {
+                restart("it has gained replicas, and must divide its heap again");
+            }
             lendToStore();
             chores.run();
         }
     }
 
     private void rotate(NodeKeys later) {
-        settings.rotate(later.secrets());
+        replicas.forEach(life -> life.settings().rotate(later.secrets()));
         tls.replace(later.tls());
         if (later.trustsLessThan(nodeKeys)) {
             links.renew();
@@ -361,8 +462,7 @@ final class NodeLoop {
 
     private void inject(Faults faults) {
         inbox.inject(faults);
-        disk.inject(faults.disk());
-        host.missetWallClock(faults.wallClockMs());
+        seats.inject(faults);
         LOG.warn("injected {}", faults);
     }
 
@@ -403,7 +503,7 @@ final class NodeLoop {
         @Override
         public void receive(int node, byte[] batch, int length) {
             try {
-                replica.receive(node, batch, 0, length);
+                replicas.receive(node, batch, length);
             } catch (MalformedException e) {
                 throw e;
             } catch (Throwable failure) {
@@ -413,13 +513,14 @@ final class NodeLoop {
 
         @Override
         public void arriving(int node) {
-            Halt.onFailure(() -> replica.arriving(node));
+            Halt.onFailure(() -> replicas.arriving(node));
         }
 
         @Override
         public void linkDown(int node) {
-            alone |= settings.topology().nodes() > node && settings.topology().areSiblings(node, settings.self());
-            Halt.onFailure(() -> replica.linkDown(node));
+            alone |= settings.topology().nodes() > node
+                    && Kinship.shareAGroup(settings.topology(), node, settings.self());
+            Halt.onFailure(() -> replicas.linkDown(node));
         }
     }
 }

@@ -6,8 +6,11 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.StoreSize;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.MemoryLedger;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
 import java.lang.management.ManagementFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,32 @@ final class NodeSettings {
                         ? options.storeBytes()
                         : StoreSize.usualBytes(config, folder.member(), heapBytes, machineBytes)
                                 + (storeBorrows(config, folder.member(), options) ? heapBytes : 0));
+    }
+
+    /**
+     * One seat's part of a process's memory. A shared node keeps a quarter of its heap for its clients' calls, or half if it is a
+     * reader, and its replicas have equal budgets of the rest. Their stores serve only their updates' reads, while no reader does.
+     */
+    static Settings partOf(Settings whole, int seat, Topology topology) {
+        if (!topology.isShared(whole.self())) {
+            return whole;
+        }
+        int replicas = topology.heldBy(whole.self()).size();
+        long ownHeapBytes = whole.heapBytes() / (whole.isReader() ? 2 : 4);
+        long ownStoreBytes = whole.storeBytes() - whole.storeBytes() / (whole.isReader() ? 16 : 2);
+        boolean own = seat == whole.self();
+        long heapBytes = own ? ownHeapBytes : MemoryLedger.budgetBytes(whole.heapBytes() - ownHeapBytes, replicas);
+        return new Settings(
+                topology,
+                seat,
+                // What one call may allocate decides its outcome, so it must not depend on how many neighbours it has.
+                whole.limits()
+                        .within(heapBytes)
+                        .with(Limit.ALLOCATION_BYTES, whole.limits().get(Limit.ALLOCATION_BYTES)),
+                whole.foundingSecret(),
+                whole.signingKey(),
+                heapBytes,
+                own ? ownStoreBytes : MemoryLedger.budgetBytes(whole.storeBytes() - ownStoreBytes, replicas));
     }
 
     /** Otherwise the kernel would end the node at some later time, under load and with no word of why. */

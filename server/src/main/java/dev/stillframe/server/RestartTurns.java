@@ -1,5 +1,6 @@
 package dev.stillframe.server;
 
+import dev.stillframe.core.base.cluster.Kinship;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -17,11 +18,16 @@ final class RestartTurns {
     private RestartTurns() {}
 
     static boolean mayGo(Topology topology, int self, long clockMicros, IntPredicate isReady) {
+        List<Integer> held = topology.heldBy(self);
+        if (!held.isEmpty()) {
+            // A shared node has the same replica number in each of its groups, and so the same turn.
+            return held.stream().allMatch(seat -> mayGo(topology, seat, clockMicros, isReady));
+        }
         boolean votes = topology.isVoter(self);
         List<Integer> line = votes
                 ? topology.nodesOf(topology.groupOf(self))
                 : topology.readers().stream()
-                        .filter(node -> !topology.isVoter(node))
+                        .filter(node -> Kinship.replicasIn(topology, node).isEmpty())
                         .toList();
         int others = line.size() - 1;
         if (others <= 0) {

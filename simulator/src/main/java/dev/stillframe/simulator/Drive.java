@@ -15,9 +15,21 @@ public final class Drive extends FallibleDisk {
 
     private static final int NEVER = -1;
 
+    /** Whose faults it has. */
+    private final Drive whole;
+
     private MemoryDisk disk = new MemoryDisk();
     private long slownessMicros;
     private int changesUntilFault = NEVER;
+
+    public Drive() {
+        whole = this;
+    }
+
+    /** A held replica's folder on its node's drive. */
+    Drive(Drive ofNode) {
+        whole = ofNode;
+    }
 
     @Override
     public MemoryDisk disk() {
@@ -31,26 +43,26 @@ public final class Drive extends FallibleDisk {
 
     /** Each job may take up to this much longer. */
     public void slowBy(long micros) {
-        slownessMicros = micros;
+        whole.slownessMicros = micros;
     }
 
     /** Lets this many more writes, syncs, renames and deletions through, and fails the next. */
     public void failAfter(int changes) {
-        changesUntilFault = changes;
+        whole.changesUntilFault = changes;
     }
 
     public void repair() {
-        slownessMicros = 0;
-        changesUntilFault = NEVER;
+        slowBy(0);
+        failAfter(NEVER);
     }
 
     public long slownessMicros() {
-        return slownessMicros;
+        return whole.slownessMicros;
     }
 
     @Override
     protected void beforeChange() throws IOException {
-        if (changesUntilFault != NEVER && changesUntilFault-- == 0) {
+        if (whole.changesUntilFault != NEVER && whole.changesUntilFault-- == 0) {
             throw new Fault();
         }
     }

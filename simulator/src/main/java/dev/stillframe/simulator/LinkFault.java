@@ -1,6 +1,8 @@
 package dev.stillframe.simulator;
 
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What goes wrong with the batches that some nodes send to others.
@@ -30,6 +32,16 @@ public record LinkFault(
 
     public static LinkFault lag(Set<Integer> from, Set<Integer> to, long micros) {
         return new LinkFault(from, to, false, 0, 0, micros, 0);
+    }
+
+    /** Links join processes, so a fault of a held replica's is one of its whole node's, and of nothing inside that. */
+    LinkFault amongProcesses(Topology topology) {
+        Set<Integer> senders = from.stream().map(topology::holderOf).collect(Collectors.toSet());
+        Set<Integer> receivers = to.stream()
+                .filter(node -> from.contains(node) || !senders.contains(topology.holderOf(node)))
+                .map(topology::holderOf)
+                .collect(Collectors.toSet());
+        return new LinkFault(senders, receivers, bothWays, loss, repeats, lagMicros, jitterMicros);
     }
 
     boolean appliesTo(int sender, int receiver) {

@@ -2,18 +2,26 @@ package dev.stillframe.simulator;
 
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.replica.HostedReplica;
+import dev.stillframe.core.replica.NodeReplicas;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** What outlives a replica's process: its disk, its clocks, and the switches that stop and start it. */
+/**
+ * What outlives a seat's process: its disk, its clocks, and the switches that stop and start it. A held replica has a folder of
+ * its own. All else is its node's, so whatever strikes it strikes the whole node.
+ */
 public final class Machine {
     /** A client that cannot connect knows that its update has changed nothing. */
     public static final Failure REFUSED = new Failure(Code.UNAVAILABLE, "the connection was refused");
@@ -23,7 +31,17 @@ public final class Machine {
 
     private static final long MOST_UPTIME_MICROS = 1L << 42;
 
+    /** The only failure that a replica has an excuse for. */
+    static final class BrokenInvariant extends IllegalStateException {
+        BrokenInvariant() {
+            super("a simulated invariant is broken");
+        }
+    }
+
     private final SimulatedCluster cluster;
+    /** The machine that has the process: this one, unless it is held. */
+    private final Machine holder;
+
     private final Topology given;
     private Settings settings;
     private long heapBytes;
@@ -32,10 +50,12 @@ public final class Machine {
     private Topology known;
 
     private final SplittableRandom random;
-    private final Drive drive = new Drive();
-    private final Processor processor = new Processor();
+    private final Drive drive;
+    private final Processor processor;
     private final Clocks clocks;
     private @Nullable ReplicaProcess process;
+    private @Nullable HostedReplica life;
+    private String tracedView = "";
     private Runnable onResume = () -> {};
     private Traffic traffic = Traffic.NONE;
 
@@ -46,7 +66,25 @@ public final class Machine {
         this.given = settings.topology();
         this.known = given;
         this.random = random;
-        clocks = new Clocks(cluster.timeline());
+        boolean held = given.isHeld(settings.self());
+        holder = held ? cluster.machine(given.holderOf(settings.self())) : this;
+        drive = held ? new Drive(holder.drive) : new Drive();
+        processor = held ? holder.processor : new Processor();
+        clocks = held ? holder.clocks : new Clocks(cluster.timeline());
+    }
+
+    /** The machine of the process that it is in. */
+    public Machine holder() {
+        return holder;
+    }
+
+    /** Every seat that is or was in its process, itself included. */
+    public List<Machine> housemates() {
+        return !given.isShared(holder.node())
+                ? List.of(this)
+                : cluster.everyMachine()
+                        .filter(other -> other.holder.equals(holder))
+                        .toList();
     }
 
     public int node() {
@@ -66,7 +104,7 @@ public final class Machine {
     }
 
     public long epoch() {
-        return known.epoch();
+        return holder.known.epoch();
     }
 
     /** What its cluster file says, which is never brought up to date. */
@@ -81,8 +119,8 @@ public final class Machine {
 
     /** Tells a running process of a topology. If that leaves it out, it stops for good. */
     public void hear(Topology heard) {
-        if (process != null) {
-            process.post(replica -> learn(heard, replica));
+        if (holder.process != null) {
+            holder.process.post(replica -> holder.learn(heard, replica));
         }
     }
 
@@ -98,7 +136,7 @@ public final class Machine {
         if (heard.hasNode(node()) && outgrown) {
             cluster.timeline().after(0, this::startBlank);
         } else if (heard.hasNode(node())) {
-            replica.adopt(heard);
+            Objects.requireNonNull(process).replicas().adopt(heard);
         } else {
             drain();
         }
@@ -127,28 +165,28 @@ public final class Machine {
     }
 
     public boolean isUp() {
-        return process != null;
+        return life != null;
     }
 
     public boolean runsWrongCode() {
-        return process != null && process.runsWrongCode();
+        return holder.process != null && holder.process.runsWrongCode();
     }
 
     public boolean isPaused() {
-        return process != null && process.isPaused();
+        return holder.process != null && holder.process.isPaused();
     }
 
     /** Whether it is up, and neither paused nor on its way down. */
     public boolean isRunning() {
-        return process != null && !process.isPaused() && !process.isDraining();
+        return isUp() && holder.process != null && !isPaused() && !holder.process.isDraining();
     }
 
     /** The running replica, for looking at. A call that changes it would not be followed by a turn. */
     public Replica replica() {
-        if (process == null) {
+        if (life == null) {
             throw new IllegalStateException(name() + " is down");
         }
-        return process.replica();
+        return life.replica();
     }
 
     /** For its next start. */
@@ -163,51 +201,76 @@ public final class Machine {
 
     /** Starts a process that loads {@code wrongJar}, if one is given, in the place of every application. */
     public void startWith(byte @Nullable [] wrongJar) {
-        if (process == null && known.hasNode(node()) && cluster.holdsSeat(this)) {
-            settings = new Settings(
-                    known,
-                    node(),
-                    settings.limits(),
-                    settings.foundingSecret(),
-                    settings.signingKey(),
-                    heapBytes,
-                    settings.storeBytes());
+        if (!holder.equals(this)) {
+            holder.startWith(wrongJar);
+        } else if (process == null && known.hasNode(node()) && cluster.holdsSeat(this)) {
             note(wrongJar == null ? "starts" : "starts with the wrong code");
             clocks.restartAt(random.nextLong(1, MOST_UPTIME_MICROS));
             try {
-                process = new ReplicaProcess(cluster, this, settings, random.split(), wrongJar);
+                process = new ReplicaProcess(cluster, this, settingsUnder(known), random.split(), wrongJar);
+                life = process.replicas().own();
             } catch (IOException e) {
+                housemates().forEach(each -> each.life = null);
                 diskFailed(e);
             }
         }
     }
 
+    /** For each start of its seat. */
+    Settings settingsUnder(Topology topology) {
+        settings = new Settings(
+                topology,
+                node(),
+                settings.limits(),
+                settings.foundingSecret(),
+                settings.signingKey(),
+                heapBytes,
+                settings.storeBytes());
+        return settings;
+    }
+
     /** Ends the process at once. What it wrote stays in the machine's memory, synced or not. */
     public void kill() {
-        if (stop("is killed")) {
-            cluster.network().closeLinks(node());
+        if (holder.stop("is killed")) {
+            cluster.network().closeLinks(holder.node());
         }
     }
 
     /** Ends the process without a word to its peers, and loses or tears what it had not synced. */
     public void cutPower() {
-        stop("loses power");
-        drive.disk().crash(random);
+        holder.stop("loses power");
+        crashDisks();
+    }
+
+    private void crashDisks() {
+        housemates().forEach(each -> each.drive.disk().crash(random));
+    }
+
+    /** Has the replica find one of its invariants broken, which ends its process unless it is held. */
+    public void breakInvariant() {
+        HostedReplica failing = life;
+        if (holder.equals(this)) {
+            kill();
+        } else if (failing != null && holder.process != null) {
+            holder.process.post(_ -> failing.run(_ -> {
+                throw new BrokenInvariant();
+            }));
+        }
     }
 
     /** Begins a planned stop. The machine is down once that is done. */
     public void drain() {
-        if (process != null) {
-            note("drains");
-            process.drain();
+        if (holder.process != null) {
+            holder.note("drains");
+            holder.process.drain();
         }
     }
 
     /** Freezes the process and its workers. Its clocks go on, and whatever arrives waits for it. */
     public void pause() {
-        if (process != null) {
-            note("is paused");
-            process.pause();
+        if (holder.process != null) {
+            holder.note("is paused");
+            holder.process.pause();
         }
     }
 
@@ -217,7 +280,9 @@ public final class Machine {
      * @param wallToo whether the wall clock stops as well, so that nothing on the machine shows what happened
      */
     public void suspend(boolean wallToo, Runnable woken) {
-        if (process != null && !process.isPaused()) {
+        if (!holder.equals(this)) {
+            holder.suspend(wallToo, woken);
+        } else if (process != null && !process.isPaused()) {
             note(wallToo ? "is suspended with all of its clocks" : "is suspended");
             process.pause();
             long sinceMicros = cluster.timeline().nowMicros();
@@ -229,7 +294,9 @@ public final class Machine {
     }
 
     public void resume() {
-        if (process != null && process.isPaused()) {
+        if (!holder.equals(this)) {
+            holder.resume();
+        } else if (process != null && process.isPaused()) {
             note("resumes");
             onResume.run();
             onResume = () -> {};
@@ -241,12 +308,13 @@ public final class Machine {
     void receive(int from, Topology theirs, byte[] batch) {
         if (process != null) {
             traffic = traffic.received(batch.length);
+            NodeReplicas replicas = process.replicas();
             process.postBatch(replica -> {
                 processor.received(from, batch.length);
                 if (known.admits(from, theirs.epoch())) {
                     learn(theirs, replica);
                     if (theirs.epoch() <= settings.topology().epoch()) {
-                        replica.receive(from, batch, 0, batch.length);
+                        replicas.receive(from, batch, batch.length);
                     }
                 }
             });
@@ -263,19 +331,26 @@ public final class Machine {
 
     void linkDown(int peer) {
         if (process != null) {
-            process.post(replica -> replica.linkDown(peer));
+            NodeReplicas replicas = process.replicas();
+            process.post(_ -> replicas.linkDown(peer));
         }
     }
 
+    /** For a call to this very seat. */
     void connect(BiConsumer<Replica, Consumer<Response>> call, Consumer<Response> client) {
-        reach((running, reply) -> running.accept(call, reply), client);
-    }
-
-    void reach(BiConsumer<ReplicaProcess, Consumer<Response>> call, Consumer<Response> client) {
-        if (process == null) {
+        if (life == null || holder.process == null) {
             client.accept(REFUSED);
         } else {
-            call.accept(process, client);
+            holder.process.accept(life, call, client);
+        }
+    }
+
+    /** A held replica's address is its node's. */
+    void submit(Request request, Consumer<Response> client) {
+        if (holder.process == null) {
+            client.accept(REFUSED);
+        } else {
+            holder.process.accept(request, client);
         }
     }
 
@@ -286,19 +361,41 @@ public final class Machine {
         }
         note("meets a disk failure");
         kill();
-        drive.disk().crash(random);
+        crashDisks();
     }
 
     void note(String event) {
         cluster.trace().note(() -> name() + " " + event);
     }
 
+    void lives(HostedReplica started) {
+        life = started;
+    }
+
+    void turned() {
+        for (Observer observer : cluster.observers()) {
+            observer.turned(this);
+        }
+        if (cluster.trace().isFollowed() && !replica().toString().equals(tracedView)) {
+            tracedView = replica().toString();
+            note("is " + tracedView);
+        }
+    }
+
+    void ends(String how) {
+        if (life != null) {
+            note(how);
+            cluster.observers().forEach(observer -> observer.stopping(this));
+            life = null;
+            tracedView = "";
+        }
+    }
+
     private boolean stop(String how) {
         if (process == null) {
             return false;
         }
-        note(how);
-        cluster.observers().forEach(observer -> observer.stopping(this));
+        housemates().forEach(each -> each.ends(how));
         onResume = () -> {};
         process.end();
         process = null;

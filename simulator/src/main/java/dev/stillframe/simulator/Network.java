@@ -16,7 +16,10 @@ public final class Network {
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
+    private final List<LinkFault> given = new ArrayList<>();
+    /** The same, each among processes. */
     private final List<LinkFault> faults = new ArrayList<>();
+
     private long[][] lastArrivalMicros = {};
 
     Network(SimulatedCluster cluster, RandomGenerator random) {
@@ -34,17 +37,22 @@ public final class Network {
     /** Applies a fault on top of the others, to batches that are sent from now on. */
     public void add(LinkFault fault) {
         cluster.trace().note(() -> "network adds " + fault);
-        faults.add(fault);
+        given.add(fault);
+        faults.add(fault.amongProcesses(cluster.topology()));
     }
 
     public void remove(LinkFault fault) {
-        if (faults.remove(fault)) {
+        int index = given.indexOf(fault);
+        if (index >= 0) {
+            given.remove(index);
+            faults.remove(index);
             cluster.trace().note(() -> "network removes " + fault);
         }
     }
 
     public void heal() {
         cluster.trace().note(() -> "network heals");
+        given.clear();
         faults.clear();
     }
 
@@ -52,7 +60,7 @@ public final class Network {
     public boolean delivers(int from, int to, long micros) {
         long delayMicros = 0;
         for (LinkFault fault : faults) {
-            if (fault.appliesTo(from, to)) {
+            if (liesBetween(fault, from, to)) {
                 if (fault.loss() > 0) {
                     return false;
                 }
@@ -69,7 +77,13 @@ public final class Network {
 
     /** Whether nothing at all gets from one node to another. */
     public boolean isCut(int from, int to) {
-        return faults.stream().anyMatch(fault -> fault.loss() == 1 && fault.appliesTo(from, to));
+        return faults.stream().anyMatch(fault -> fault.loss() == 1 && liesBetween(fault, from, to));
+    }
+
+    private boolean liesBetween(LinkFault fault, int from, int to) {
+        int sender = cluster.topology().holderOf(from);
+        int receiver = cluster.topology().holderOf(to);
+        return (sender != receiver || from == to) && fault.appliesTo(sender, receiver);
     }
 
     void send(Machine sender, int to, byte[] batch, long afterMicros) {

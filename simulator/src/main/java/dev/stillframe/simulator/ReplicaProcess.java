@@ -1,21 +1,19 @@
 package dev.stillframe.simulator;
 
-import dev.stillframe.core.app.InvalidApplication;
-import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.thread.Owner;
+import dev.stillframe.core.replica.HostedReplica;
+import dev.stillframe.core.replica.NodeHost;
+import dev.stillframe.core.replica.NodeReplicas;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
-import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
-import dev.stillframe.core.runtime.host.ServiceLog;
-import dev.stillframe.core.runtime.host.StepCost;
-import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,32 +21,30 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One life of a replica, from its start to its end: the host that it sees, and the loop that gives it turns. */
-final class ReplicaProcess implements Host {
-    private static final long LOG_JOB_MICROS = 2_000;
-    private static final long BULK_JOB_MICROS = 10_000;
-    private static final long PROOF_JOB_MICROS = 500;
-    private static final long SERVICE_JOB_MICROS = 200;
+/** One life of a process, from its start to its end: the hosts that its seats see, and the loop that gives them turns. */
+final class ReplicaProcess implements NodeHost {
     private static final long LONGEST_SLEEP_MICROS = 60_000_000;
 
     /** A turn takes time, so a replica that always asks for another cannot stop the clock. */
     private static final long TURN_MICROS = 20;
 
+    private record Client(int seat, Consumer<Response> reply) {}
+
     private final SimulatedCluster cluster;
     private final Machine machine;
     private final byte @Nullable [] wrongJar;
-    private final RandomGenerator replicaRandom;
-    private final Worker logWorker;
-    private final Worker bulkWorker;
-    private final Worker proofWorker;
-    private final Worker serviceWorker;
+    private final SplittableRandom random;
+    private final Map<Integer, Host> hosts = new HashMap<>();
+    private final Map<Integer, Machine> machines = new HashMap<>();
+    private final NodeReplicas replicas;
+    /** That of its own seat. */
     private final Replica replica;
+
     private final Queue<Consumer<Replica>> inbox = new ArrayDeque<>();
     private final List<Runnable> frozen = new ArrayList<>();
-    private final Map<Long, Consumer<Response>> clients = new LinkedHashMap<>();
+    private final Map<Long, Client> clients = new LinkedHashMap<>();
     private final List<SimulatedLane> lanes;
     private long calls;
     private long busyUntilMicros;
@@ -58,8 +54,6 @@ final class ReplicaProcess implements Host {
     private boolean paused;
     private boolean draining;
     private boolean ended;
-    private boolean tasked = true;
-    private String tracedView = "";
 
     ReplicaProcess(
             SimulatedCluster cluster,
@@ -71,79 +65,55 @@ final class ReplicaProcess implements Host {
         this.cluster = cluster;
         this.machine = machine;
         this.wrongJar = wrongJar;
-        replicaRandom = random.split();
-        logWorker = new SimulatedWorker(this, machine, random.split(), LOG_JOB_MICROS);
-        bulkWorker = new SimulatedWorker(this, machine, random.split(), BULK_JOB_MICROS);
-        proofWorker = SimulatedWorker.withoutDisk(this, machine, random.split(), PROOF_JOB_MICROS);
-        serviceWorker = SimulatedWorker.withoutDisk(this, machine, random.split(), SERVICE_JOB_MICROS);
+        this.random = random;
         ended = true; // Stays so if the start fails, which cancels any job that it has submitted.
-        replica = Replica.start(settings, this);
+        replicas = NodeReplicas.start(settings, this);
+        replica = replicas.own().replica();
         ended = false;
         lanes = machine.processor().start(this, cluster.timeline());
         turnBy(0);
     }
 
     @Override
-    public long monotonicMicros() {
-        return machine.clocks().monotonicMicros();
+    public Host hostOf(int seat) {
+        return hosts.computeIfAbsent(seat, _ -> new SimulatedHost(cluster, this, machineOf(seat), random, wrongJar));
     }
 
     @Override
-    public long wallMicros() {
-        return machine.clocks().wallMicros();
+    public Settings settingsOf(int seat, Topology topology) {
+        return machineOf(seat).settingsUnder(topology);
     }
 
     @Override
-    public StepCost costOfStep(Request call) {
-        return machine.processor().costOfStep(call);
+    public void started(HostedReplica life) {
+        machineOf(life.seat()).lives(life);
     }
 
     @Override
-    public RandomGenerator random() {
-        return replicaRandom;
+    public void ending(HostedReplica life, @Nullable Throwable failure) {
+        Machine held = machineOf(life.seat());
+        if (failure != null && !(failure instanceof Machine.BrokenInvariant)) {
+            throw new IllegalStateException(held.name() + " threw " + failure, failure);
+        }
+        held.ends(failure == null ? "leaves its node" : "fails");
+        List.copyOf(clients.values()).stream()
+                .filter(client -> client.seat() == life.seat())
+                .forEach(client -> client.reply().accept(Machine.LOST));
     }
 
     @Override
-    public void send(int node, byte[] batch, int length) {
-        machine.processor().link(node);
-        machine.send(node, Arrays.copyOf(batch, length), machine.processor().owedMicros());
+    public void release(int seat) {
+        hosts.remove(seat);
+        machines.remove(seat);
     }
 
-    @Override
-    public Disk disk() {
-        return machine.drive();
+    /** A seat keeps its machine, and so its disk, until it is released. */
+    private Machine machineOf(int seat) {
+        return seat == machine.node() ? machine : machines.computeIfAbsent(seat, cluster::machine);
     }
 
-    @Override
-    public Worker logWorker() {
-        return logWorker;
-    }
-
-    @Override
-    public Worker bulkWorker() {
-        return bulkWorker;
-    }
-
-    @Override
-    public Worker proofWorker() {
-        return proofWorker;
-    }
-
-    @Override
-    public Worker serviceWorker() {
-        return serviceWorker;
-    }
-
-    @Override
-    public ServiceLog serviceLog() {
-        return cluster.serviceLog();
-    }
-
-    @Override
-    public Program load(byte[] jar, int spread) throws InvalidApplication {
-        Program right = Programs.load(jar, spread);
-        Program wrong = wrongJar == null ? right : Programs.load(wrongJar, spread);
-        return wrong.name().equals(right.name()) ? wrong : right;
+    NodeReplicas replicas() {
+        return replicas;
     }
 
     Replica replica() {
@@ -164,10 +134,7 @@ final class ReplicaProcess implements Host {
 
     /** Queues an event for the replica's thread. */
     void post(Consumer<Replica> event) {
-        postBatch(own -> {
-            tasked = true;
-            event.accept(own);
-        });
+        postBatch(_ -> replicas.own().run(event));
     }
 
     /** A batch, which need not lead to a whole turn. */
@@ -181,17 +148,17 @@ final class ReplicaProcess implements Host {
         cluster.timeline().after(micros, () -> runInside(action));
     }
 
-    void accept(BiConsumer<Replica, Consumer<Response>> call, Consumer<Response> client) {
-        Consumer<Response> reply = replyTo(client);
-        post(_ -> call.accept(replica, reply));
+    void accept(HostedReplica life, BiConsumer<Replica, Consumer<Response>> call, Consumer<Response> client) {
+        Consumer<Response> reply = replyTo(life.seat(), client);
+        postBatch(_ -> life.run(called -> call.accept(called, reply)));
     }
 
     /** A read goes straight to a lane, if there are threads for them. */
     void accept(Request request, Consumer<Response> client) {
         if (request.update() || lanes.isEmpty()) {
-            accept((_, reply) -> replica.submit(request, reply), client);
+            accept(replicas.own(), (_, reply) -> replica.submit(request, reply), client);
         } else {
-            lanes.get((int) (calls % lanes.size())).submit(request, replyTo(client));
+            lanes.get((int) (calls % lanes.size())).submit(request, replyTo(machine.node(), client));
         }
     }
 
@@ -203,21 +170,22 @@ final class ReplicaProcess implements Host {
         }));
     }
 
-    private Consumer<Response> replyTo(Consumer<Response> client) {
+    private Consumer<Response> replyTo(int seat, Consumer<Response> client) {
         long id = calls++;
-        clients.put(id, client);
-        return response -> {
+        Consumer<Response> reply = response -> {
             if (clients.remove(id) == null) {
                 throw new IllegalStateException(machine.name() + " answered a call twice, lastly with " + response);
             }
             client.accept(response);
         };
+        clients.put(id, new Client(seat, reply));
+        return reply;
     }
 
     void drain() {
         if (!draining) {
             draining = true;
-            post(_ -> replica.drain(() -> after(0, machine::kill)));
+            post(_ -> replicas.drain(() -> after(0, machine::kill)));
         }
     }
 
@@ -233,7 +201,7 @@ final class ReplicaProcess implements Host {
 
     void end() {
         ended = true;
-        clients.values().forEach(client -> client.accept(Machine.LOST));
+        List.copyOf(clients.values()).forEach(client -> client.reply().accept(Machine.LOST));
     }
 
     private void runInside(Runnable action) {
@@ -292,8 +260,8 @@ final class ReplicaProcess implements Host {
     private void endTurn(long startMicros) {
         long nowMicros = cluster.timeline().nowMicros();
         blamed(() -> {
-            long sleepMicros = Math.min(tasked ? replica.turn() : replica.turnAfterBatches(), LONGEST_SLEEP_MICROS);
-            tasked = false;
+            long sleepMicros = Math.min(replicas.round(), LONGEST_SLEEP_MICROS);
+            replicas.flush();
             long restMicros = machine.processor().takeWork();
             // The replica's clock stood still for that part of its turn.
             replica.workedUnseen(restMicros);
@@ -306,12 +274,6 @@ final class ReplicaProcess implements Host {
         if (!inbox.isEmpty()) {
             turnBy(earliestTurnMicros);
         }
-        for (Observer observer : cluster.observers()) {
-            observer.turned(machine);
-        }
-        if (cluster.trace().isFollowed() && !replica.toString().equals(tracedView)) {
-            tracedView = replica.toString();
-            machine.note("is " + tracedView);
-        }
+        replicas.forEach(life -> machineOf(life.seat()).turned());
     }
 }

@@ -34,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +103,8 @@ public final class SimulatedCluster {
 
     private List<Machine> seat(List<Integer> nodes, IntPredicate isNewGroup) {
         network.makeRoomFor(topology.nodes());
-        for (int node : nodes) {
+        for (int node :
+                nodes.stream().sorted(Comparator.comparing(topology::isHeld)).toList()) {
             var settings = new Settings(
                     topology, node, limits, tokenSecret, newKey(random), heapBytes, heapBytes / HEAP_TO_STORE);
             var machine = new Machine(this, settings, random.split());
@@ -172,6 +174,11 @@ public final class SimulatedCluster {
         return present;
     }
 
+    /** With those that have left. */
+    Stream<Machine> everyMachine() {
+        return machines.values().stream();
+    }
+
     public List<Machine> group(int group) {
         return topology.nodesOf(group).stream().map(this::machine).toList();
     }
@@ -211,7 +218,7 @@ public final class SimulatedCluster {
      * {@link Machine#LOST}.
      */
     public void submit(int node, Request request, Consumer<Response> done) {
-        reach(node, (process, reply) -> process.accept(request, reply), done);
+        reach(node, (machine, reply) -> machine.submit(request, reply), done);
     }
 
     /** Begins a deployment without waiting. */
@@ -304,10 +311,10 @@ public final class SimulatedCluster {
     }
 
     private void connect(int node, BiConsumer<Replica, Consumer<Response>> call, Consumer<Response> done) {
-        reach(node, (process, reply) -> process.accept(call, reply), done);
+        reach(node, (machine, reply) -> machine.connect(call, reply), done);
     }
 
-    private void reach(int node, BiConsumer<ReplicaProcess, Consumer<Response>> call, Consumer<Response> done) {
+    private void reach(int node, BiConsumer<Machine, Consumer<Response>> call, Consumer<Response> done) {
         Consumer<Response> client = response -> {
             trace.absorb(
                     node,
@@ -317,7 +324,7 @@ public final class SimulatedCluster {
                     });
             timeline.after(network.latencyMicros(), () -> done.accept(response));
         };
-        timeline.after(network.latencyMicros(), () -> machine(node).reach(call, client));
+        timeline.after(network.latencyMicros(), () -> call.accept(machine(node), client));
     }
 
     private Response awaitResponse(Consumer<Consumer<Response>> send) {

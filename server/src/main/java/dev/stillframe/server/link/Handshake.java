@@ -2,6 +2,7 @@ package dev.stillframe.server.link;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.stillframe.core.base.cluster.Kinship;
 import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
@@ -41,7 +42,7 @@ final class Handshake {
     /** What all of a node's handshakes share. */
     record Identity(Supplier<Topology> topology, int self, Supplier<Secrets> secrets, SecureRandom random) {
         boolean isSibling(int node) {
-            return node < topology.get().nodes() && topology.get().areSiblings(node, self);
+            return node < topology.get().nodes() && Kinship.shareAGroup(topology.get(), node, self);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.KeyReport;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.survey.Vitals;
 import dev.stillframe.server.http.Reply;
@@ -27,6 +28,7 @@ public final class Reports {
     private final String id;
     private final Path data;
     private final ReplicaGuard replica;
+    private final Predicate<Replica> isReady;
     private final Supplier<Map<String, Long>> gauges;
     private final Supplier<CallStats.Totals> calls;
     private final Aside aside;
@@ -37,6 +39,7 @@ public final class Reports {
             String id,
             Path data,
             ReplicaGuard replica,
+            Predicate<Replica> isReady,
             Supplier<Map<String, Long>> gauges,
             Supplier<CallStats.Totals> calls,
             Executor worker,
@@ -45,6 +48,7 @@ public final class Reports {
         this.id = id;
         this.data = data;
         this.replica = replica;
+        this.isReady = isReady;
         this.gauges = gauges;
         this.calls = calls;
         this.aside = new Aside(worker, loop);
@@ -96,7 +100,7 @@ public final class Reports {
     /** It gives no reason, because it needs no key. */
     void readiness(Consumer<Reply> done) {
         replica.run(it -> done.accept(
-                it.isReady()
+                isReady.test(it)
                         ? Reply.json("{\"ok\":true,\"weight\":" + calls.get().lanes() + "}")
                         : Reply.failure(Code.UNAVAILABLE, "this node is not ready; see `stillframe status`")));
     }

@@ -66,7 +66,7 @@ public final class Raft {
         long salt = host.random().nextLong();
         Log log = Log.open(
                 host.disk(),
-                LogWriter.single(host.logWorker()),
+                LogWriter.of(host),
                 base.index(),
                 base.term(),
                 budget.segmentBytes(),

@@ -22,6 +22,10 @@ record LogWrite(
     /** Beyond this, writing a slice twice costs more than a sync of its own. */
     private static final long MOST_SHARED_BYTES = 128 << 10;
 
+    LogWrite followedBy(Runnable other) {
+        return new LogWrite(segments, vote, slice, segmentBytes, alone, dropThrough, other);
+    }
+
     /** A log with no copy elsewhere never depends on a file outside its folder. */
     boolean mayShareSync() {
         long bytes = 0;

@@ -1,11 +1,13 @@
 package dev.stillframe.core.group.log;
 
 import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,14 +15,40 @@ import org.jspecify.annotations.Nullable;
  * with one sync. Owned by the replicas' thread.
  */
 public final class LogWriter {
+    /** The host of a replica whose node has one writer for all of its logs. */
+    public interface Sharing {
+        LogWriter logWriter();
+
+        /** Hears that a write of this replica's begins, and returns what is to run in the place of {@code done}. */
+        Runnable watchWrite(Runnable done);
+    }
+
     private final Worker worker;
     private final @Nullable Journal journal;
+    /** The one that writes: this, unless it is a replica's way to its node's. */
+    private final LogWriter whole;
+
+    private final UnaryOperator<Runnable> watch;
     private List<LogWrite> gathered = new ArrayList<>();
     private boolean writing;
 
     private LogWriter(Worker worker, @Nullable Journal journal) {
         this.worker = worker;
         this.journal = journal;
+        this.whole = this;
+        this.watch = UnaryOperator.identity();
+    }
+
+    private LogWriter(Sharing host) {
+        this.whole = host.logWriter();
+        this.worker = whole.worker;
+        this.journal = whole.journal;
+        this.watch = host::watchWrite;
+    }
+
+    /** The writer for the replica that has this host. */
+    public static LogWriter of(Host host) {
+        return host instanceof Sharing sharing ? new LogWriter(sharing) : single(host.logWorker());
     }
 
     /** For a node with one log. Each write starts at once. */
@@ -63,9 +91,9 @@ public final class LogWriter {
     }
 
     void add(LogWrite write) {
-        gathered.add(write);
+        whole.gathered.add(write.followedBy(watch.apply(write.done())));
         if (journal == null) {
-            flush();
+            whole.flush();
         }
     }
 

@@ -76,7 +76,8 @@ final class SteadyReplica {
         Topology topology = node.topology();
         int reader = topology.readers().indexOf(node.self());
         if (reader < 0) {
-            return (node.settings().hasGroup() ? node.settings().replica() : node.self()) % topology.voting();
+            boolean numbered = node.settings().hasGroup() || topology.isShared(node.self());
+            return (numbered ? node.settings().replica() : node.self()) % topology.voting();
         }
         return (topology.preferredLeader(group) + 1 + reader % topology.majority()) % topology.voting();
     }

@@ -198,8 +198,9 @@ final class RelayTargets {
         for (int left = MOST_VOTERS; left > 0; left--) {
             int peer = node.peers().choose(groups.size() * topology.voting(), place -> {
                 int group = groups.get((first + place) % groups.size());
-                int voter = topology.node(group, (node.self() + place / groups.size()) % topology.voting());
-                boolean own = groups.size() > 1 ? group == node.group() : voter == node.self();
+                int voter = topology.holderOf(
+                        topology.node(group, (node.self() + place / groups.size()) % topology.voting()));
+                boolean own = voter == node.self() || (groups.size() > 1 && group == node.group());
                 boolean barred = !recruiting && !recruits.get(voter);
                 return own || barred || passed.contains(voter) ? Topology.NO_NODE : voter;
             });

@@ -179,7 +179,7 @@ public final class Frames {
         promptUntil = view.stable() == 0 || (trails && node.settings().isReader())
                 ? Long.MIN_VALUE
                 : Math.max(horizon.inTouchUntil(), questions.answeredAt() + PROMPT_MICROS);
-        if (node.settings().isReader() || horizon.isListenedTo() || isInDemand()) {
+        if (node.settings().isReader() || !node.settings().hasGroup() || horizon.isListenedTo() || isInDemand()) {
             questions.listen();
         }
         if (!waiting.isEmpty()) {

@@ -2,6 +2,7 @@ package dev.stillframe.core.runtime.node;
 
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.MemoryLedger;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.host.Host;
@@ -24,9 +25,22 @@ public record Node(
         Peers peers,
         Counters counters,
         Memory memory) {
+    /** A host that has several seats in one process. */
+    public interface Sharing {
+        ClusterClock.Offset clockOffset();
+
+        MemoryLedger memoryLedger();
+    }
+
     public static Node of(Settings settings, Host host) {
+        return host instanceof Sharing shared
+                ? of(settings, host, shared.clockOffset(), shared.memoryLedger())
+                : of(settings, host, new ClusterClock.Offset(), new MemoryLedger());
+    }
+
+    private static Node of(Settings settings, Host host, ClusterClock.Offset offset, MemoryLedger ledger) {
         Timers timers = new Timers(host);
-        ClusterClock clock = new ClusterClock(timers);
+        ClusterClock clock = new ClusterClock(timers, offset);
         Counters counters = new Counters();
         return new Node(
                 settings,
@@ -37,7 +51,7 @@ public record Node(
                 new Outbox(settings, host, clock::now, counters),
                 new Peers(settings.nodeRoom(), timers),
                 counters,
-                new Memory(settings));
+                ledger.open(settings));
     }
 
     public Topology topology() {

@@ -6,30 +6,36 @@ import dev.stillframe.core.base.thread.Owner;
 public final class ClusterClock {
     private static final long UNSET = Long.MIN_VALUE;
 
+    /** The distance from the monotonic clock. Seats that share one hear at once whatever any of them hears. */
+    public static final class Offset {
+        private long micros = UNSET;
+    }
+
     private final Owner owner = Owner.current();
     private final Timers timers;
-    private long offset = UNSET;
+    private final Offset offset;
 
-    public ClusterClock(Timers timers) {
+    public ClusterClock(Timers timers, Offset offset) {
+        this.offset = offset;
         this.timers = timers;
     }
 
     /** False from a start until a running peer is heard, or this node leads and has to tell the time itself. */
     public boolean isSet() {
-        return offset != UNSET;
+        return offset.micros != UNSET;
     }
 
     /** Microseconds, or 0 while the clock is not set. */
     public long now() {
         owner.check();
-        return isSet() ? timers.now() + offset : 0;
+        return isSet() ? timers.now() + offset.micros : 0;
     }
 
     /** Takes another clock's reading, where 0 stands for none. */
     public void hear(long reading) {
         owner.check();
         if (reading > 0) {
-            offset = Math.max(offset, reading - timers.now());
+            offset.micros = Math.max(offset.micros, reading - timers.now());
         }
     }
 
@@ -42,6 +48,6 @@ public final class ClusterClock {
 
     /** The distance from the monotonic clock, which only grows. */
     public long offset() {
-        return offset;
+        return offset.micros;
     }
 }

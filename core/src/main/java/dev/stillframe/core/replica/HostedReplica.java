@@ -1,0 +1,131 @@
+package dev.stillframe.core.replica;
+
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.runtime.host.Host;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One life of one of a node's seats. Every event reaches its replica through here, so that it gets a turn, and so that a held
+ * replica's failure ends that life and nothing else. For the node's thread.
+ */
+public final class HostedReplica {
+    private final NodeReplicas owner;
+    private final Settings settings;
+    private final boolean held;
+    private final long startedAt;
+    private @Nullable SeatHost seatHost;
+    private volatile @Nullable Replica replica;
+    /** Whether there has been any event but batches and the log's writes since the last turn. */
+    private boolean tasked = true;
+
+    private long dueAt;
+
+    HostedReplica(NodeReplicas owner, Settings settings, long now) {
+        this.owner = owner;
+        this.settings = settings;
+        this.held = settings.topology().isHeld(settings.self());
+        this.startedAt = now;
+    }
+
+    /** Recovers what the host's disk holds. */
+    void start(Host host) throws IOException {
+        seatHost = new SeatHost(this, host, owner);
+        replica = Replica.start(settings, seatHost);
+    }
+
+    public int seat() {
+        return settings.self();
+    }
+
+    public String name() {
+        return settings.topology().nodeName(seat());
+    }
+
+    public Settings settings() {
+        return settings;
+    }
+
+    /** Any thread. */
+    public boolean isRunning() {
+        return replica != null;
+    }
+
+    /** For looking at. A call that changes it belongs in {@link #run}. */
+    public Replica replica() {
+        return Objects.requireNonNull(replica, "this replica has ended");
+    }
+
+    /** Has the replica take an event, unless it has ended. */
+    public void run(Consumer<Replica> event) {
+        tasked = true;
+        take(event);
+    }
+
+    /** The same, for an event after which the replica itself decides whether it needs a turn. */
+    public void take(Consumer<Replica> event) {
+        dueAt = 0;
+        guard(event);
+    }
+
+    void written(Runnable done) {
+        take(running -> {
+            done.run();
+            running.ranJob(0);
+        });
+    }
+
+    /** Returns when it needs the next turn, on the monotonic clock. */
+    long turnIfDue(Host clock) {
+        if (dueAt == 0 || !held || dueAt <= owner.now()) {
+            boolean whole = tasked;
+            tasked = false;
+            dueAt = Long.MAX_VALUE;
+            guard(running -> {
+                long idleMicros = whole ? running.turn() : running.turnAfterBatches();
+                dueAt = Math.min(dueAt, clock.monotonicMicros() + idleMicros);
+            });
+        }
+        return dueAt;
+    }
+
+    long startedAt() {
+        return startedAt;
+    }
+
+    /** As a crash would, but for the jobs under way, which go on unheard. */
+    void end() {
+        Replica ending = replica;
+        replica = null;
+        if (ending != null) {
+            owner.memory.close(ending.memory());
+        }
+        if (seatHost != null) {
+            seatHost.abandonServiceWorker();
+        }
+    }
+
+    /** Whether its disk is free for another life. */
+    boolean isGone() {
+        return replica == null && (seatHost == null || seatHost.isQuiet());
+    }
+
+    /** A failed disk is all seats', and so is an exhausted heap. Those end the process. */
+    private void guard(Consumer<Replica> event) {
+        Replica running = replica;
+        if (running == null) {
+            return;
+        }
+        try {
+            event.accept(running);
+        } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+            if (!held || failure instanceof UncheckedIOException) {
+                throw failure;
+            }
+            owner.failed(this, failure);
+        }
+    }
+}

@@ -1,0 +1,307 @@
+package dev.stillframe.core.replica;
+
+import dev.stillframe.core.base.cluster.MemoryLedger;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.log.LogWriter;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.link.Bundles;
+import dev.stillframe.core.runtime.time.ClusterClock;
+import dev.stillframe.core.runtime.time.Timers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All that one process runs: its own seat, which takes the clients' calls, and any replicas that it holds. They take their turns
+ * in one round, which ends with one bundle for each other process and one sync. They share the cluster clock, so that their
+ * ticks coincide. A single thread calls every method.
+ *
+ * <p>A held replica that fails ends alone, and is recovered from its disk. A seat's next life begins only once every job of
+ * the last has ended, so to its group and its disk that is a crash and a restart.
+ */
+public final class NodeReplicas {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeReplicas.class);
+    /** Enough for a question and its answer among a node's seats. More would keep the sockets waiting. */
+    private static final int MOST_PASSES = 4;
+
+    private static final int JOURNAL_SEGMENT_UNITS = 4;
+
+    private record Draining(List<HostedReplica> left, Runnable done) {}
+
+    final ClusterClock.Offset clock = new ClusterClock.Offset();
+    final MemoryLedger memory = new MemoryLedger();
+    final SharedPrograms programs = new SharedPrograms();
+    final Host host;
+    final Bundles bundles;
+    final LogWriter logs;
+    private final NodeHost nodeHost;
+    private final Settings settings;
+    private final Timers timers;
+    private final HostedReplica own;
+    private final Relaunches relaunches = new Relaunches();
+    /** By seat, its latest life. */
+    private final @Nullable HostedReplica[] bySeat;
+    /** The held ones among them. It is replaced and never changed, since an event may change it while it is gone through. */
+    private List<HostedReplica> held = List.of();
+    /** Whether some held seat has yet to be started or released. */
+    private boolean unsettled = true;
+
+    private boolean caughtUp;
+    private @Nullable Draining draining;
+
+    private NodeReplicas(Settings settings, NodeHost nodeHost) throws IOException {
+        this.nodeHost = nodeHost;
+        this.settings = settings;
+        this.host = nodeHost.hostOf(settings.self());
+        this.timers = new Timers(host);
+        this.bySeat = new HostedReplica[settings.nodeRoom()];
+        this.bundles = new Bundles(settings, host, this::deliver);
+        this.logs = openLogs(settings, nodeHost);
+        this.own = new HostedReplica(this, settings, now());
+        bySeat[settings.self()] = own;
+    }
+
+    /** Recovers what the disks hold. The settings are those of the process's own seat. */
+    public static NodeReplicas start(Settings settings, NodeHost host) throws IOException {
+        var replicas = new NodeReplicas(settings, host);
+        replicas.own.start(replicas.host);
+        replicas.settle();
+        return replicas;
+    }
+
+    private static LogWriter openLogs(Settings settings, NodeHost nodeHost) throws IOException {
+        Host host = nodeHost.hostOf(settings.self());
+        if (!settings.topology().isShared(settings.self())) {
+            return LogWriter.single(host.logWorker());
+        }
+        List<Disk> disks = new ArrayList<>();
+        for (int seat : settings.topology().heldBy(settings.self())) {
+            disks.add(nodeHost.hostOf(seat).disk());
+        }
+        long segmentBytes = JOURNAL_SEGMENT_UNITS * settings.logUnitBytes();
+        return LogWriter.shared(
+                host.logWorker(), host.disk(), disks, host.random().nextLong(), segmentBytes);
+    }
+
+    public HostedReplica own() {
+        return own;
+    }
+
+    /** Null unless the node has that seat, and its replica runs. */
+    public @Nullable HostedReplica running(int seat) {
+        HostedReplica life = seat >= 0 && seat < bySeat.length ? bySeat[seat] : null;
+        return life != null && life.isRunning() ? life : null;
+    }
+
+    /** Has every seat take an event. */
+    public void runAll(Consumer<Replica> event) {
+        forEach(life -> life.run(event));
+    }
+
+    /** Gives every seat that runs. */
+    public void forEach(Consumer<HostedReplica> action) {
+        action.accept(own);
+        for (HostedReplica life : held) {
+            if (life.isRunning()) {
+                action.accept(life);
+            }
+        }
+    }
+
+    /** Takes what another process has sent, and keeps no reference to the array. */
+    public void receive(int process, byte[] bytes, int length) {
+        timers.refresh();
+        bundles.receive(process, bytes, length);
+    }
+
+    private void deliver(int from, int to, byte[] batch, int offset, int length) {
+        HostedReplica life = running(to);
+        if (life != null) {
+            life.take(replica -> replica.receive(from, batch, offset, length));
+        }
+    }
+
+    /** Hears that a frame from a process is taking long. Every group's heartbeats wait behind it. */
+    public void arriving(int process) {
+        seatsOf(process).forEach(peer -> forEach(life -> life.take(replica -> replica.arriving(peer))));
+    }
+
+    /** Hears that the link to a process closed or was refused. */
+    public void linkDown(int process) {
+        List<Integer> lost = seatsOf(process);
+        runAll(replica -> lost.forEach(replica::linkDown));
+    }
+
+    private List<Integer> seatsOf(int process) {
+        List<Integer> seats = new ArrayList<>(settings.topology().heldBy(process));
+        seats.add(process);
+        return seats;
+    }
+
+    /** As {@link Replica#adopt}. The replicas that it removes end at once, and those that it adds start in the next round. */
+    public void adopt(Topology later) {
+        own.run(replica -> replica.adopt(later));
+        for (HostedReplica life : held) {
+            if (holds(life.seat())) {
+                life.run(replica -> replica.adopt(later));
+            } else if (life.isRunning()) {
+                LOG.info("{} has left this node", later.nodeName(life.seat()));
+                end(life, null);
+            }
+        }
+        unsettled = true;
+    }
+
+    /** Begins a planned stop of every seat. */
+    public void drain(Runnable done) {
+        relaunches.stop();
+        List<HostedReplica> left = new ArrayList<>();
+        forEach(left::add);
+        draining = new Draining(left, done);
+        forEach(life -> life.run(replica -> replica.drain(() -> left.remove(life))));
+    }
+
+    /**
+     * Gives a turn to each seat that has had an event, or whose time has come. Call it after any events, and after the returned
+     * number of microseconds at the latest. What it sends and writes may wait for {@link #flush}.
+     */
+    public long round() {
+        timers.beginTurn();
+        if (unsettled) {
+            settleOrHalt();
+        }
+        long dueAt = pass();
+        for (int passes = 1; bundles.deliverLocal(); passes++) {
+            dueAt = passes < MOST_PASSES ? pass() : 0;
+        }
+        if (draining != null && draining.left().stream().noneMatch(HostedReplica::isRunning)) {
+            Runnable done = draining.done();
+            draining = null;
+            done.run();
+        }
+        long ownMicros = timers.untilNextTurn();
+        return Math.clamp(dueAt - now(), 0, ownMicros);
+    }
+
+    private long pass() {
+        long dueAt = own.turnIfDue(host);
+        for (HostedReplica life : held) {
+            dueAt = Math.min(dueAt, life.turnIfDue(host));
+        }
+        return dueAt;
+    }
+
+    /** Sends the bundles, and starts the logs' write. */
+    public void flush() {
+        bundles.flush();
+        logs.flush();
+    }
+
+    /** Whether the thread has so much time to spare that it may as well run a worker's quick job itself. */
+    public boolean isAtEase() {
+        return timers.load().isAtEase();
+    }
+
+    /** Hears that the thread has spent so long on a job of this seat's. */
+    public void ranJob(int seat, long micros) {
+        timers.load().workedUnseen(micros);
+        HostedReplica life = running(seat);
+        if (life != null) {
+            life.take(replica -> replica.ranJob(micros));
+        }
+    }
+
+    /**
+     * Whether it can serve calls, and its replicas have caught up since its start. A group that is down does not count, or it
+     * would take all of its nodes out of a load balancer, and its neighbours with them.
+     */
+    public boolean isReady() {
+        if (!own.replica().isReady()) {
+            return false;
+        }
+        caughtUp = caughtUp
+                || held.stream()
+                        .filter(HostedReplica::isRunning)
+                        .map(HostedReplica::replica)
+                        .allMatch(
+                                replica -> replica.isReady() || replica.status().leader() == Topology.NO_NODE);
+        return caughtUp;
+    }
+
+    long now() {
+        return timers.now();
+    }
+
+    void failed(HostedReplica life, Throwable failure) {
+        long pauseMicros = relaunches.failed(life.seat(), life.startedAt(), now());
+        LOG.error(
+                "{} has failed, and starts again from its disk in {} s",
+                settings.topology().nodeName(life.seat()),
+                pauseMicros / 1_000_000,
+                failure);
+        end(life, failure);
+    }
+
+    private void end(HostedReplica life, @Nullable Throwable failure) {
+        nodeHost.ending(life, failure);
+        life.end();
+        unsettled = true;
+    }
+
+    private boolean holds(int seat) {
+        return settings.topology().heldBy(settings.self()).contains(seat);
+    }
+
+    private void settleOrHalt() {
+        try {
+            settle();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Forgets the lives that are gone, and starts the seats that have none. */
+    private void settle() throws IOException {
+        List<HostedReplica> lives = new ArrayList<>();
+        for (HostedReplica life : held) {
+            if (!life.isGone()) {
+                lives.add(life);
+                continue;
+            }
+            bySeat[life.seat()] = null;
+            if (!holds(life.seat())) {
+                nodeHost.release(life.seat());
+            }
+        }
+        List<Integer> wanted = settings.topology().heldBy(settings.self());
+        for (int seat : wanted) {
+            if (bySeat[seat] == null && timers.isDue(relaunches.dueAt(seat))) {
+                lives.add(launch(seat));
+            }
+        }
+        held = List.copyOf(lives);
+        unsettled = held.size() != wanted.size() || !held.stream().allMatch(HostedReplica::isRunning);
+    }
+
+    private HostedReplica launch(int seat) throws IOException {
+        var life = new HostedReplica(this, nodeHost.settingsOf(seat, settings.topology()), now());
+        life.settings().rotate(settings.secrets());
+        bySeat[seat] = life;
+        try {
+            life.start(nodeHost.hostOf(seat));
+            nodeHost.started(life);
+        } catch (UncheckedIOException e) {
+            throw e;
+        } catch (RuntimeException | AssertionError failure) {
+            failed(life, failure);
+        }
+        return life;
+    }
+}

@@ -1,0 +1,36 @@
+package dev.stillframe.core.replica;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/** When a node's failed replicas start again. Recovery takes the node's thread, so one that keeps failing gets ever less of it. */
+final class Relaunches {
+    private static final long FIRST_PAUSE_MICROS = 1_000_000;
+    /** A life that lasts this long clears the record. */
+    private static final long LONGEST_PAUSE_MICROS = 64_000_000;
+
+    private record Pause(long micros, long endsAt) {}
+
+    private final Map<Integer, Pause> pauses = new HashMap<>();
+    private boolean stopped;
+
+    /** Returns how long the seat now pauses. */
+    long failed(int seat, long startedAt, long now) {
+        Pause last = pauses.get(seat);
+        long micros = last == null || now - startedAt >= LONGEST_PAUSE_MICROS
+                ? FIRST_PAUSE_MICROS
+                : Math.min(2 * last.micros(), LONGEST_PAUSE_MICROS);
+        pauses.put(seat, new Pause(micros, now + micros));
+        return micros;
+    }
+
+    /** The node is on its way down. */
+    void stop() {
+        stopped = true;
+    }
+
+    long dueAt(int seat) {
+        Pause pause = pauses.get(seat);
+        return stopped ? Long.MAX_VALUE : pause == null ? 0 : pause.endsAt();
+    }
+}

@@ -1,0 +1,181 @@
+package dev.stillframe.core.replica;
+
+import dev.stillframe.core.app.InvalidApplication;
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.base.cluster.MemoryLedger;
+import dev.stillframe.core.group.log.LogWriter;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.ServiceLog;
+import dev.stillframe.core.runtime.host.StepCost;
+import dev.stillframe.core.runtime.host.Worker;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.runtime.time.ClusterClock;
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The host that one life of a node's seat sees. Its batches and its code go through the node, and the end or failure of
+ * each of its jobs is an event of that life alone.
+ */
+final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing {
+    private final HostedReplica life;
+    private final Host host;
+    private final NodeReplicas node;
+    private int jobs;
+    private boolean hasServiceJob;
+
+    SeatHost(HostedReplica life, Host host, NodeReplicas node) {
+        this.life = life;
+        this.host = host;
+        this.node = node;
+    }
+
+    /** Whether no job or write is under way, so that nothing of this life will touch the disk again once it has ended. */
+    boolean isQuiet() {
+        return jobs == 0;
+    }
+
+    @Override
+    public ClusterClock.Offset clockOffset() {
+        return node.clock;
+    }
+
+    @Override
+    public MemoryLedger memoryLedger() {
+        return node.memory;
+    }
+
+    @Override
+    public LogWriter logWriter() {
+        return node.logs;
+    }
+
+    @Override
+    public Runnable watchWrite(Runnable done) {
+        jobs++;
+        return () -> {
+            jobs--;
+            life.written(done);
+        };
+    }
+
+    @Override
+    public void send(int to, byte[] batch, int length) {
+        node.bundles.send(life.seat(), to, batch, length);
+    }
+
+    @Override
+    public Program load(byte[] jar, int spread) throws InvalidApplication {
+        return node.programs.load(host, jar, spread);
+    }
+
+    @Override
+    public long monotonicMicros() {
+        return node.host.monotonicMicros();
+    }
+
+    @Override
+    public long wallMicros() {
+        return node.host.wallMicros();
+    }
+
+    @Override
+    public StepCost costOfStep(Request call) {
+        return host.costOfStep(call);
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return host.random();
+    }
+
+    @Override
+    public Disk disk() {
+        return host.disk();
+    }
+
+    @Override
+    public Worker logWorker() {
+        return new Watched(host.logWorker(), false);
+    }
+
+    @Override
+    public Worker bulkWorker() {
+        return new Watched(host.bulkWorker(), false);
+    }
+
+    @Override
+    public Worker proofWorker() {
+        return new Watched(host.proofWorker(), false);
+    }
+
+    @Override
+    public Worker fillWorker() {
+        return new Watched(host.fillWorker(), false);
+    }
+
+    @Override
+    public Worker pageWorker() {
+        return new Watched(host.pageWorker(), false);
+    }
+
+    @Override
+    public Worker serviceWorker() {
+        return new Watched(host.serviceWorker(), true);
+    }
+
+    @Override
+    public long serviceCpuMicros() {
+        return host.serviceCpuMicros();
+    }
+
+    @Override
+    public void abandonServiceWorker() {
+        if (hasServiceJob) {
+            hasServiceJob = false;
+            jobs--;
+            host.abandonServiceWorker();
+        }
+    }
+
+    @Override
+    public ServiceLog serviceLog() {
+        return host.serviceLog();
+    }
+
+    private final class Watched implements Worker {
+        private final Worker worker;
+        private final boolean service;
+
+        Watched(Worker worker, boolean service) {
+            this.worker = worker;
+            this.service = service;
+        }
+
+        @Override
+        public <T> void submit(Job<T> job, Consumer<T> done) {
+            jobs++;
+            hasServiceJob |= service;
+            worker.submit(() -> sequelOf(job, done), sequel -> {
+                jobs--;
+                hasServiceJob &= !service;
+                life.run(_ -> sequel.run());
+            });
+        }
+
+        /** On the worker. */
+        private <T> Runnable sequelOf(Job<T> job, Consumer<T> done) throws IOException {
+            try {
+                T result = job.run();
+                return () -> done.accept(result);
+            } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+                return () -> {
+                    throw failure;
+                };
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package dev.stillframe.server;
+
+import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.DataFolder;
+import dev.stillframe.cluster.Faults;
+import dev.stillframe.cluster.Identity;
+import dev.stillframe.cluster.NodeFolder;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.replica.HostedReplica;
+import dev.stillframe.core.replica.NodeHost;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.Host;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The folder, the workers and the budget of each seat in this process. For the node's thread. */
+final class RealSeats implements NodeHost {
+    /** One seat's. Each has workers of its own, so that no group waits behind another's jobs. */
+    record Seat(int number, DataFolder data, FaultyDisk disk, ServiceRunner service, RealHost host) {}
+
+    /**
+     * What the rest of the node gives them.
+     *
+     * @param folders a held replica's, by its seat
+     */
+    record Parts(
+            IntFunction<NodeFolder> folders,
+            Supplier<ServiceRunner> runners,
+            BiFunction<Disk, ServiceRunner, RealHost> hosts,
+            Consumer<HostedReplica> started,
+            Consumer<HostedReplica> ending) {}
+
+    private final Settings whole;
+    private final DataFolder ownData;
+    private final Parts parts;
+    private final Map<Integer, Seat> seats = new LinkedHashMap<>();
+    private final Map<Integer, Long> budgetBytes = new HashMap<>();
+
+    /** {@code whole} has all of the process's memory. */
+    RealSeats(Settings whole, DataFolder ownData, Parts parts) {
+        this.whole = whole;
+        this.parts = parts;
+        this.ownData = ownData;
+    }
+
+    Collection<Seat> all() {
+        return seats.values();
+    }
+
+    @Override
+    public Host hostOf(int number) throws IOException {
+        if (!seats.containsKey(number)) {
+            open(
+                    number,
+                    number == whole.self() ? ownData : lockOwn(parts.folders().apply(number)));
+        }
+        return Objects.requireNonNull(seats.get(number)).host();
+    }
+
+    private static DataFolder lockOwn(NodeFolder folder) throws IOException {
+        DataFolder data = DataFolder.lock(folder.data());
+        try {
+            Identity.check(folder, data);
+            if (Identity.versionOf(data) == 0) {
+                if (!data.list().isEmpty()) {
+                    throw new ClusterException(folder.data() + " has lost its " + Identity.NAME
+                            + ", and may be another replica's. Move it away, and the node copies that group's state");
+                }
+                Identity.adopt(folder, data, false);
+            }
+            return data;
+        } catch (ClusterException e) {
+            data.close();
+            throw e;
+        }
+    }
+
+    private void open(int number, DataFolder data) {
+        var disk = new FaultyDisk(data);
+        ServiceRunner service = parts.runners().get();
+        seats.put(number, new Seat(number, data, disk, service, parts.hosts().apply(disk, service)));
+    }
+
+    @Override
+    public Settings settingsOf(int number, Topology topology) {
+        Settings settings = NodeSettings.partOf(whole, number, topology);
+        budgetBytes.put(number, settings.heapBytes());
+        return settings;
+    }
+
+    /** Whether it has gained replicas since the others were given their budgets. */
+    boolean isOvercommitted() {
+        return budgetBytes.values().stream().mapToLong(Long::longValue).sum() > whole.heapBytes();
+    }
+
+    @Override
+    public void started(HostedReplica replica) {
+        parts.started().accept(replica);
+    }
+
+    @Override
+    public void ending(HostedReplica replica, @Nullable Throwable failure) {
+        parts.ending().accept(replica);
+    }
+
+    @Override
+    public void release(int number) {
+        budgetBytes.remove(number);
+        Seat seat = seats.remove(number);
+        try {
+            if (seat != null) {
+                seat.data().close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void inject(Faults faults) {
+        for (Seat seat : all()) {
+            seat.disk().inject(faults.disk());
+            seat.host().missetWallClock(faults.wallClockMs());
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package dev.stillframe.simulator;
+
+import dev.stillframe.core.app.InvalidApplication;
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.ServiceLog;
+import dev.stillframe.core.runtime.host.StepCost;
+import dev.stillframe.core.runtime.host.Worker;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** What one seat of a simulated process sees of its machine. */
+final class SimulatedHost implements Host {
+    private static final long LOG_JOB_MICROS = 2_000;
+    private static final long BULK_JOB_MICROS = 10_000;
+    private static final long PROOF_JOB_MICROS = 500;
+    private static final long SERVICE_JOB_MICROS = 200;
+
+    private final SimulatedCluster cluster;
+    private final Machine machine;
+    private final byte @Nullable [] wrongJar;
+    private final RandomGenerator replicaRandom;
+    private final Worker logWorker;
+    private final Worker bulkWorker;
+    private final Worker proofWorker;
+    private final Worker serviceWorker;
+
+    SimulatedHost(
+            SimulatedCluster cluster,
+            ReplicaProcess process,
+            Machine machine,
+            SplittableRandom random,
+            byte @Nullable [] wrongJar) {
+        this.cluster = cluster;
+        this.machine = machine;
+        this.wrongJar = wrongJar;
+        replicaRandom = random.split();
+        logWorker = new SimulatedWorker(process, machine, random.split(), LOG_JOB_MICROS);
+        bulkWorker = new SimulatedWorker(process, machine, random.split(), BULK_JOB_MICROS);
+        proofWorker = SimulatedWorker.withoutDisk(process, machine, random.split(), PROOF_JOB_MICROS);
+        serviceWorker = SimulatedWorker.withoutDisk(process, machine, random.split(), SERVICE_JOB_MICROS);
+    }
+
+    @Override
+    public long monotonicMicros() {
+        return machine.clocks().monotonicMicros();
+    }
+
+    @Override
+    public long wallMicros() {
+        return machine.clocks().wallMicros();
+    }
+
+    @Override
+    public StepCost costOfStep(Request call) {
+        return machine.processor().costOfStep(call);
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return replicaRandom;
+    }
+
+    @Override
+    public void send(int node, byte[] batch, int length) {
+        machine.processor().link(node);
+        machine.send(node, Arrays.copyOf(batch, length), machine.processor().owedMicros());
+    }
+
+    @Override
+    public Disk disk() {
+        return machine.drive();
+    }
+
+    @Override
+    public Worker logWorker() {
+        return logWorker;
+    }
+
+    @Override
+    public Worker bulkWorker() {
+        return bulkWorker;
+    }
+
+    @Override
+    public Worker proofWorker() {
+        return proofWorker;
+    }
+
+    @Override
+    public Worker serviceWorker() {
+        return serviceWorker;
+    }
+
+    @Override
+    public ServiceLog serviceLog() {
+        return cluster.serviceLog();
+    }
+
+    @Override
+    public Program load(byte[] jar, int spread) throws InvalidApplication {
+        Program right = Programs.load(jar, spread);
+        Program wrong = wrongJar == null ? right : Programs.load(wrongJar, spread);
+        return wrong.name().equals(right.name()) ? wrong : right;
+    }
+}
