@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 
@@ -27,12 +28,16 @@ record DataFile(String name, FileChannel channel, Check afterSync) implements Di
 
     @Override
     public void read(long position, byte[] into, int offset, int length) throws IOException {
-        for (int done = 0; done < length; ) {
-            int count = channel.read(step(into, offset + done, length - done), position + done);
-            if (count < 0) {
-                throw new EOFException(name + " ends before byte " + (position + length));
+        try {
+            for (int done = 0; done < length; ) {
+                int count = channel.read(step(into, offset + done, length - done), position + done);
+                if (count < 0) {
+                    throw new EOFException(name + " ends before byte " + (position + length));
+                }
+                done += count;
             }
-            done += count;
+        } finally {
+            Reference.reachabilityFence(this);
         }
     }
 
@@ -57,6 +62,11 @@ record DataFile(String name, FileChannel channel, Check afterSync) implements Di
     public void sync() throws IOException {
         channel.force(false);
         afterSync.run();
+    }
+
+    @Override
+    public void closeWhenUnreachable() throws IOException {
+        DeletedFiles.add(this);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.stillframe.server;
 
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
+import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.server.logging.LineLoggerProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,7 +19,13 @@ final class Halt {
     private Halt() {}
 
     static void because(Throwable failure) {
-        boolean disk = failure instanceof IOException || failure instanceof UncheckedIOException;
+        if (failure instanceof DamagedPage page && page.prepareRepair()) {
+            LOG.error("restarting, to repair its state from a peer's: {}", page.getMessage());
+            Restart.now();
+        }
+        boolean disk = failure instanceof DamagedPage
+                || failure instanceof IOException
+                || failure instanceof UncheckedIOException;
         try {
             LOG.error("stopping: {}{}", disk ? "the disk failed: " : "", ClusterException.reason(failure), failure);
         } finally {

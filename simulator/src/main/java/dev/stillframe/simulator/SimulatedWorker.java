@@ -1,6 +1,8 @@
 package dev.stillframe.simulator;
 
+import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.base.thread.Owner;
+import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -34,7 +36,7 @@ final class SimulatedWorker implements Worker {
     @Override
     public <T> void submit(Job<T> job, Consumer<T> done) {
         jobs.add(() -> {
-            T result = Owner.asAnother(job::run);
+            T result = Owner.asAnother(() -> DiskWaits.allowed(job::run));
             return () -> done.accept(result);
         });
         if (jobs.size() == 1) {
@@ -53,6 +55,14 @@ final class SimulatedWorker implements Worker {
             process.post(_ -> done.run());
         } catch (IOException e) {
             machine.diskFailed(e);
+            return;
+        } catch (DamagedPage page) {
+            if (!page.prepareRepair()) {
+                throw page;
+            }
+            machine.note("meets a damaged page");
+            machine.kill();
+            machine.start();
             return;
         }
         if (!jobs.isEmpty()) {

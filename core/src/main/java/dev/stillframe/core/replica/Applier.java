@@ -1,8 +1,6 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Memory;
-import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -31,6 +29,7 @@ import dev.stillframe.core.updates.block.History;
 import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.block.Recorded;
 import java.util.Arrays;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,11 +41,6 @@ final class Applier {
     /** The most of one turn that goes to taking blocks from the log. */
     private static final long TURN_MICROS = 15_000;
 
-    /** A block that writes this much is taken for part of a bulk load, which a checkpoint should outwait. */
-    private static final long BULK_BYTES = 64 << 10;
-
-    private static final long BULK_PAUSE_MICROS = 3_000_000;
-
     /** A state that takes more of the heap than this leaves no room for a peer's beside it. */
     private static final int KEPT_STATE_PERCENT = 30;
 
@@ -54,6 +48,12 @@ final class Applier {
 
     /** A new leader that has a majority without its laggard has committed well within this time. */
     private static final long UNCOMMITTED_MICROS = 2_000_000;
+
+    private enum Inspection {
+        NONE,
+        DUE,
+        RUNNING
+    }
 
     private final Node node;
     private final Ledger ledger;
@@ -65,14 +65,17 @@ final class Applier {
     private final Raft raft;
     private final LateApplier late;
     private final Upkeep upkeep;
+    private final CheckpointSchedule schedule;
     private final Runnable rebuilt;
     private byte @Nullable [] deployment;
     private long deploymentHeight = -1;
     private boolean replayPutOff;
     private long loggedBytes;
+    private long repairs;
 
     private @Nullable PinnedState saving;
-    private long bulkUntil;
+    private PageUpkeep pages;
+    private Inspection inspection = Inspection.NONE;
 
     /** The least height of a state from which the log of {@link #neededTerm}'s leader goes on. Another's may reach further back. */
     private long neededHeight;
@@ -84,6 +87,7 @@ final class Applier {
 
     private boolean installing;
     private boolean diverged;
+    private boolean repairing;
     private boolean emptied;
 
     /** The log has lost entries that every state in memory rested on, so the disk's must be read again. */
@@ -109,9 +113,11 @@ final class Applier {
         this.checkpoints = checkpoints;
         this.raft = raft;
         this.upkeep = new Upkeep(node, ledger, jobs);
+        this.pages = new PageUpkeep(node, ledger, checkpoints, this::repair);
+        this.schedule = new CheckpointSchedule(node, checkpoints);
         this.late = new LateApplier(node, ledger, jobs);
         this.rebuilt = rebuilt;
-        this.transfer = new Transfer(node.settings(), node.host(), new Transfer.Events() {
+        this.transfer = new Transfer(node.settings(), node.host(), checkpoints, new Transfer.Events() {
             @Override
             public void send(int replica, Encoder message) {
                 node.outbox().send(node.sibling(replica), Tag.TRANSFER, message);
@@ -119,7 +125,8 @@ final class Applier {
 
             @Override
             public @Nullable PinnedState offer() {
-                return mayServe() && ledger.certified().isSound() ? ledger.pin(ledger.certified()) : null;
+                AppliedBlock block = soundBlock();
+                return block == null ? null : ledger.pin(block);
             }
 
             @Override
@@ -127,12 +134,18 @@ final class Applier {
                 install(checkpoint);
             }
         });
+        if (checkpoints.wasFoundDamaged()) {
+            repair();
+            leastHeight = lowestAhead();
+            empty();
+        }
     }
 
     /** The height that a checkpoint holds, or height 0 if there is none. */
-    static AppliedBlock blockOf(@Nullable Checkpoint checkpoint) {
+    static AppliedBlock blockOf(@Nullable Checkpoint checkpoint, Checkpoints checkpoints) {
         if (checkpoint == null) {
-            return AppliedBlock.base(Header.origin(Snapshot.EMPTY), Snapshot.EMPTY);
+            return AppliedBlock.base(
+                    Header.origin(Snapshot.EMPTY), checkpoints.cache().emptyState());
         }
         return AppliedBlock.of(checkpoint);
     }
@@ -155,6 +168,11 @@ final class Applier {
 
     boolean hasDiverged() {
         return diverged;
+    }
+
+    /** Whether that is for a damaged page. */
+    boolean isRepairing() {
+        return repairing;
     }
 
     /** Whether the ledger holds a certified state that may be served. */
@@ -188,12 +206,42 @@ final class Applier {
     /** Stops trusting this replica's state, and gets another from its peers. The log, term and vote stay. */
     void diverge() {
         if (!diverged) {
-            diverged = true;
+            distrust();
             node.counters().increment(Counter.REBUILDS);
             LOG.error(
                     "this replica's digest differs from its group's after height {}: it stops serving, and rebuilds",
                     ledger.certified().height());
         }
+    }
+
+    /** The same, for a state of which a page is damaged on the disk. */
+    private void repair() {
+        if (!diverged) {
+            distrust();
+            repairing = true;
+            repairs++;
+            LOG.error(
+                    "a page of this replica's state is damaged: it serves nothing until it has copied that from a peer");
+        }
+    }
+
+    private void distrust() {
+        diverged = true;
+        inspection = Inspection.DUE;
+    }
+
+    void addGauges(Map<String, Long> gauges) {
+        gauges.put("page_cache_bytes", stateHeapBytes());
+        gauges.put("page_file_bytes", checkpoints.pages().diskBytes());
+        gauges.put("live_page_bytes", checkpoints.pages().liveBytes());
+        gauges.put("page_loads", checkpoints.cache().loads());
+        gauges.put("page_misses", checkpoints.cache().misses());
+        gauges.put("page_repairs", repairs);
+    }
+
+    private long stateHeapBytes() {
+        Snapshot newest = ledger.newestState();
+        return newest.hasPagesOnDisk() ? checkpoints.cache().heapBytes() : newest.bytes();
     }
 
     /** Appends the log's new entries to the ledger, as many as fit in a turn. */
@@ -212,6 +260,7 @@ final class Applier {
                 !isRebuilding()
                         && !replayPutOff
                         && !late.isFull()
+                        && !checkpoints.cache().isSaveBehind()
                         && ledger.tip().height() < raft.lastIndex()
                         && ledger.tip().height() + 1 >= raft.firstIndex();
                 taken++) {
@@ -267,10 +316,6 @@ final class Applier {
             recorded.installs().forEach(catalogs::placement);
         }
         loggedBytes += 100 + HeapBytes.of(payloadBytes);
-
-        if (block.changes().bytes() >= BULK_BYTES) {
-            bulkUntil = node.now() + BULK_PAUSE_MICROS;
-        }
     }
 
     /** Starts to load the code too, since nothing else would until a call came. */
@@ -295,6 +340,9 @@ final class Applier {
     void turn() {
         late.turn();
         upkeep.turn();
+        if (!installing) {
+            pages.turn(hasState());
+        }
         if (raft.leader() >= 0 && raft.leader() != lastLeader) {
             deposed = lastLeader;
             deposedUntil = node.now() + DEPOSED_MICROS;
@@ -309,19 +357,11 @@ final class Applier {
         if (reloadDue) {
             reload();
         } else if (!installing && (diverged || neededHeight > ledger.certified().height())) {
-            transfer.fetch(lowestUseful(), peerToAskLast());
-            makeRoom();
+            fetch();
         } else if (transfer.isFetching()) {
             transfer.cancel();
-        } else if (!installing && isCheckpointDue()) {
-            AppliedBlock block = ledger.certified();
-            loggedBytes = 0;
-            saving = ledger.pin(block);
-            commandLog.saving(block.header());
-            checkpoints.save(block.checkpoint(), node.settings().isSoleVoter(), () -> {
-                saving = null;
-                raft.compact(block.height());
-            });
+        } else if (!installing) {
+            saveIfDue();
         }
         countMemory();
         node.timers().wakeIn(transfer.turn());
@@ -347,7 +387,7 @@ final class Applier {
 
     /** Until a checkpoint is saved, it keeps what has been overwritten since, and the log cannot drop what it covers. */
     private void countMemory() {
-        long stateBytes = ledger.newestState().bytes();
+        long stateBytes = stateHeapBytes();
         node.memory().stateTakes(stateBytes + receipts().bytes());
         node.memory().recentTakes(ledger.retainedBytes() + Math.max(loggedBytes, raft.logBytes()) + history.bytes());
         node.memory().holds(Memory.Holder.CHECKPOINT, saving == null ? 0 : loggedBytes + saving.bytes());
@@ -372,7 +412,8 @@ final class Applier {
 
     private void empty() {
         emptied = true;
-        ledger.reset(blockOf(null));
+        ledger.reset(blockOf(null, checkpoints));
+        checkpoints.cache().follow(ledger.newestState());
         deploymentHeight = -1;
     }
 
@@ -384,7 +425,7 @@ final class Applier {
         transfer.cancel();
         installing = true;
         checkpoints.reload(saved -> {
-            AppliedBlock block = blockOf(saved.orElse(null));
+            AppliedBlock block = blockOf(saved.orElse(null), checkpoints);
             if (block.height() + 1 >= raft.firstIndex()) {
                 startFrom(block);
             } else {
@@ -395,18 +436,44 @@ final class Applier {
         });
     }
 
-    private boolean isCheckpointDue() {
-        Settings settings = node.settings();
-        // A bulk load may fill all the room that the log has beside the largest state.
-        long threshold = settings.checkpointDistanceBytes(
-                node.now() < bulkUntil
-                        ? settings.heapShareBytes(Limit.STATE_HEAP_PERCENT)
-                        : ledger.newestState().bytes());
-        return (loggedBytes >= threshold || commandLog.wantsCheckpoint())
-                && !checkpoints.isSaving()
-                && mayServe()
-                && ledger.certified().height() >= raft.firstIndex()
-                && ledger.certified().isSound();
+    private void saveIfDue() {
+        if (checkpoints.isSaving() || !(schedule.isDue(loggedBytes) || commandLog.wantsCheckpoint())) {
+            return;
+        }
+        AppliedBlock block = soundBlock();
+        if (block != null && block.height() >= Math.max(raft.firstIndex(), checkpoints.savedHeight())) {
+            loggedBytes = 0;
+            saving = ledger.pin(block);
+            commandLog.saving(block.header());
+            schedule.began();
+            checkpoints.save(block.checkpoint(), node.settings().isSoleVoter(), () -> {
+                saving = null;
+                schedule.ended();
+                raft.compact(block.height());
+            });
+        }
+    }
+
+    /** The newest certified height whose state is at hand, if that may be saved and given to peers. */
+    private @Nullable AppliedBlock soundBlock() {
+        if (!mayServe()) {
+            return null;
+        }
+        var _ = ledger.certified().state();
+        AppliedBlock block = ledger.certified().hasState() ? ledger.certified() : ledger.certifiedWithState();
+        return block != null && block.isSound() ? block : null;
+    }
+
+    /** A replica that does not trust its state checks its pages first, so that it copies those that are damaged as well. */
+    private void fetch() {
+        if (inspection == Inspection.DUE && !checkpoints.isSaving()) {
+            inspection = Inspection.RUNNING;
+            transfer.cancel();
+            checkpoints.inspect(() -> inspection = Inspection.NONE);
+        } else if (inspection == Inspection.NONE) {
+            transfer.fetch(lowestUseful(), peerToAskLast());
+            makeRoom();
+        }
     }
 
     private long lowestUseful() {
@@ -420,6 +487,7 @@ final class Applier {
     private void startFrom(AppliedBlock block) {
         ledger.reset(block);
         history.reset(block.height());
+        pages = new PageUpkeep(node, ledger, checkpoints, this::repair);
         installing = false;
         emptied = false;
         reloadDue = false;
@@ -433,13 +501,16 @@ final class Applier {
         if (installing || checkpoint.height() < lowestUseful()) {
             return;
         }
-        AppliedBlock block = blockOf(checkpoint);
+        LogPosition position = positionOf(AppliedBlock.of(checkpoint));
         installing = true;
 
-        checkpoints.save(checkpoint, () -> {
-            raft.restore(positionOf(block));
+        checkpoints.install(checkpoint, opened -> {
+            AppliedBlock block = AppliedBlock.of(opened);
+            raft.restore(position);
             startFrom(block);
             diverged = false;
+            repairing = false;
+            inspection = Inspection.NONE;
             node.counters().increment(Counter.STATE_TRANSFERS);
             LOG.info("took the state of height {} from a peer", block.height());
         });

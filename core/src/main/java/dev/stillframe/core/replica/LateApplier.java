@@ -2,6 +2,7 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.work.Guard;
 import dev.stillframe.core.group.work.ServiceJobs;
@@ -24,11 +25,18 @@ final class LateApplier {
 
     private static final long MOST_HEIGHTS = 4 * DUE_HEIGHTS;
 
+    private static final long BYTES_PER_LOADER = 4 << 10;
+    private static final int MOST_LOADERS = 8;
+
+    /** Rows that follow each other often share their pages, so one loader takes so many at a time. */
+    private static final int NEIGHBOURS = 8;
+
     private final Node node;
     private final Ledger ledger;
     private final ServiceJobs jobs;
     private final long mostBytes;
     private boolean running;
+    private int loading;
     private long currentAt;
 
     LateApplier(Node node, Ledger ledger, ServiceJobs jobs) {
@@ -49,6 +57,8 @@ final class LateApplier {
         } else if (!running
                 && (ledger.unappliedBytes() >= DUE_BYTES
                         || ledger.unappliedHeights() >= DUE_HEIGHTS
+                        || ledger.tip().isDeferred()
+                        || ledger.certified().isDeferred()
                         || node.now() - currentAt >= DUE_MICROS)) {
             start(ledger.tip());
         }
@@ -56,9 +66,40 @@ final class LateApplier {
 
     private void start(AppliedBlock block) {
         AppliedBlock.Application application = block.application();
-        boolean roomy = BlockRun.isRoomy(node.settings(), application.base());
         running = true;
         currentAt = node.now();
+        if (!application.base().hasPagesOnDisk()) {
+            apply(block, application);
+            return;
+        }
+        // One thread would wait for each page in turn, and keep the service worker from reproducing meanwhile.
+        int loaders = Math.clamp(ledger.unappliedBytes() / BYTES_PER_LOADER, 1, MOST_LOADERS);
+        loading = loaders;
+        for (int i = 0; i < loaders; i++) {
+            int first = i;
+            node.host().pageWorker().submit(() -> load(application, first, loaders), _ -> {
+                if (--loading == 0) {
+                    apply(block, application);
+                }
+            });
+        }
+    }
+
+    /** Loads the pages for one in every {@code stride} of the rows. Returns how many rows there are. */
+    private static int load(AppliedBlock.Application application, int first, int stride) {
+        int count = 0;
+        for (Changes changes : application.changes()) {
+            for (Changes.Cursor row = changes.cursor(); row.next(); count++) {
+                if (count / NEIGHBOURS % stride == first) {
+                    application.base().loadPathTo(row.key());
+                }
+            }
+        }
+        return count;
+    }
+
+    private void apply(AppliedBlock block, AppliedBlock.Application application) {
+        boolean roomy = BlockRun.isRoomy(node.settings(), application.base());
         jobs.submit(new ServiceJobs.Job<AppliedBlock.Outcome>() {
             @Override
             public AppliedBlock.Outcome run(Guard guard) {

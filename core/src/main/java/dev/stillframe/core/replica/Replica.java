@@ -10,7 +10,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
-import dev.stillframe.core.group.checkpoint.Checkpoints;
+import dev.stillframe.core.group.checkpoint.StateFiles;
 import dev.stillframe.core.group.consensus.LogPosition;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -78,14 +78,14 @@ public final class Replica {
 
     /** The same, for a group that begins with some state. */
     public static void format(Disk disk, Checkpoint first) throws IOException {
-        Raft.format(disk, Applier.positionOf(Applier.blockOf(first)));
-        Checkpoints.seed(disk, first);
+        Raft.format(disk, Applier.positionOf(AppliedBlock.of(first)));
+        StateFiles.seed(disk, first);
     }
 
     /** Whether a start would go on from a log or a checkpoint of release 0.1.0. It changes nothing. */
     public static boolean holdsFirstFormat(Disk disk) throws IOException {
         return Log.lastPayloads(disk).stream().anyMatch(Block::isOfFormatOne)
-                || Checkpoints.lastHeader(disk)
+                || StateFiles.lastHeader(disk)
                         .map(bytes -> Header.read(new Decoder(bytes)))
                         .filter(header -> header.format() == 1 && header.height() > 0)
                         .isPresent();

@@ -11,6 +11,7 @@ import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.legacy.Conversion;
 import dev.stillframe.core.reads.read.Inquiries;
@@ -61,8 +62,8 @@ final class Replication implements Raft.Events {
     private boolean abstaining;
 
     Replication(Node node, ServiceJobs jobs, Leaders leaders, Horizon horizon, Frames frames) throws IOException {
-        Checkpoints checkpoints = new Checkpoints(node.host());
-        AppliedBlock base = Applier.blockOf(checkpoints.recover());
+        Checkpoints checkpoints = new Checkpoints(node.settings(), node.host(), StateKeys.RESIDENT);
+        AppliedBlock base = Applier.blockOf(checkpoints.recover(), checkpoints);
         this.node = node;
         this.jobs = jobs;
         this.early = new EarlyCommands(node.memory());

@@ -41,6 +41,7 @@ final class VoterStatuses {
         gauges.put("feed_subscribers", (long) voter.feedServer.subscribers());
         gauges.put("waiting_fetches", (long) voter.rowServer.count());
         gauges.put("change_log_bytes", voter.exportServer.logBytes());
+        replication.applier.addGauges(gauges);
         gauges.put("state_bytes", ledger.newestState().bytes());
         gauges.put("snapshots", ledger.tip().height() - ledger.oldest().height() + 1);
         gauges.put("unapplied_bytes", ledger.unappliedBytes());
@@ -70,7 +71,9 @@ final class VoterStatuses {
             warnings.add(
                     "its state in memory does not match its hashes, and it has no peer to rebuild from: restart it");
         }
-        if (replication.applier.hasDiverged()) {
+        if (replication.applier.isRepairing()) {
+            warnings.add("a page on its disk is damaged, so it serves nothing until it has copied that from a peer");
+        } else if (replication.applier.hasDiverged()) {
             warnings.add("its digest differed from its group's certificate, so it serves nothing until it has rebuilt");
         } else if (replication.applier.transfer().isFetching()) {
             warnings.add("it is taking its group's state from a peer");

@@ -7,6 +7,7 @@ import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -34,7 +35,7 @@ public final class Adoption {
             throws IOException {
         boolean hasData = replica.hasGroup() && !replica.footing().empty();
         if (hasData) {
-            while (!replica.replay()) {
+            while (!DiskWaits.allowed(replica::replay)) {
                 runEvents.run();
             }
             requireOwn(folder, data, replica);
@@ -67,9 +68,9 @@ public final class Adoption {
     }
 
     static boolean hasRows(Shard shard, Rows state) {
-        return shard.service().tables().stream()
+        return DiskWaits.allowed(() -> shard.service().tables().stream()
                 .anyMatch(table ->
-                        !StateKeys.ofTable(state, shard.prefixOf(table), 1).isEmpty());
+                        !StateKeys.ofTable(state, shard.prefixOf(table), 1).isEmpty()));
     }
 
     private static void requireEveryNeighbourListed(NodeFolder folder) throws IOException {

@@ -6,6 +6,7 @@ import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Preparation;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -41,6 +42,11 @@ final class Inspection implements Host, Worker {
     }
 
     static Preparation of(NodeFolder folder, DataFolder old, Disk fresh, Settings settings) throws IOException {
+        return DiskWaits.allowed(() -> inspect(folder, old, fresh, settings));
+    }
+
+    private static Preparation inspect(NodeFolder folder, DataFolder old, Disk fresh, Settings settings)
+            throws IOException {
         var host = new Inspection(fresh);
         Replica replica = Replica.start(settings, host);
         if (replica.footing().empty()) {

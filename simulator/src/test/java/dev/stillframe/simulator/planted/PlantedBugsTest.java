@@ -202,7 +202,7 @@ class PlantedBugsTest {
                     "group/consensus/Leadership.java",
                     "&& !suffices(alive())",
                     "&& followers.stream().noneMatch(Progress::isAlive) && !suffices(alive())"),
-            new PlantedBug("A checkpoint is not synced", "group/checkpoint/CheckpointFile.java", "file.sync();", ""),
+            new PlantedBug("A checkpoint is not synced", "group/checkpoint/StateFiles.java", "file.sync();", ""),
             new PlantedBug(
                     "A height is certified before it is committed",
                     "group/certify/Certifier.java",

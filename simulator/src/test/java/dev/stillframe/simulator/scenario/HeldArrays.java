@@ -1,5 +1,6 @@
 package dev.stillframe.simulator.scenario;
 
+import dev.stillframe.core.runtime.host.DiskFile;
 import dev.stillframe.simulator.Machine;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -63,7 +64,7 @@ final class HeldArrays {
     }
 
     private void meet(Object object) {
-        if (object != null && seen.add(object)) {
+        if (object != null && !(object instanceof DiskFile) && seen.add(object)) {
             open.add(object);
         }
     }

@@ -16,6 +16,7 @@ public enum Limit {
     SNAPSHOT_HEAP_PERCENT(10, "the share of the heap for old snapshots"),
     LOG_HEAP_PERCENT(4, "the share of the heap for the recent blocks that the log command can show"),
     STATE_HEAP_PERCENT(50, "the share of the heap for state, past which updates that grow it are refused"),
+    PAGE_CACHE_KIB(1 << 30, "the most heap for the rows that a replica keeps in memory, if less than their share"),
     VALUE_BYTES(2 << 20, "the argument or result of one call, or one stored row"),
     IDEMPOTENCY_MS(600_000, "how long an idempotency key is kept"),
     IDEMPOTENCY_HEAP_PERCENT(30, "the share of the heap for idempotency keys"),
@@ -38,7 +39,7 @@ public enum Limit {
     CROWDED_BLOCK_INTERVAL_MS(
             20, "the least time between blocks while there is a crowd that does not wait for its answers"),
 
-    CHECKPOINT_BYTES(32 << 20, "the least that is logged or changed between checkpoints");
+    CHECKPOINT_BYTES(32 << 20, "what is logged between checkpoints, and so replayed at a start");
 
     private final long defaultValue;
     private final String meaning;

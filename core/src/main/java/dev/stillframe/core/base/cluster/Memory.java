@@ -123,7 +123,7 @@ public final class Memory {
         long recent = Stream.of(Limit.SNAPSHOT_HEAP_PERCENT, Limit.LOG_HEAP_PERCENT)
                 .mapToLong(settings::heapShareBytes)
                 .sum();
-        long log = settings.checkpointDistanceBytes(settings.heapShareBytes(Limit.STATE_HEAP_PERCENT))
+        long log = settings.checkpointDistanceBytes()
                 + (Settings.LOG_TAIL_UNITS + Settings.UNCOMMITTED_UNITS) * settings.logUnitBytes();
         return recent + log;
     }

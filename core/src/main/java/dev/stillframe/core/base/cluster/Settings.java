@@ -160,9 +160,21 @@ public final class Settings {
         return Math.clamp(Math.min(heapBytes / 256, limits.get(Limit.CHECKPOINT_BYTES) / 8), 256, 1 << 20);
     }
 
-    /** What is logged between checkpoints. Replaying it should cost little beside loading one. Siblings are staggered. */
-    public long checkpointDistanceBytes(long stateBytes) {
-        long least = Math.max(limits.get(Limit.CHECKPOINT_BYTES), stateBytes / 8);
+    /** What is logged between checkpoints, at any size of the state. Siblings are staggered. */
+    public long checkpointDistanceBytes() {
+        long least = limits.get(Limit.CHECKPOINT_BYTES);
         return least + least * replica() / topology.replicas();
+    }
+
+    /** Whether a replica may have part of its state only on disk. */
+    public boolean evictsPages() {
+        return limits.get(Limit.PAGE_CACHE_KIB) < Limit.PAGE_CACHE_KIB.defaultValue();
+    }
+
+    /** The heap for the part of its state that a replica keeps in memory. */
+    public long pageCacheBytes() {
+        return evictsPages()
+                ? Math.min(limits.get(Limit.PAGE_CACHE_KIB) << 10, heapShareBytes(Limit.STATE_HEAP_PERCENT))
+                : Long.MAX_VALUE;
     }
 }

@@ -1,107 +1,136 @@
 package dev.stillframe.core.group.checkpoint;
 
-import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.thread.DiskWaits;
+import dev.stillframe.core.group.state.Chunks;
+import dev.stillframe.core.group.state.DamagedPage;
+import dev.stillframe.core.group.state.KeyRange;
+import dev.stillframe.core.group.state.PageCache;
+import dev.stillframe.core.group.state.PageFiles;
+import dev.stillframe.core.group.state.PageWriter;
+import dev.stillframe.core.group.state.ResidentKeys;
+import dev.stillframe.core.group.state.Scrub;
+import dev.stillframe.core.group.state.SharedPast;
+import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.host.Disk;
-import dev.stillframe.core.runtime.host.DiskFile;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The checkpoint on a replica's disk. Files are numbered in the order of their saving, not by height, because a replica
- * that rebuilds its state may go back. The replica's thread calls this, and the bulk worker does the work.
- */
+/** A running replica's {@link StateFiles}. The replica's thread calls this, and the bulk worker does the work. */
 public final class Checkpoints {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
-    private static final String PREFIX = "checkpoint-";
-    private static final String UNFINISHED = PREFIX + "unfinished";
-    private static final Pattern FINISHED = Pattern.compile(PREFIX + "[0-9]{12}");
 
-    private record Save(CheckpointFile.Writer writer, Runnable durable) {}
+    /** An empty file, which tells a start that a page was found damaged. */
+    private static final String REPAIR_NOTE = "repair-due";
 
+    /** A state this small loads in half a second, which costs less than starting with a cold cache. */
+    private static final long LOADED_AT_ONCE_BYTES = 64 << 20;
+
+    /** With more damaged ranges than this, a replica copies its whole state. */
+    private static final int MOST_DAMAGED_RANGES = 100;
+
+    private record Save(Checkpoint checkpoint, boolean scrub, Runnable durable) {}
+
+    private final Settings settings;
     private final Disk disk;
     private final Worker worker;
+    private final PageCache cache;
+    private final StateFiles files;
 
     /** The first is running. A replica starts no periodic save while {@link #isSaving}, so few wait. */
     private final ArrayDeque<Save> saves = new ArrayDeque<>();
 
-    public Checkpoints(Host host) {
+    /** The last one that was saved, with none of its state in memory. */
+    private @Nullable Checkpoint last;
+
+    private SharedPast sound = SharedPast.NONE;
+    private boolean foundDamaged;
+
+    public Checkpoints(Settings settings, Host host, ResidentKeys resident) {
+        this.settings = settings;
         disk = host.disk();
         worker = host.bulkWorker();
+        cache = new PageCache(settings::pageCacheBytes, resident, this::noteDamage);
+        files = new StateFiles(disk, cache, Math.max(1, settings.limits().get(Limit.CHECKPOINT_BYTES) / 8));
     }
 
-    /** Gives a new replica's disk its first checkpoint. Blocks. */
-    public static void seed(Disk disk, Checkpoint checkpoint) throws IOException {
-        try (DiskFile file = disk.open(nameOf(1))) {
-            CheckpointFile.write(checkpoint, file);
-        }
-        disk.syncFolder();
+    public PageCache cache() {
+        return cache;
     }
 
-    /** The header of the last one's block, unless there is none or it is damaged. It changes nothing. */
-    public static Optional<byte[]> lastHeader(Disk disk) throws IOException {
-        List<String> names = finishedFiles(disk);
-        if (names.isEmpty()) {
-            return Optional.empty();
-        }
-        try (DiskFile file = disk.open(names.getLast())) {
-            return Optional.of(CheckpointFile.readHeader(file));
-        } catch (MalformedException _) {
-            return Optional.empty();
-        }
+    /** Only what any thread may call of them is for the replica. */
+    public PageFiles pages() {
+        return files.pages;
     }
 
-    /** The last checkpoint that was saved and is intact, with its root hash verified. Blocks, and deletes older ones. A damaged one stays until another is saved. */
+    /**
+     * The last checkpoint that was saved. Blocks, for about as long at any size. If {@link #wasFoundDamaged}, its state has only
+     * its hash.
+     */
     public @Nullable Checkpoint recover() throws IOException {
-        for (String name : finishedFiles(disk).reversed()) {
-            try (DiskFile file = disk.open(name)) {
-                Checkpoint checkpoint = CheckpointFile.read(file);
-                deleteBefore(name);
-                return checkpoint;
-            } catch (MalformedException e) {
-                LOG.warn("Passing over {}, which is damaged: {}", name, e.getMessage());
+        Checkpoint saved = files.open();
+        setLast(saved);
+        foundDamaged = saved != null && hasPeers() && disk.list().contains(REPAIR_NOTE);
+        if (foundDamaged) {
+            return saved;
+        }
+        forgetDamage();
+        try {
+            return saved == null ? null : DiskWaits.allowed(() -> load(saved));
+        } catch (DamagedPage e) {
+            LOG.warn("The checkpoint is damaged: {}", e.getMessage());
+            foundDamaged = hasPeers();
+            if (!foundDamaged) {
+                files.pages.forget();
+                setLast(null);
             }
+            return last;
         }
-        disk.delete(UNFINISHED);
-        return null;
     }
 
-    /** Reads the last one that was saved again, on the worker, or finds it missing or damaged. No save may be under way. */
+    /** Whether the replica must repair the state that it recovered from a peer's, before it uses any of it. */
+    public boolean wasFoundDamaged() {
+        return foundDamaged;
+    }
+
+    /** Opens the last one that was saved again, on the worker. No save may be under way. */
     public void reload(Consumer<Optional<Checkpoint>> done) {
-        worker.submit(this::readLast, done);
+        Optional<Checkpoint> saved = Optional.ofNullable(last);
+        worker.submit(() -> saved.map(this::load), done);
     }
 
-    private Optional<Checkpoint> readLast() throws IOException {
-        List<String> names = finishedFiles(disk);
-        if (names.isEmpty()) {
-            return Optional.empty();
-        }
-        try (DiskFile file = disk.open(names.getLast())) {
-            return Optional.of(CheckpointFile.read(file));
-        } catch (MalformedException e) {
-            LOG.warn("{} is damaged: {}", names.getLast(), e.getMessage());
-            return Optional.empty();
-        }
+    /** Saves a state that came from a peer, and opens it for the replica to go on from. */
+    public void install(Checkpoint copied, Consumer<Checkpoint> opened) {
+        save(
+                copied,
+                false,
+                () -> worker.submit(
+                        () -> {
+                            forgetDamage();
+                            return load(copied);
+                        },
+                        opened));
     }
 
-    /** Saves run in order, and the last one wins whatever its height. */
-    public void save(Checkpoint checkpoint, Runnable durable) {
-        save(checkpoint, false, durable);
-    }
-
-    /** @param scrub whether to hash the state again as it is written, for a replica whose last checkpoint is the only one */
+    /**
+     * Saves run in order, and the last one wins whatever its height.
+     *
+     * @param scrub whether to hash each page again as it is written, for a replica that has no peer to repair it from
+     */
     public void save(Checkpoint checkpoint, boolean scrub, Runnable durable) {
-        saves.add(new Save(new CheckpointFile.Writer(checkpoint, scrub), durable));
+        saves.add(new Save(checkpoint, scrub, durable));
         if (saves.size() == 1) {
-            run(saves.element());
+            begin(saves.element());
         }
     }
 
@@ -109,53 +138,93 @@ public final class Checkpoints {
         return !saves.isEmpty();
     }
 
-    private void run(Save save) {
-        worker.submit(() -> saveSlice(save.writer()), finished -> {
-            if (!finished) {
-                run(save);
-                return;
-            }
-            saves.remove();
-            Save next = saves.peek();
-            save.durable().run();
-            if (next != null) {
-                run(next);
-            }
-        });
+    /** The height of the last one that was saved, or -1. */
+    public long savedHeight() {
+        return last == null ? -1 : last.height();
     }
 
-    private boolean saveSlice(CheckpointFile.Writer writer) throws IOException {
-        try (DiskFile file = disk.open(UNFINISHED)) {
-            writer.writeSlice(file);
+    /** Checks every page of the last one, so that the next copy from a peer replaces those that are damaged. No save may be under way. */
+    public void inspect(Runnable done) {
+        inspect(savedTree(), 0, new ArrayList<>(), done);
+    }
+
+    /** What a peer need not send. */
+    SharedPast sound() {
+        return sound;
+    }
+
+    Snapshot savedTree() {
+        return last == null ? Snapshot.EMPTY : last.state();
+    }
+
+    private void inspect(Snapshot tree, int chunk, List<KeyRange> lost, Runnable done) {
+        if (chunk < Chunks.count(tree) && lost.size() <= MOST_DAMAGED_RANGES) {
+            worker.submit(() -> Scrub.of(tree, chunk).lost(), more -> {
+                lost.addAll(more);
+                inspect(tree, chunk + 1, lost, done);
+            });
+            return;
         }
-        if (!writer.isDone()) {
+        sound = lost.size() > MOST_DAMAGED_RANGES ? SharedPast.NONE : new SharedPast(savedHeight(), lost);
+        done.run();
+    }
+
+    private Checkpoint load(Checkpoint saved) {
+        Snapshot state = files.pages.savedState();
+        if (cache.hasRoomForAllOf(state) && (state.bytes() <= LOADED_AT_ONCE_BYTES || !settings.evictsPages())) {
+            var _ = cache.warm(state, KeyRange.ALL.from(), Long.MAX_VALUE);
+        }
+        return new Checkpoint(saved.height(), saved.header(), state);
+    }
+
+    private void setLast(@Nullable Checkpoint saved) {
+        last = saved;
+        sound = new SharedPast(savedHeight(), List.of());
+    }
+
+    private void begin(Save save) {
+        worker.submit(() -> files.beginSave(save.checkpoint(), save.scrub()), writer -> goOn(save, writer));
+    }
+
+    private void goOn(Save save, PageWriter writer) {
+        Checkpoint checkpoint = save.checkpoint();
+        worker.<Optional<Snapshot>>submit(
+                () -> files.saveSlice(checkpoint, writer) ? Optional.of(files.pages.savedTree()) : Optional.empty(),
+                tree -> tree.ifPresentOrElse(
+                        saved -> finish(new Checkpoint(checkpoint.height(), checkpoint.header(), saved)),
+                        () -> goOn(save, writer)));
+    }
+
+    private void finish(Checkpoint saved) {
+        setLast(saved);
+        Save finished = saves.remove();
+        Save next = saves.peek();
+        finished.durable().run();
+        if (next != null) {
+            begin(next);
+        }
+    }
+
+    private boolean hasPeers() {
+        return !settings.isSoleVoter();
+    }
+
+    /** Runs on the thread that met the damage. The note need not be durable: without it, the page is only met again. */
+    private boolean noteDamage() {
+        try {
+            if (hasPeers()) {
+                disk.open(REPAIR_NOTE).close();
+            }
+            return hasPeers();
+        } catch (IOException _) {
             return false;
         }
-        List<String> older = finishedFiles(disk);
-        long number = older.isEmpty() ? 1 : Long.parseLong(older.getLast().substring(PREFIX.length())) + 1;
-        String name = nameOf(number);
-        disk.rename(UNFINISHED, name);
-        deleteBefore(name);
-        return true;
     }
 
-    private static String nameOf(long number) {
-        String digits = Long.toString(number);
-        return PREFIX + "0".repeat(12 - digits.length()) + digits;
-    }
-
-    private static List<String> finishedFiles(Disk disk) throws IOException {
-        return disk.list().stream().filter(FINISHED.asMatchPredicate()).toList();
-    }
-
-    private void deleteBefore(String kept) throws IOException {
-        // The kept file's name must be safe before another goes, even if an earlier process did the renaming.
-        disk.syncFolder();
-        for (String name : disk.list()) {
-            if (name.equals(UNFINISHED) || (FINISHED.matcher(name).matches() && name.compareTo(kept) < 0)) {
-                disk.delete(name);
-                disk.syncFolder();
-            }
+    private void forgetDamage() throws IOException {
+        if (disk.list().contains(REPAIR_NOTE)) {
+            disk.delete(REPAIR_NOTE);
+            disk.syncFolder();
         }
     }
 }

@@ -3,6 +3,10 @@ package dev.stillframe.core.group.checkpoint;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.state.ChunkReader;
+import dev.stillframe.core.group.state.DamagedPage;
+import dev.stillframe.core.group.state.PageFiles;
+import dev.stillframe.core.group.state.Snapshot;
+import java.io.IOException;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,8 @@ final class Download {
 
     final int source;
     private final Manifest manifest;
+    private final PageFiles pages;
+    private final Snapshot known;
     private final long startMicros;
     private final Message.@Nullable Chunk[] early = new Message.Chunk[Transfer.WINDOW];
     private int asked;
@@ -36,10 +42,12 @@ final class Download {
     private int arrivals;
 
     // These two belong to the worker.
-    private final ChunkReader reader = new ChunkReader();
+    private @Nullable ChunkReader reader;
     private @Nullable Damaged damage;
 
-    Download(int source, Manifest manifest, long startMicros) {
+    Download(int source, Manifest manifest, PageFiles pages, Snapshot known, long startMicros) {
+        this.pages = pages;
+        this.known = known;
         this.startMicros = startMicros;
         this.source = source;
         this.manifest = manifest;
@@ -97,14 +105,17 @@ final class Download {
     }
 
     /** Runs on the worker, where an exception would stop the replica. */
-    Progress read(Message.Chunk chunk) {
+    Progress read(Message.Chunk chunk) throws IOException {
         if (damage != null) {
             return damage;
+        }
+        if (reader == null) {
+            reader = pages.beginCopy(known, manifest.height());
         }
         try {
             reader.read(new Decoder(chunk.bytes()));
             return chunk.index() == manifest.chunks() - 1 ? new Complete(manifest.verify(reader)) : new More();
-        } catch (MalformedException e) {
+        } catch (MalformedException | DamagedPage e) {
             damage = new Damaged(String.valueOf(e.getMessage()));
             return damage;
         }

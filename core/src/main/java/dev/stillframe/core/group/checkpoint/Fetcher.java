@@ -1,6 +1,8 @@
 package dev.stillframe.core.group.checkpoint;
 
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.group.state.SharedPast;
+import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.host.Host;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ final class Fetcher {
 
     private final Settings settings;
     private final Host host;
+    private final Checkpoints checkpoints;
     private final Transfer.Events events;
 
     /** The peers that this round has yet to ask. */
@@ -39,6 +42,11 @@ final class Fetcher {
     private long atLeastHeight;
     private int avoided;
     private long attempt;
+
+    // What the attempt says that it has, and the state that has it.
+    private SharedPast shared = SharedPast.NONE;
+    private Snapshot known = Snapshot.EMPTY;
+
     private int asked = NOBODY;
     private @Nullable Download download;
     private long patienceMicros;
@@ -49,7 +57,8 @@ final class Fetcher {
     /** When a chunk last came, or was asked for. */
     private long activeMicros;
 
-    Fetcher(Settings settings, Host host, Transfer.Events events) {
+    Fetcher(Settings settings, Host host, Checkpoints checkpoints, Transfer.Events events) {
+        this.checkpoints = checkpoints;
         this.settings = settings;
         this.host = host;
         this.events = events;
@@ -71,6 +80,8 @@ final class Fetcher {
             patienceMicros = MIN_PATIENCE_MICROS;
             round.clear();
             rounds = 0;
+            shared = checkpoints.sound();
+            known = checkpoints.savedTree();
             attempt = host.random().nextLong();
             askNext();
         }
@@ -81,13 +92,14 @@ final class Fetcher {
             send(download.source, new Message.Close(attempt));
         }
         download = null;
+        known = Snapshot.EMPTY;
         fetching = false;
     }
 
     void offered(int replica, Message.Offer offer) {
         boolean current = fetching && offer.attempt() == attempt;
         if (current && download == null && offer.manifest().height() >= atLeastHeight) {
-            download = new Download(replica, offer.manifest(), host.monotonicMicros());
+            download = new Download(replica, offer.manifest(), checkpoints.pages(), known, host.monotonicMicros());
             progress(download);
         } else if (!current || download == null || download.source != replica) {
             send(replica, new Message.Close(offer.attempt()));
@@ -155,7 +167,11 @@ final class Fetcher {
                 from.hashedOne();
                 progress(from);
             }
-            case Download.Damaged(String reason) -> giveUp(from, reason);
+            case Download.Damaged(String reason) -> {
+                // The fault may lie with this replica's own pages.
+                shared = SharedPast.NONE;
+                giveUp(from, reason);
+            }
             case Download.Complete(Checkpoint checkpoint) -> {
                 stop();
                 events.received(checkpoint);
@@ -209,7 +225,7 @@ final class Fetcher {
         dueMicros = host.monotonicMicros() + ASK_MICROS;
         if (!round.isEmpty()) {
             asked = round.remove();
-            send(asked, new Message.Open(attempt, atLeastHeight));
+            send(asked, new Message.Open(attempt, atLeastHeight, shared));
         }
     }
 

@@ -4,12 +4,13 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.state.Chunks;
+import dev.stillframe.core.group.state.SharedPast;
 import dev.stillframe.core.group.state.Snapshot;
 
 /** What the two sides of a transfer say. Each message names the attempt, a random number that the receiver draws. */
 sealed interface Message {
-    /** The receiver asks a peer to pin its newest state. */
-    record Open(long attempt, long atLeastHeight) implements Message {}
+    /** The receiver asks a peer to pin its newest state, and says what it need not send. */
+    record Open(long attempt, long atLeastHeight, SharedPast shared) implements Message {}
 
     /** The peer has pinned this. */
     record Offer(long attempt, Manifest manifest) implements Message {}
@@ -20,9 +21,9 @@ sealed interface Message {
     record Want(long attempt, int index) implements Message {}
 
     record Chunk(long attempt, int index, byte[] bytes) implements Message {
-        static Chunk of(long attempt, int index, Snapshot state) {
-            Encoder out = new Encoder((int) Math.min(state.bytes(), Chunks.CHUNK_BYTES));
-            Chunks.write(state, index, out);
+        static Chunk of(long attempt, int index, Snapshot state, SharedPast shared) {
+            Encoder out = new Encoder();
+            Chunks.write(state, index, shared, out);
             return new Chunk(attempt, index, out.toBytes());
         }
     }
@@ -35,7 +36,7 @@ sealed interface Message {
     default Encoder encode() {
         Encoder out = new Encoder().i64(attempt());
         return switch (this) {
-            case Open open -> out.u8(0).varint(open.atLeastHeight());
+            case Open open -> open.shared().write(out.u8(0).varint(open.atLeastHeight()));
             case Offer offer -> offer.manifest().write(out.u8(1));
             case Decline _ -> out.u8(2);
             case Want want -> out.u8(3).varint(want.index());
@@ -47,7 +48,7 @@ sealed interface Message {
     static Message decode(Decoder in) {
         long attempt = in.i64();
         return switch (in.u8()) {
-            case 0 -> new Open(attempt, in.varint());
+            case 0 -> new Open(attempt, in.varint(), SharedPast.read(in));
             case 1 -> new Offer(attempt, Manifest.read(in));
             case 2 -> new Decline(attempt);
             case 3 -> new Want(attempt, in.below(Integer.MAX_VALUE));

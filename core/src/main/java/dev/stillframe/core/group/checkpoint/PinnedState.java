@@ -7,9 +7,13 @@ import java.util.function.LongSupplier;
  *
  * @param overwritten about how much that is by now. It counts a row each time that it is written
  */
-public record PinnedState(Checkpoint checkpoint, LongSupplier overwritten) {
-    /** What keeping it costs, which is never more than the state itself. */
+public record PinnedState(Checkpoint checkpoint, LongSupplier overwritten, long mostBytes) {
+    public PinnedState(Checkpoint checkpoint, LongSupplier overwritten) {
+        this(checkpoint, overwritten, checkpoint.state().mostPinnedBytes());
+    }
+
+    /** The heap that keeping it costs. */
     public long bytes() {
-        return Math.min(overwritten.getAsLong(), checkpoint.state().bytes());
+        return Math.min(overwritten.getAsLong(), mostBytes);
     }
 }

@@ -1,6 +1,7 @@
 package dev.stillframe.core.group.checkpoint;
 
 import dev.stillframe.core.group.state.Chunks;
+import dev.stillframe.core.group.state.SharedPast;
 import dev.stillframe.core.runtime.host.Host;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,10 +22,12 @@ final class Source {
     private static final class Pin {
         final long attempt;
         final PinnedState state;
+        final SharedPast shared;
         final Set<Integer> encoding = new HashSet<>();
         long usedMicros;
 
-        Pin(long attempt, PinnedState state, long usedMicros) {
+        Pin(long attempt, PinnedState state, SharedPast shared, long usedMicros) {
+            this.shared = shared;
             this.attempt = attempt;
             this.state = state;
             this.usedMicros = usedMicros;
@@ -33,10 +36,12 @@ final class Source {
 
     private final long mostPinnedBytes;
     private final Host host;
+    private final Checkpoints checkpoints;
     private final Transfer.Events events;
     private final List<Pin> pins = new ArrayList<>();
 
-    Source(long mostPinnedBytes, Host host, Transfer.Events events) {
+    Source(long mostPinnedBytes, Host host, Checkpoints checkpoints, Transfer.Events events) {
+        this.checkpoints = checkpoints;
         this.mostPinnedBytes = mostPinnedBytes;
         this.host = host;
         this.events = events;
@@ -66,7 +71,8 @@ final class Source {
                             () -> Message.Chunk.of(
                                             pin.attempt,
                                             want.index(),
-                                            pin.state.checkpoint().state())
+                                            pin.state.checkpoint().state(),
+                                            pin.shared)
                                     .encode(),
                             chunk -> {
                                 pin.encoding.remove(want.index());
@@ -105,7 +111,9 @@ final class Source {
         if (state == null || state.checkpoint().height() < open.atLeastHeight()) {
             return null;
         }
-        pins.add(new Pin(open.attempt(), state, now));
+        // Pages that are written during the copy must not be left out of some chunks after others have begun to send
+        // them.
+        pins.add(new Pin(open.attempt(), state, open.shared().upTo(checkpoints.savedHeight()), now));
         return pins.getLast();
     }
 

@@ -7,7 +7,7 @@ import dev.stillframe.core.runtime.host.Host;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams state between the replicas of a group. The receiver asks for each chunk, and asks again for what is lost, so
+ * Streams state between the replicas of a group, without what the receiver's last checkpoint has. The receiver asks for each chunk, and asks again for what is lost, so
  * the sender keeps nothing but a pinned snapshot. The replica's thread calls this, and the bulk worker encodes, decodes
  * and hashes.
  */
@@ -23,16 +23,16 @@ public final class Transfer {
         @Nullable
         PinnedState offer();
 
-        /** Ends a fetch. The root hash is verified, and nothing is on disk yet. */
+        /** Ends a fetch. The root hash is verified, but no checkpoint has the state yet. */
         void received(Checkpoint checkpoint);
     }
 
     private final Source source;
     private final Fetcher fetcher;
 
-    public Transfer(Settings settings, Host host, Events events) {
-        source = new Source(settings.repairBytes(), host, events);
-        fetcher = new Fetcher(settings, host, events);
+    public Transfer(Settings settings, Host host, Checkpoints checkpoints, Events events) {
+        source = new Source(settings.repairBytes(), host, checkpoints, events);
+        fetcher = new Fetcher(settings, host, checkpoints, events);
     }
 
     /**

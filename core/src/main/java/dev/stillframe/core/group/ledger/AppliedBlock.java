@@ -5,7 +5,9 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.state.Draft;
+import dev.stillframe.core.group.state.PageMiss;
 import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.group.state.WritableRows;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -26,8 +28,12 @@ public final class AppliedBlock {
         /** {@code roomy} is as in {@link Snapshot#edit(boolean)}. */
         public Outcome run(boolean roomy) {
             Draft draft = base.edit(roomy);
-            changes.forEach(each -> each.applyTo(draft));
+            writeTo(draft);
             return new Outcome(draft.commit(), draft.copiedBytes());
+        }
+
+        private void writeTo(WritableRows rows) {
+            changes.forEach(each -> each.applyTo(rows));
         }
     }
 
@@ -39,6 +45,9 @@ public final class AppliedBlock {
     // Exactly one of these is null.
     private @Nullable Snapshot state;
     private @Nullable AppliedBlock previous;
+
+    /** Stands in for a state that could not be worked out from the pages in memory. */
+    private volatile @Nullable Snapshot deferred;
 
     private long copiedBytes;
 
@@ -112,17 +121,31 @@ public final class AppliedBlock {
         return internal;
     }
 
+    /** It never waits for a page, and never misses one. Unless {@link #hasState} afterward, it is {@linkplain Snapshot#deferring deferred}. */
     public Snapshot state() {
         checkOwner();
-        if (state == null) {
-            take(application().run(false));
+        if (state == null && deferred == null) {
+            Application application = application();
+            try {
+                take(application.run(false));
+            } catch (PageMiss _) {
+                deferred = application.base().deferring(application::writeTo);
+            }
         }
-        return Objects.requireNonNull(state);
+        return knownState();
+    }
+
+    /** Whether somebody has needed its state, which only a worker can work out. */
+    public boolean isDeferred() {
+        return deferred != null;
     }
 
     /** The state for another thread, which was handed this height after {@link #state} had been called. */
     public Snapshot knownState() {
-        return Objects.requireNonNull(state, "a height was handed on before its state was worked out");
+        Snapshot standIn = deferred;
+        return standIn != null
+                ? standIn
+                : Objects.requireNonNull(state, "a height was handed on before its state was worked out");
     }
 
     /** Whether {@link #state} costs nothing. */
@@ -155,6 +178,7 @@ public final class AppliedBlock {
     public void take(Outcome outcome) {
         if (state == null) {
             state = outcome.state();
+            deferred = null;
             previous = null;
             copiedBytes += outcome.copiedBytes();
             if (ledger != null) {

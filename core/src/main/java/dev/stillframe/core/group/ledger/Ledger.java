@@ -203,7 +203,8 @@ public final class Ledger {
             throw new IllegalStateException("the log lost certified height " + height);
         }
         if (height <= oldest().height()) {
-            if (released) {
+            var _ = certified.state();
+            if (released || certified.isDeferred()) {
                 return false;
             }
             reset(certified);

@@ -4,6 +4,8 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.PageMiss;
+import dev.stillframe.core.group.state.ResidentKeys;
 import dev.stillframe.core.group.state.Rows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -69,9 +71,27 @@ public final class StateKeys {
             Space.TIMERS,
             Space.TIMER_IDS);
 
+    /** The rows that any thread may read without a {@link PageMiss}. A start reads them all, so none may grow with the traffic. */
+    public static final ResidentKeys RESIDENT = allBut(
+            Space.KEYED_RECEIPTS,
+            Space.KEY_EXPIRIES,
+            Space.ATTEMPT_RECEIPTS,
+            Space.KEYED_BUNDLES,
+            Space.ATTEMPT_BUNDLES,
+            Space.OUTGOING,
+            Space.FAILED,
+            Space.TIMERS,
+            Space.TIMER_IDS);
+
     private static final Space[] SPACES = Space.values();
 
     private StateKeys() {}
+
+    private static ResidentKeys allBut(Space first, Space... others) {
+        return new ResidentKeys(EnumSet.complementOf(EnumSet.of(first, others)).stream()
+                .mapToLong(space -> 1L << space.ordinal())
+                .sum());
+    }
 
     /** Whether a key is of a receipt or a message queue. No read uses those, so a block keeps them apart from its changes. */
     public static boolean isInternal(byte[] key) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.api.Rejected;
 import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.sandbox.Sandbox;
@@ -17,6 +18,9 @@ final class Thrown {
     private Thrown() {}
 
     static Failure failureOf(Throwable thrown, Run run) {
+        if (thrown instanceof DamagedPage damaged) {
+            throw damaged;
+        }
         if (thrown instanceof Rejected) {
             return new Failure(Code.REJECTED, clip(String.valueOf(thrown.getMessage())));
         }

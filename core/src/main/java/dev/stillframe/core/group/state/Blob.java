@@ -1,25 +1,57 @@
 package dev.stillframe.core.group.state;
 
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.HeapBytes;
-import dev.stillframe.core.base.wire.MalformedException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A value that is kept outside its leaf's page, so that writing a neighbour neither copies nor hashes it.
- *
- * @param contents null in a proof that gives only the hash
- */
-record Blob(byte @Nullable [] contents, byte[] hash) {
+/** A value that is kept outside its leaf's page, so that writing a neighbour neither copies, hashes nor reads it. */
+final class Blob extends Pageable {
     static final int OVERHEAD_BYTES = 88;
 
-    byte[] value() {
-        if (contents == null) {
-            throw new MalformedException("the proof does not hold a value that was read");
-        }
-        return contents;
+    private static final VarHandle CONTENTS = field(MethodHandles.lookup(), "contents", byte[].class);
+
+    final int length;
+
+    private byte @Nullable [] contents;
+
+    /** One that is on disk, or of which a proof gives only the hash. */
+    Blob(int length, Decoder hash) {
+        this.length = length;
+        setHash(hash, OVERHEAD_BYTES + HeapBytes.of(length));
     }
 
-    long bytes() {
-        return OVERHEAD_BYTES + (contents == null ? 0L : HeapBytes.of(contents.length));
+    Blob(byte[] value, Decoder hash) {
+        this(value.length, hash);
+        contents = value;
+    }
+
+    byte[] value() {
+        byte[] loaded = (byte[]) CONTENTS.getAcquire(this);
+        touch();
+        return loaded != null ? loaded : ((Blob) load()).value();
+    }
+
+    @Override
+    boolean isLoaded() {
+        return contents != null;
+    }
+
+    @Override
+    long contentBytes() {
+        return isLoaded() ? HeapBytes.of(length) : 0;
+    }
+
+    @Override
+    void share(Pageable copy) {
+        if (!isLoaded()) {
+            CONTENTS.setRelease(this, ((Blob) copy).contents);
+        }
+    }
+
+    @Override
+    void dropContents() {
+        contents = null;
     }
 }

@@ -3,6 +3,7 @@ package dev.stillframe.core.group.state;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,22 +12,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds and hashes a snapshot from its {@link Chunks}, given in order. For one thread at a time. */
 public final class ChunkReader {
-    private record OpenInner(byte[] page, List<Subtree> children) {}
+    /** Takes finished subtrees out of memory. It may put others with the same hashes and sizes in their places. */
+    interface Spill {
+        void take(List<Subtree> finished) throws IOException;
+    }
+
+    private record OpenInner(byte[] page, KeyRange keys, List<Subtree> children) {}
 
     /** A leaf whose blobs are still arriving. The rows before {@code next} are complete. */
     private static final class OpenLeaf {
-        final byte[] page;
-        final int[] lengths;
+        final Leaf.Outline rows;
         final @Nullable Blob[] blobs;
         int next;
 
-        OpenLeaf(byte[] page, int[] lengths) {
-            this.page = page;
-            this.lengths = lengths;
-            this.blobs = new Blob[lengths.length];
+        OpenLeaf(Leaf.Outline rows) {
+            this.rows = rows;
+            this.blobs = new Blob[rows.lengths().length];
         }
     }
 
+    private final KnownTree known;
+    private final Spill spill;
     private final Hasher hasher = new Hasher();
     private final ArrayDeque<OpenInner> path = new ArrayDeque<>();
     private final Encoder blobSoFar = new Encoder();
@@ -34,8 +40,18 @@ public final class ChunkReader {
     private @Nullable Subtree root;
     private int leafDepth = -1;
 
+    /** A reader that keeps the whole tree in memory. */
+    public ChunkReader() {
+        this(new KnownTree(Snapshot.EMPTY), _ -> {});
+    }
+
+    ChunkReader(KnownTree known, Spill spill) {
+        this.known = known;
+        this.spill = spill;
+    }
+
     /** Reads all that remains of {@code chunk}. After a {@link MalformedException} the reader is of no more use. */
-    public void read(Decoder chunk) {
+    public void read(Decoder chunk) throws IOException {
         while (chunk.remaining() > 0) {
             if (root != null) {
                 throw new MalformedException("data follows the end of the tree");
@@ -44,13 +60,18 @@ public final class ChunkReader {
                 switch (chunk.u8()) {
                     case Subtree.INNER -> openInner(chunk);
                     case Subtree.LEAF -> leaf = openLeaf(chunk);
+                    case Chunks.SPARSE_LEAF -> leaf = withKnownValues(openLeaf(chunk), chunk);
+                    case Subtree.PRUNED -> close(known.find(new Pruned(chunk.varint(), chunk), nextKeys()));
                     default -> throw new MalformedException("a node has an unknown tag");
                 }
             }
             if (leaf != null && readBlobs(leaf, chunk)) {
-                close(new Leaf(leaf.page, leaf.blobs));
+                close(new Leaf(leaf.rows.page(), leaf.blobs));
                 leaf = null;
             }
+        }
+        for (OpenInner open : path) {
+            spill.take(open.children());
         }
     }
 
@@ -69,7 +90,7 @@ public final class ChunkReader {
         if (path.size() == Subtree.MAX_DEPTH) {
             throw new MalformedException("the tree is too deep");
         }
-        path.push(new OpenInner(Page.ofKeys(Page.readKeys(in)), new ArrayList<>()));
+        path.push(new OpenInner(Page.ofKeys(Page.readKeys(in)), nextKeys(), new ArrayList<>()));
     }
 
     private OpenLeaf openLeaf(Decoder in) {
@@ -77,21 +98,31 @@ public final class ChunkReader {
             throw new MalformedException("the tree's leaves are at different depths");
         }
         leafDepth = path.size();
-        byte[][] keys = Page.readKeys(in);
-        int[] lengths = new int[keys.length];
-        List<Entry> rows = new ArrayList<>(keys.length);
-        for (int i = 0; i < keys.length; i++) {
-            lengths[i] = in.below(Integer.MAX_VALUE);
-            rows.add(new Entry(keys[i], lengths[i] <= Leaf.MAX_INLINE_BYTES ? in.raw(lengths[i]) : Page.NO_VALUE));
+        return new OpenLeaf(Leaf.readRows(in));
+    }
+
+    private OpenLeaf withKnownValues(OpenLeaf open, Decoder in) {
+        for (int i = 0; i < open.blobs.length; i++) {
+            if (open.rows.hasBlob(i) && in.bool()) {
+                open.blobs[i] = known.findValue(Page.key(open.rows.page(), i));
+            }
         }
-        return new OpenLeaf(Page.of(rows), lengths);
+        return open;
+    }
+
+    /** The keys that belong to the node that comes next. */
+    private KeyRange nextKeys() {
+        OpenInner parent = path.peek();
+        return parent == null
+                ? KeyRange.ALL
+                : parent.keys().ofChild(parent.page(), parent.children().size());
     }
 
     /** Whether the leaf is now complete. Memory grows with the bytes that arrive, not with the length that is claimed. */
     private boolean readBlobs(OpenLeaf open, Decoder in) {
-        for (; open.next < open.lengths.length; open.next++) {
-            int length = open.lengths[open.next];
-            if (length > Leaf.MAX_INLINE_BYTES) {
+        for (; open.next < open.blobs.length; open.next++) {
+            int length = open.rows.lengths()[open.next];
+            if (open.rows.hasBlob(open.next) && open.blobs[open.next] == null) {
                 int part = Math.min(length - blobSoFar.size(), in.remaining());
                 if (blobSoFar.raw(in.buffer(), in.skip(part), part).size() < length) {
                     return false;

@@ -3,23 +3,22 @@ package dev.stillframe.core.group.state;
 import dev.stillframe.core.base.wire.Encoder;
 
 /**
- * Cuts a snapshot into chunks, from which a {@link ChunkReader} rebuilds the same tree.
- *
- * <p>Lay the nodes out in preorder, each followed by its blobs, and give each the length that it counts for in {@link
- * Snapshot#bytes}. A chunk holds the nodes that start in its stretch of that line, and the parts of blobs that lie in
- * it. Every node knows its subtree's bytes, so any chunk can be written at any time, with no cursor to keep.
+ * Cuts a snapshot into chunks, from which a {@link ChunkReader} rebuilds the same tree. A chunk holds the nodes that start in its
+ * {@link Stretch}, and the parts of large values that lie in it. Writing one blocks, and leaves the cache as it is.
  */
-public final class Chunks {
+public final class Chunks extends Stretch {
     /** The stretch of one chunk. Its encoding is shorter, but for the one node that may reach past its end. */
     public static final int CHUNK_BYTES = 256 << 10;
 
-    private final long from;
-    private final long to;
+    /** Starts a leaf after whose rows a byte for each large value says whether that is left out. */
+    static final int SPARSE_LEAF = 4;
+
+    private final SharedPast shared;
     private final Encoder out;
 
-    private Chunks(long from, long to, Encoder out) {
-        this.from = from;
-        this.to = to;
+    private Chunks(int index, SharedPast shared, Encoder out) {
+        super(index);
+        this.shared = shared;
         this.out = out;
     }
 
@@ -28,52 +27,47 @@ public final class Chunks {
     }
 
     public static void write(Snapshot snapshot, int index, Encoder out) {
-        new Chunks((long) index * CHUNK_BYTES, (index + 1L) * CHUNK_BYTES, out).write(snapshot.root, 0);
+        write(snapshot, index, SharedPast.NONE, out);
     }
 
-    private void write(Subtree node, long start) {
-        if (start >= to || start + node.bytes() <= from) {
-            return;
-        }
-        if (node instanceof Inner inner) {
-            if (start >= from) {
-                Page.writeKeys(inner.page, out.u8(Subtree.INNER));
+    /** Leaves out the pages that the reader has. */
+    public static void write(Snapshot snapshot, int index, SharedPast shared, Encoder out) {
+        new Chunks(index, shared, out).walk(snapshot);
+    }
+
+    @Override
+    void visit(Pageable page, long start, KeyRange keys) {
+        if (shared.has(page, keys)) {
+            if (page instanceof Subtree && startsHere(start)) {
+                page.writeHash(out.u8(Subtree.PRUNED).varint(page.bytes()));
             }
-            long next = start + inner.ownBytes();
-            for (Subtree child : inner.children) {
-                write(child, next);
-                next += child.bytes();
+        } else if (page instanceof Blob blob) {
+            int first = Math.clamp(from - start, 0, blob.length);
+            int end = Math.clamp(to - start, 0, blob.length);
+            if (first < end) {
+                out.raw(((Blob) blob.peek()).value(), first, end - first);
             }
         } else {
-            Leaf leaf = node.asLeaf();
-            if (start >= from) {
-                writeRows(leaf);
+            Subtree node = (Subtree) page.peek();
+            if (startsHere(start)) {
+                writeNode(node);
             }
-            writeBlobs(leaf, start + leaf.ownBytes());
+            visitParts(node, start, keys);
         }
     }
 
-    private void writeRows(Leaf leaf) {
-        Page.writeKeys(leaf.page, out.u8(Subtree.LEAF));
-        for (int i = 0; i < leaf.count(); i++) {
-            Blob blob = leaf.blob(i);
-            if (blob == null) {
-                leaf.writeValue(i, 0, out);
-            } else {
-                out.varint(blob.value().length);
-            }
-        }
-    }
-
-    private void writeBlobs(Leaf leaf, long start) {
-        long next = start;
-        for (int i = 0; i < leaf.count(); i++) {
-            Blob blob = leaf.blob(i);
-            if (blob != null) {
-                byte[] value = blob.value();
-                int first = Math.clamp(from - next, 0, value.length);
-                out.raw(value, first, Math.clamp(to - next, 0, value.length) - first);
-                next += blob.bytes();
+    private void writeNode(Subtree node) {
+        if (!(node instanceof Leaf leaf)) {
+            Page.writeKeys(node.page(), out.u8(Subtree.INNER));
+        } else if (shared.height() < 0) {
+            leaf.writeRows(out.u8(Subtree.LEAF));
+        } else {
+            leaf.writeRows(out.u8(SPARSE_LEAF));
+            for (int i = 0; i < leaf.count(); i++) {
+                Blob blob = leaf.blob(i);
+                if (blob != null) {
+                    out.bool(shared.has(blob, KeyRange.of(Page.key(leaf.page(), i))));
+                }
             }
         }
     }

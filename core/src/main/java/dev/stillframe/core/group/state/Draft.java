@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,23 +14,40 @@ public final class Draft implements WritableRows {
     private static final int MERGED_PERCENT = 85;
 
     private final Hasher hasher;
-    private final long baseBytes;
+    private final Snapshot base;
+    private final ResidentRows resident;
+    private final List<Pageable> replaced = new ArrayList<>();
     private Subtree root;
+    private long blobBytes;
+    private boolean missed;
 
     Draft(Snapshot base, boolean roomy) {
+        this.base = base;
         hasher = new Hasher(roomy);
-        root = base.root;
-        baseBytes = base.bytes();
+        root = base.root();
+        resident = new ResidentRows(base.resident, base.cache.resident);
     }
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        return root.get(key);
+        try {
+            return base.cache.resident.has(key) ? resident.get(key) : root().get(key);
+        } catch (PageMiss miss) {
+            throw miss.in(base, Scan.of(key));
+        }
     }
 
     @Override
     public List<Entry> scan(byte[] from, byte[] to, int limit, long maxBytes, boolean backward) {
-        return new Scan(from, to, limit, maxBytes, backward).run(root);
+        if (base.cache.resident.hasAll(from, to)) {
+            return resident.scan(from, to, limit, maxBytes, backward);
+        }
+        Scan scan = new Scan(from, to, limit, maxBytes, backward);
+        try {
+            return scan.run(root());
+        } catch (PageMiss miss) {
+            throw miss.in(base, scan);
+        }
     }
 
     @Override
@@ -37,31 +55,84 @@ public final class Draft implements WritableRows {
         if (key.length > MAX_KEY_BYTES) {
             throw new IllegalArgumentException("a key of " + key.length + " bytes is longer than " + MAX_KEY_BYTES);
         }
-        root = value.length <= Leaf.MAX_INLINE_BYTES
-                ? put(root, key, value, null)
-                : put(root, key, Page.NO_VALUE, hasher.blob(value.clone()));
-        if (root.isOverfull()) {
-            root = Inner.above(root.split(key));
+        Blob blob = value.length <= Leaf.MAX_INLINE_BYTES ? null : hasher.blob(value.clone());
+        try {
+            noteReplaced(key);
+            root = with(root(), key, blob == null ? value : Page.NO_VALUE, blob);
+        } catch (PageMiss miss) {
+            throw spoiledBy(miss, key);
         }
+        resident.keep(key, blob == null ? value : blob.value());
+        blobBytes += blob == null ? 0 : blob.bytes();
     }
 
     @Override
     public void delete(byte[] key) {
-        root = delete(root, key);
-        while (root instanceof Inner inner && inner.children.length == 1) {
-            root = inner.children[0];
+        try {
+            noteReplaced(key);
+            root = without(root(), key);
+        } catch (PageMiss miss) {
+            throw spoiledBy(miss, key);
         }
+        resident.delete(key);
     }
 
     /** The state so far. The draft can go on, and does not change the snapshot. */
     public Snapshot commit() {
-        return new Snapshot(hasher.hash(root));
+        Subtree hashed = hasher.hash(root());
+        if (!replaced.isEmpty()) {
+            base.cache.replaced(replaced);
+            replaced.clear();
+        }
+        // A large value takes heap even if it replaces another, since that may have been on disk.
+        long addedBytes = Math.max(blobBytes, hashed.bytes() - base.bytes());
+        return new Snapshot(hashed, resident.freeze(), base.cache, base.addedBytes + addedBytes);
     }
 
     /** The heap that this draft copied or dropped: what keeping the snapshot that it started from costs. */
     public long copiedBytes() {
-        long growth = commit().bytes() - baseBytes;
+        long growth = commit().bytes() - base.bytes();
         return hasher.allocatedBytes() - growth;
+    }
+
+    static Subtree with(Subtree root, byte[] key, byte[] inline, @Nullable Blob blob) {
+        Subtree next = put(root, key, inline, blob);
+        return next.isOverfull() ? Inner.above(next.split(key)) : next;
+    }
+
+    static Subtree without(Subtree root, byte[] key) {
+        Subtree next = delete(root, key);
+        while (next instanceof Inner inner && inner.children().length == 1) {
+            next = inner.children()[0];
+        }
+        return next;
+    }
+
+    private Subtree root() {
+        if (missed) {
+            throw new IllegalStateException("a draft was used after one of its writes had missed a page");
+        }
+        return root;
+    }
+
+    /** Notes the written pages on the way to a key, which only older snapshots will have, so that a full cache can evict them. */
+    private void noteReplaced(byte[] key) {
+        Pageable page = base.cache.isFull() ? root() : null;
+        while (page != null) {
+            if (page.place() != null) {
+                replaced.add(page);
+            }
+            page = switch (page) {
+                case Inner inner -> inner.childFor(key);
+                case Leaf leaf -> leaf.blobOf(key);
+                default -> null;
+            };
+        }
+    }
+
+    private PageMiss spoiledBy(PageMiss miss, byte[] key) {
+        missed = true;
+        return miss.in(base, Scan.of(key));
     }
 
     private static Subtree put(Subtree node, byte[] key, byte[] inline, @Nullable Blob blob) {
@@ -69,7 +140,7 @@ public final class Draft implements WritableRows {
             return node.asLeaf().with(key, inline, blob);
         }
         int index = inner.indexFor(key);
-        Subtree child = put(inner.children[index], key, inline, blob);
+        Subtree child = put(inner.children()[index], key, inline, blob);
         return child.isOverfull() ? inner.withSplitChild(index, child.split(key)) : inner.withChild(index, child);
     }
 
@@ -80,7 +151,7 @@ public final class Draft implements WritableRows {
             return leaf.count() == 0 ? Leaf.EMPTY : leaf;
         }
         int index = inner.indexFor(key);
-        Subtree[] children = inner.children;
+        Subtree[] children = inner.children();
         Subtree child = delete(children[index], key);
         if (child == children[index]) {
             return inner;
@@ -95,18 +166,18 @@ public final class Draft implements WritableRows {
     }
 
     private static Inner withShrunkChild(Inner inner, int index, Subtree child) {
-        Subtree[] children = inner.children;
+        Subtree[] children = inner.children();
         // Whether a node was copied depends on when commits fell. The shape must not, so only a lost child counts.
-        boolean shrunk =
-                !(child instanceof Inner below) || below.children.length < ((Inner) children[index]).children.length;
+        boolean shrunk = !(child instanceof Inner below)
+                || below.children().length < ((Inner) children[index]).children().length;
         if (shrunk && child.fill() < SPARSE_PERCENT) {
             int room = MERGED_PERCENT - child.fill();
             if (index > 0 && children[index - 1].fill() < room) {
                 return inner.withOneForTwo(
-                        index - 1, children[index - 1].merge(Page.key(inner.page, index - 1), child));
+                        index - 1, children[index - 1].merge(Page.key(inner.page(), index - 1), child));
             }
             if (index + 1 < children.length && children[index + 1].fill() < room) {
-                return inner.withOneForTwo(index, child.merge(Page.key(inner.page, index), children[index + 1]));
+                return inner.withOneForTwo(index, child.merge(Page.key(inner.page(), index), children[index + 1]));
             }
         }
         return inner.withChild(index, child);

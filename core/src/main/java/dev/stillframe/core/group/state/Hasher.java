@@ -55,27 +55,22 @@ final class Hasher {
         return node;
     }
 
-    /** Whether a node's contents still come to its hash. It changes nothing. */
-    boolean matches(Subtree node) {
-        if (node instanceof Inner inner) {
-            gather(inner);
-        } else {
-            Leaf leaf = node.asLeaf();
-            for (int i = 0; i < leaf.count(); i++) {
-                Blob blob = leaf.blob(i);
-                if (blob != null && !Arrays.equals(hashValue(blob.value(), 0, blob.value().length), blob.hash())) {
-                    return false;
-                }
+    /** Whether a page's contents still come to its hash. It changes nothing. */
+    boolean matches(Pageable page) {
+        switch (page) {
+            case Blob blob -> {
+                return Arrays.equals(hashValue(blob.value(), 0, blob.length), blob.hash());
             }
-            writePreimage(leaf);
+            case Inner inner -> gather(inner);
+            case Subtree leaf -> writePreimage(leaf.asLeaf());
         }
         sha256.update(preimage.buffer(), 0, preimage.size());
-        return Arrays.equals(finish(), node.hash());
+        return Arrays.equals(finish(), page.hash());
     }
 
     /** Takes over the array. */
     Blob blob(byte[] value) {
-        Blob blob = new Blob(value, hashValue(value, 0, value.length).clone());
+        Blob blob = new Blob(value, new Decoder(hashValue(value, 0, value.length)));
         allocatedBytes += blob.bytes();
         return blob;
     }
@@ -83,16 +78,17 @@ final class Hasher {
     void writeValueHash(Leaf leaf, int index, Encoder out) {
         Blob blob = leaf.blob(index);
         if (blob == null) {
-            out.raw(hashValue(leaf.page, Page.valueStart(leaf.page, index), Page.valueLength(leaf.page, index)));
+            byte[] page = leaf.page();
+            out.raw(hashValue(page, Page.valueStart(page, index), Page.valueLength(page, index)));
         } else {
-            out.raw(blob.hash());
+            blob.writeHash(out);
         }
     }
 
     /** Returns the subtree's bytes. */
     private long writePreimage(Inner inner) {
         long bytes = inner.ownBytes();
-        for (Subtree child : inner.children) {
+        for (Subtree child : inner.children()) {
             bytes += hash(child).bytes();
         }
         gather(inner);
@@ -105,8 +101,8 @@ final class Hasher {
     }
 
     private void gather(Inner inner) {
-        Page.writeKeys(inner.page, preimage.truncate(0).u8(Subtree.INNER));
-        for (Subtree child : inner.children) {
+        Page.writeKeys(inner.page(), preimage.truncate(0).u8(Subtree.INNER));
+        for (Subtree child : inner.children()) {
             child.writeHash(preimage);
         }
     }
@@ -116,8 +112,8 @@ final class Hasher {
         long bytes = inner.unchangedBytes;
         for (int rest = inner.changed; rest != 0; rest &= rest - 1) {
             int index = Integer.numberOfTrailingZeros(rest);
-            Subtree child = hash(inner.children[index]);
-            child.copyHash(older, older.length - (inner.children.length - index) * Sha256.BYTES);
+            Subtree child = hash(inner.children()[index]);
+            child.copyHash(older, older.length - (inner.children().length - index) * Sha256.BYTES);
             bytes += child.bytes();
         }
         allocatedBytes += inner.allocatedBytes();
@@ -126,7 +122,7 @@ final class Hasher {
 
     private long writePreimage(Leaf leaf) {
         long bytes = leaf.ownBytes();
-        Page.writeKeys(leaf.page, preimage.truncate(0).u8(Subtree.LEAF));
+        Page.writeKeys(leaf.page(), preimage.truncate(0).u8(Subtree.LEAF));
         for (int i = 0; i < leaf.count(); i++) {
             writeValueHash(leaf, i, preimage);
             Blob blob = leaf.blob(i);

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 final class Inner extends Subtree {
     static final int MAX_CHILDREN = 16;
 
-    private static final VarHandle PREIMAGE = findPreimage();
+    private static final VarHandle PREIMAGE = field(MethodHandles.lookup(), "preimage", byte[].class);
+    private static final VarHandle CHILDREN = field(MethodHandles.lookup(), "children", Subtree[].class);
 
-    final Subtree[] children;
+    private Subtree @Nullable [] children;
 
     /** Whether the page came from an older version of this node, so that this version did not allocate it. */
     final boolean sharesPage;
@@ -29,7 +30,7 @@ final class Inner extends Subtree {
     /** The last version's {@link #bytes}, without the children that have changed. */
     long unchangedBytes;
 
-    private Inner(byte[] page, Subtree[] children, boolean sharesPage) {
+    private Inner(byte @Nullable [] page, Subtree @Nullable [] children, boolean sharesPage) {
         super(page);
         this.children = children;
         this.sharesPage = sharesPage;
@@ -39,25 +40,43 @@ final class Inner extends Subtree {
         this(page, children, false);
     }
 
+    /** One that is on disk. */
+    Inner() {
+        this(null, null, false);
+    }
+
     static Inner above(Split split) {
         return new Inner(Page.ofKeys(split.separator()), new Subtree[] {split.left(), split.right()});
     }
 
+    Subtree[] children() {
+        Subtree[] loaded = (Subtree[]) CHILDREN.getAcquire(this);
+        return loaded != null ? loaded : ((Inner) load()).children();
+    }
+
+    /** Null if this node is not loaded. */
+    @Nullable
+    Subtree loadedChildFor(byte[] key) {
+        byte[] separators = loadedPage();
+        Subtree[] loaded = (Subtree[]) CHILDREN.getAcquire(this);
+        return separators == null || loaded == null ? null : loaded[Page.countUpTo(separators, key)];
+    }
+
     int indexFor(byte[] key) {
-        return Page.countUpTo(page, key);
+        return Page.countUpTo(page(), key);
     }
 
     Subtree childFor(byte[] key) {
-        return children[indexFor(key)];
+        return children()[indexFor(key)];
     }
 
     /** The heap that the node takes without its children. */
     long ownBytes() {
-        return OVERHEAD_BYTES + page.length + 16 + 4L * children.length;
+        return OVERHEAD_BYTES + page().length + 16 + 4L * children().length;
     }
 
     long allocatedBytes() {
-        return sharesPage ? ownBytes() - page.length : ownBytes();
+        return sharesPage ? ownBytes() - page().length : ownBytes();
     }
 
     /** Changes this node if the draft owns it, or else a copy. */
@@ -65,65 +84,93 @@ final class Inner extends Subtree {
         Inner owned = isHashed() ? nextVersion() : this;
         if ((owned.changed & (1 << index)) == 0) {
             owned.changed |= 1 << index;
-            owned.unchangedBytes -= children[index].bytes();
+            owned.unchangedBytes -= children()[index].bytes();
         }
-        owned.children[index] = child;
+        owned.children()[index] = child;
         return owned;
     }
 
     Inner withSplitChild(int index, Split split) {
-        Subtree[] next = Arrays.copyOf(children, children.length + 1);
-        System.arraycopy(children, index, next, index + 1, children.length - index);
+        Subtree[] next = Arrays.copyOf(children(), children().length + 1);
+        System.arraycopy(children(), index, next, index + 1, children().length - index);
         next[index] = split.left();
         next[index + 1] = split.right();
-        return new Inner(Page.with(page, index, index, split.separator(), Page.NO_VALUE), next);
+        return new Inner(Page.with(page(), index, index, split.separator(), Page.NO_VALUE), next);
     }
 
     /** A node in which {@code child} stands for both the child at {@code index} and the one after it. */
     Inner withOneForTwo(int index, Subtree child) {
-        Subtree[] next = Arrays.copyOf(children, children.length - 1);
-        System.arraycopy(children, index + 1, next, index, next.length - index);
+        Subtree[] next = Arrays.copyOf(children(), children().length - 1);
+        System.arraycopy(children(), index + 1, next, index, next.length - index);
         next[index] = child;
-        return new Inner(Page.without(page, index), next);
+        return new Inner(Page.without(page(), index), next);
+    }
+
+    @Override
+    @Nullable
+    Pageable[] loadedParts() {
+        Subtree[] loaded = (Subtree[]) CHILDREN.getAcquire(this);
+        return loaded == null ? NO_PARTS : loaded;
+    }
+
+    @Override
+    @Nullable
+    Pageable[] parts() {
+        return children();
+    }
+
+    @Override
+    long contentBytes() {
+        byte[] kept = preimage;
+        return super.contentBytes() + (kept == null ? 0 : kept.length);
+    }
+
+    @Override
+    void share(Pageable copy) {
+        if (isLoaded()) {
+            ((Inner) copy).children = children;
+        } else {
+            CHILDREN.setRelease(this, ((Inner) copy).children);
+        }
+        super.share(copy);
+    }
+
+    @Override
+    void dropContents() {
+        super.dropContents();
+        children = null;
+        preimage = null;
     }
 
     @Override
     boolean isOverfull() {
-        return children.length > MAX_CHILDREN;
+        return children().length > MAX_CHILDREN;
     }
 
     @Override
     int fill() {
-        return 100 * children.length / MAX_CHILDREN;
+        return 100 * children().length / MAX_CHILDREN;
     }
 
     @Override
     Split split(byte[] key) {
-        int cut = cut(page, indexFor(key) - 1);
-        return new Split(slice(0, cut), Page.key(page, cut), slice(cut + 1, Page.count(page)));
+        int cut = cut(page(), indexFor(key) - 1);
+        return new Split(slice(0, cut), Page.key(page(), cut), slice(cut + 1, Page.count(page())));
     }
 
     @Override
     Subtree merge(byte[] separator, Subtree right) {
-        Subtree[] others = ((Inner) right).children;
-        List<Entry> rows = Page.rows(page);
+        Subtree[] others = ((Inner) right).children();
+        List<Entry> rows = Page.rows(page());
         rows.add(new Entry(separator, Page.NO_VALUE));
-        rows.addAll(Page.rows(right.page));
-        Subtree[] merged = Arrays.copyOf(children, children.length + others.length);
-        System.arraycopy(others, 0, merged, children.length, others.length);
+        rows.addAll(Page.rows(right.page()));
+        Subtree[] merged = Arrays.copyOf(children(), children().length + others.length);
+        System.arraycopy(others, 0, merged, children().length, others.length);
         return new Inner(Page.of(rows), merged);
     }
 
-    private static VarHandle findPreimage() {
-        try {
-            return MethodHandles.lookup().findVarHandle(Inner.class, "preimage", byte[].class);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("the field is there", e);
-        }
-    }
-
     private Inner nextVersion() {
-        Inner next = new Inner(page, children.clone(), true);
+        Inner next = new Inner(page(), children().clone(), true);
         next.unchangedBytes = bytes();
         // Two threads may edit versions that share this node, and only one of them may have the array.
         next.preimage = (byte[]) PREIMAGE.getAndSet(this, (byte[]) null);
@@ -131,6 +178,6 @@ final class Inner extends Subtree {
     }
 
     private Inner slice(int from, int to) {
-        return new Inner(Page.slice(page, from, to), Arrays.copyOfRange(children, from, to + 1));
+        return new Inner(Page.slice(page(), from, to), Arrays.copyOfRange(children(), from, to + 1));
     }
 }

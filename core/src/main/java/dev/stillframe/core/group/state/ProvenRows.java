@@ -3,7 +3,6 @@ package dev.stillframe.core.group.state;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
-import dev.stillframe.core.base.wire.Sha256;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -70,7 +69,7 @@ public final class ProvenRows implements Rows {
         Blob[] blobs = new Blob[keys.length];
         for (int i = 0; i < keys.length; i++) {
             byte[] value = in.optionalBytes();
-            blobs[i] = value == null ? new Blob(null, in.raw(Sha256.BYTES)) : hasher.blob(value);
+            blobs[i] = value == null ? new Blob(0, in) : hasher.blob(value);
         }
         return new Leaf(Page.ofKeys(keys), blobs);
     }
@@ -80,7 +79,7 @@ public final class ProvenRows implements Rows {
         if (node instanceof Leaf leaf) {
             for (int i = 0; i < leaf.count(); i++) {
                 Blob blob = leaf.blob(i);
-                rows.set(i, blob == null || blob.contents() != null);
+                rows.set(i, blob == null || blob.isLoaded());
             }
         }
         return node instanceof Pruned ? null : rows;

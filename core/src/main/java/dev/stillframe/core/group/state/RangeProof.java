@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows from some key on, with just enough of the tree to show that they are a snapshot's, and that none is left out.
- * It is made for copying in bulk: the writer hashes nothing, and the reader builds no tree.
+ * It is made for copying in bulk: the writer leaves the cache as it is, and the reader builds no tree.
  *
  * <pre>
  * node:  PRUNED, hash | INNER, separators, each child | LEAF, keys, each value
@@ -51,7 +51,13 @@ public final class RangeProof {
 
     /** Writes the rows from one key up to another, or as many as take about {@code mostBytes}, and at least one leaf. */
     public static void write(Snapshot state, byte[] from, byte[] to, int mostBytes, int mostValueBytes, Encoder out) {
-        write(state.root, from, to, (long) out.size() + mostBytes, mostValueBytes, out);
+        int start = out.size();
+        try {
+            write(state.root(), from, to, (long) start + mostBytes, mostValueBytes, out);
+        } catch (PageMiss miss) {
+            out.truncate(start);
+            throw miss.in(state, new Scan(from, to, Integer.MAX_VALUE, mostBytes, false));
+        }
     }
 
     /**
@@ -71,28 +77,31 @@ public final class RangeProof {
         return proof.end;
     }
 
-    private static void write(Subtree node, byte[] from, byte[] to, long fullAt, int mostValueBytes, Encoder out) {
+    private static void write(Subtree stored, byte[] from, byte[] to, long fullAt, int mostValueBytes, Encoder out) {
+        Subtree node = (Subtree) stored.peek();
         if (node instanceof Inner inner) {
-            Page.writeKeys(inner.page, out.u8(Subtree.INNER));
+            Page.writeKeys(inner.page(), out.u8(Subtree.INNER));
             int first = inner.indexFor(from);
-            int last = Page.countBelow(inner.page, to);
-            for (int i = 0; i < inner.children.length; i++) {
+            int last = Page.countBelow(inner.page(), to);
+            for (int i = 0; i < inner.children().length; i++) {
                 if (i == first || (i > first && i <= last && out.size() < fullAt)) {
-                    write(inner.children[i], from, to, fullAt, mostValueBytes, out);
+                    write(inner.children()[i], from, to, fullAt, mostValueBytes, out);
                 } else {
-                    inner.children[i].writeHash(out.u8(Subtree.PRUNED));
+                    inner.children()[i].writeHash(out.u8(Subtree.PRUNED));
                 }
             }
             return;
         }
         Leaf leaf = node.asLeaf();
-        Page.writeKeys(leaf.page, out.u8(Subtree.LEAF));
+        Page.writeKeys(leaf.page(), out.u8(Subtree.LEAF));
         for (int i = 0; i < leaf.count(); i++) {
             Blob blob = leaf.blob(i);
-            if (blob != null && blob.value().length > mostValueBytes) {
-                out.u8(0).raw(blob.hash());
-            } else {
+            if (blob == null) {
                 leaf.writeValue(i, 1, out);
+            } else if (blob.length > mostValueBytes) {
+                blob.writeHash(out.u8(0));
+            } else {
+                out.optionalBytes(((Blob) blob.peek()).value());
             }
         }
     }

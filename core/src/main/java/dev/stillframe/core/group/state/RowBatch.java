@@ -15,10 +15,11 @@ public final class RowBatch {
     private static final int CACHE_LINE_BYTES = 64;
 
     private final List<byte[]> keys = new ArrayList<>();
-    private final List<Subtree> roots = new ArrayList<>();
+    private final List<Snapshot> states = new ArrayList<>();
     private final Subtree[] nodes = new Subtree[STRIDE];
     private final int[] scratch = new int[STRIDE];
     private int descended = -1;
+    private int missedStride = -1;
 
     /** How many searches there are, which is the number of the next. */
     public int size() {
@@ -28,13 +29,27 @@ public final class RowBatch {
     /** Adds a search. All are added before the first value is copied. */
     public void add(Snapshot snapshot, byte[] key) {
         keys.add(key);
-        roots.add(snapshot.root);
+        states.add(snapshot);
     }
 
     /** Writes what {@code out.optionalBytes(snapshot.get(key))} would. It is quickest in the order of the numbers. */
     public void copyValue(int number, Encoder out) {
+        if (number / STRIDE != missedStride) {
+            try {
+                copyFromLeaf(number, out);
+                return;
+            } catch (PageMiss _) {
+                missedStride = number / STRIDE;
+                descended = -1;
+            }
+        }
+        // A search misses only for want of its own pages.
+        out.optionalBytes(states.get(number).get(keys.get(number)));
+    }
+
+    private void copyFromLeaf(int number, Encoder out) {
         Leaf leaf = leafOf(number);
-        int index = Page.search(leaf.page, keys.get(number));
+        int index = Page.search(leaf.page(), keys.get(number));
         if (index < 0) {
             out.u8(0);
         } else {
@@ -53,12 +68,12 @@ public final class RowBatch {
     private void descend(int first, int count) {
         descended = first;
         for (int i = 0; i < count; i++) {
-            nodes[i] = roots.get(first + i);
+            nodes[i] = states.get(first + i).rootFor(keys.get(first + i));
         }
         // Java has no prefetch, but the processor runs the loads of a short loop all at once.
         while (step(first, count)) {
             for (int i = 0; i < count; i++) {
-                scratch[i] = nodes[i].page.length;
+                scratch[i] = nodes[i].page().length;
             }
             for (int i = 0; i < count; i++) {
                 scratch[i] = touch(nodes[i]);
@@ -80,9 +95,9 @@ public final class RowBatch {
 
     /** Brings a node's arrays into the processor's cache. The result means nothing. */
     private static int touch(Subtree node) {
-        byte[] page = node.page;
+        byte[] page = node.page();
         int last = page.length - 1;
-        int sum = node instanceof Inner inner ? inner.children.length : 0;
+        int sum = node instanceof Inner inner ? inner.children().length : 0;
         for (int line = 1; line <= Leaf.MAX_PAGE_BYTES / CACHE_LINE_BYTES; line++) {
             sum += page[Math.min(last, line * CACHE_LINE_BYTES)];
         }

@@ -1,40 +1,59 @@
 package dev.stillframe.core.group.state;
 
-/** Counts the rows at a range's two ends, and judges the subtrees between by their bytes and their first leaves. */
+/**
+ * Counts the rows at a range's two ends, and judges the subtrees between by their bytes and their first leaves. Where it misses
+ * a page at an end, it takes half of that subtree to lie in the range.
+ */
 final class RowEstimate {
+    private static final int GUESSED_ROW_BYTES = 100;
+
     private RowEstimate() {}
 
     static long of(Subtree node, byte[] from, byte[] to) {
-        int last = Page.countBelow(node.page, to);
-        if (!(node instanceof Inner inner)) {
-            return Math.max(0, last - Page.countBelow(node.page, from));
+        try {
+            int last = Page.countBelow(node.page(), to);
+            if (!(node instanceof Inner inner)) {
+                return Math.max(0, last - Page.countBelow(node.page(), from));
+            }
+            int first = inner.indexFor(from);
+            long rows = 0;
+            for (int i = first; i <= last; i++) {
+                rows += i == first || i == last ? of(inner.children()[i], from, to) : ofWhole(inner.children()[i]);
+            }
+            return rows;
+        } catch (PageMiss _) {
+            return node.bytes() / 2 / GUESSED_ROW_BYTES;
         }
-        int first = inner.indexFor(from);
-        long rows = 0;
-        for (int i = first; i <= last; i++) {
-            rows += i == first || i == last ? of(inner.children[i], from, to) : ofWhole(inner.children[i]);
-        }
-        return rows;
     }
 
     static long bytesOf(Subtree node, byte[] from, byte[] to) {
-        if (!(node instanceof Inner inner)) {
-            return node.bytes() * of(node, from, to) / Math.max(1, node.asLeaf().count());
+        try {
+            int last = Page.countBelow(node.page(), to);
+            if (!(node instanceof Inner inner)) {
+                int rows = Math.max(0, last - Page.countBelow(node.page(), from));
+                return node.bytes() * rows / Math.max(1, node.asLeaf().count());
+            }
+            int first = inner.indexFor(from);
+            long bytes = 0;
+            for (int i = first; i <= last; i++) {
+                Subtree child = inner.children()[i];
+                bytes += i == first || i == last ? bytesOf(child, from, to) : child.bytes();
+            }
+            return bytes;
+        } catch (PageMiss _) {
+            return node.bytes() / 2;
         }
-        int first = inner.indexFor(from);
-        int last = Page.countBelow(node.page, to);
-        long bytes = 0;
-        for (int i = first; i <= last; i++) {
-            bytes += i == first || i == last ? bytesOf(inner.children[i], from, to) : inner.children[i].bytes();
-        }
-        return bytes;
     }
 
     private static long ofWhole(Subtree subtree) {
-        Subtree node = subtree;
-        while (node instanceof Inner inner) {
-            node = inner.children[0];
+        try {
+            Subtree node = subtree;
+            while (node instanceof Inner inner) {
+                node = inner.children()[0];
+            }
+            return subtree.bytes() * node.asLeaf().count() / node.bytes();
+        } catch (PageMiss _) {
+            return subtree.bytes() / GUESSED_ROW_BYTES;
         }
-        return subtree.bytes() * node.asLeaf().count() / node.bytes();
     }
 }

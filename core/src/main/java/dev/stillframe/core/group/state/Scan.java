@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One {@link Rows#scan}. It enters no node beyond its last row, so a proof need not hold one. */
 final class Scan {
@@ -15,6 +16,8 @@ final class Scan {
     private final byte[] to;
     private final int limit;
     private final boolean backward;
+    private final long maxBytes;
+    private @Nullable HeldPages held;
     private int count;
     private byte[] lastKey = {};
     private long bytesLeft;
@@ -24,8 +27,21 @@ final class Scan {
         this.from = from;
         this.to = to;
         this.limit = limit;
+        this.maxBytes = maxBytes;
         this.bytesLeft = maxBytes;
         this.backward = backward;
+    }
+
+    /** The scan that needs the same pages as a get. */
+    static Scan of(byte[] key) {
+        return new Scan(key.clone(), Page.successor(key), 1, 0, false);
+    }
+
+    /** Does it again from its start, and holds each page that it enters. */
+    void hold(Subtree root, long mostBytes, HeldPages pages) {
+        Scan again = new Scan(from, to, limit, Math.min(maxBytes, mostBytes), backward);
+        again.held = pages;
+        again.lend(root, (_, _) -> {});
     }
 
     List<Entry> run(Subtree root) {
@@ -60,23 +76,31 @@ final class Scan {
     }
 
     private void visit(Subtree node, Values values, BiConsumer<byte[], byte[]> each) {
-        int last = Page.countBelow(node.page, to);
+        enter(node);
+        int last = Page.countBelow(node.page(), to);
         if (node instanceof Inner inner) {
             int first = inner.indexFor(from);
             for (int i = 0; i <= last - first && !stopped; i++) {
-                visit(inner.children[backward ? last - i : first + i], values, each);
+                visit(inner.children()[backward ? last - i : first + i], values, each);
             }
         } else {
             Leaf leaf = node.asLeaf();
-            int first = Page.countBelow(leaf.page, from);
+            int first = Page.countBelow(leaf.page(), from);
             for (int i = 0; i < last - first && !stopped; i++) {
                 add(leaf, backward ? last - 1 - i : first + i, values, each);
             }
         }
     }
 
+    private void enter(@Nullable Pageable page) {
+        if (held != null && page != null) {
+            held.add(page);
+        }
+    }
+
     private void add(Leaf leaf, int index, Values values, BiConsumer<byte[], byte[]> each) {
-        lastKey = Page.key(leaf.page, index);
+        lastKey = Page.key(leaf.page(), index);
+        enter(leaf.blob(index));
         byte[] value = values.of(leaf, index);
         each.accept(lastKey, value);
         bytesLeft -= (long) lastKey.length + value.length;

@@ -1,46 +1,93 @@
 package dev.stillframe.core.group.state;
 
-/** Hashes a stretch of a tree again, to find memory that has changed since it was hashed. */
-public final class Scrub {
-    private final Hasher hasher = new Hasher();
-    private final long from;
-    private final long to;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
-    private Scrub(long from, long to) {
-        this.from = from;
-        this.to = to;
+/** A check of one of a snapshot's {@link Chunks} against its hashes, both in memory and on disk. */
+public final class Scrub extends Stretch {
+    private final Hasher hasher = new Hasher();
+    private final Snapshot snapshot;
+    private final List<KeyRange> lost = new ArrayList<>();
+    private boolean memoryDamaged;
+    private long soundFrom;
+
+    private Scrub(Snapshot snapshot, int chunk) {
+        super(chunk);
+        this.snapshot = snapshot;
     }
 
-    /** Whether the nodes that start in one of a snapshot's {@link Chunks} still have their hashes. */
-    public static boolean isIntact(Snapshot snapshot, int chunk) {
-        return new Scrub((long) chunk * Chunks.CHUNK_BYTES, (chunk + 1L) * Chunks.CHUNK_BYTES)
-                .isIntact(snapshot.root, 0);
+    /** Blocks. */
+    public static Scrub of(Snapshot snapshot, int chunk) {
+        Scrub scrub = new Scrub(snapshot, chunk);
+        scrub.walk(snapshot);
+        return scrub;
     }
 
     /** For a replica that has no peer to rebuild from. It must stop, and make its state again from its disk. */
-    public static void requireIntact(Snapshot snapshot, int chunk) {
-        if (!isIntact(snapshot, chunk)) {
-            throw new IllegalStateException(
-                    "its state has been damaged in memory. A restart makes it again from the disk");
+    public static IllegalStateException damagedMemory() {
+        return new IllegalStateException(
+                "its state has been damaged in memory. A restart makes it again from the disk");
+    }
+
+    /** Whether every row can still be read, and is right. */
+    public boolean isIntact() {
+        return !memoryDamaged && lost.isEmpty();
+    }
+
+    public boolean isMemoryDamaged() {
+        return memoryDamaged;
+    }
+
+    /** The keys below pages that are damaged on disk, and not in memory. */
+    public List<KeyRange> lost() {
+        return lost;
+    }
+
+    /** The file after the last with a damaged page that memory still has. */
+    long soundFrom() {
+        return soundFrom;
+    }
+
+    @Override
+    void visit(Pageable page, long start, KeyRange keys) {
+        try {
+            Pageable loaded = page.peek();
+            Place place = page.place();
+            if (loaded == page && startsHere(start)) {
+                memoryDamaged |= !hasher.matches(page);
+                if (place != null && !PageRecord.isIntact(page, place)) {
+                    soundFrom = Math.max(soundFrom, place.span().newest().number + 1);
+                }
+            }
+            if (loaded instanceof Leaf leaf && startsHere(start)) {
+                checkResidentRows(leaf);
+            }
+            visitParts(loaded, start, keys);
+        } catch (DamagedPage _) {
+            if (startsHere(start)) {
+                lost.add(keys);
+            }
         }
     }
 
-    private boolean isIntact(Subtree node, long start) {
-        if (start >= to || start + node.bytes() <= from) {
-            return true;
-        }
-        if (start >= from && !hasher.matches(node)) {
-            return false;
-        }
-        if (node instanceof Inner inner) {
-            long next = start + inner.ownBytes();
-            for (Subtree child : inner.children) {
-                if (!isIntact(child, next)) {
-                    return false;
-                }
-                next += child.bytes();
+    @Override
+    boolean needs(Pageable page, long start) {
+        return !(page instanceof Blob) || startsHere(start);
+    }
+
+    private void checkResidentRows(Leaf leaf) {
+        byte[] page = leaf.page();
+        for (int i = 0; i < Page.count(page); i++) {
+            byte[] key = Page.key(page, i);
+            if (snapshot.cache.resident.has(key)) {
+                byte[] kept = snapshot.get(key);
+                Blob blob = leaf.blob(i);
+                memoryDamaged |= kept == null
+                        || !(blob == null
+                                ? Arrays.equals(kept, Page.value(page, i))
+                                : Arrays.equals(hasher.hashValue(kept, 0, kept.length), blob.hash()));
             }
         }
-        return true;
     }
 }

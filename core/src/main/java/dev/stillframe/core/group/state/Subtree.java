@@ -1,18 +1,15 @@
 package dev.stillframe.core.group.state;
 
-import dev.stillframe.core.base.wire.Decoder;
-import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A node of the tree, with all below it. Until it is hashed it belongs to one draft, which may change it. From then on its
  * contents never change, and any number of snapshots and threads share it.
  */
-abstract sealed class Subtree permits Leaf, Inner, Pruned {
+abstract sealed class Subtree extends Pageable permits Leaf, Inner, Pruned {
     // The tags that start a node in hashes, chunks and proofs.
     static final int LEAF = 1;
     static final int INNER = 2;
@@ -24,23 +21,16 @@ abstract sealed class Subtree permits Leaf, Inner, Pruned {
     /** A node's own object and its page's array header. A constant, so that every JVM counts alike. */
     static final int OVERHEAD_BYTES = 84;
 
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int ARRAY_BYTES = 16;
+    private static final int REFERENCE_BYTES = 8;
+    private static final VarHandle PAGE = field(MethodHandles.lookup(), "page", byte[].class);
 
     /** The halves of an overfull node. Keys from {@code separator} up belong to {@code right}. */
     record Split(Subtree left, byte[] separator, Subtree right) {}
 
-    final byte[] page;
+    private byte @Nullable [] page;
 
-    /** The heap that the subtree takes, or zero until it is hashed. */
-    private long bytes;
-
-    // The hash lives in the node, which saves an array and a cache miss for each child when its parent is hashed.
-    private long hash0;
-    private long hash1;
-    private long hash2;
-    private long hash3;
-
-    Subtree(byte[] page) {
+    Subtree(byte @Nullable [] page) {
         this.page = page;
     }
 
@@ -56,40 +46,43 @@ abstract sealed class Subtree permits Leaf, Inner, Pruned {
     /** One node with the contents of this and of its right sibling. */
     abstract Subtree merge(byte[] separator, Subtree right);
 
-    final boolean isHashed() {
-        return bytes != 0;
+    final byte[] page() {
+        byte[] loaded = loadedPage();
+        touch();
+        return loaded != null ? loaded : ((Subtree) load()).page();
     }
 
-    final long bytes() {
-        return bytes;
+    final byte @Nullable [] loadedPage() {
+        return (byte[]) PAGE.getAcquire(this);
     }
 
-    final void setHash(Decoder hash, long subtreeBytes) {
-        hash0 = hash.i64();
-        hash1 = hash.i64();
-        hash2 = hash.i64();
-        hash3 = hash.i64();
-        bytes = subtreeBytes;
+    @Override
+    final boolean isLoaded() {
+        return loadedPage() != null;
     }
 
-    final Encoder writeHash(Encoder out) {
-        return out.i64(hash0).i64(hash1).i64(hash2).i64(hash3);
+    @Override
+    long contentBytes() {
+        byte[] loaded = loadedPage();
+        return loaded == null ? 0 : ARRAY_BYTES + loaded.length + (long) REFERENCE_BYTES * loadedParts().length;
     }
 
-    final void copyHash(byte[] into, int offset) {
-        LONG.set(into, offset, hash0);
-        LONG.set(into, offset + 8, hash1);
-        LONG.set(into, offset + 16, hash2);
-        LONG.set(into, offset + 24, hash3);
+    /** The page comes last and goes first, so that a node that is loaded has all its contents. */
+    @Override
+    void share(Pageable copy) {
+        if (!isLoaded()) {
+            PAGE.setRelease(this, ((Subtree) copy).page);
+        }
     }
 
-    final byte[] hash() {
-        return writeHash(new Encoder()).toBytes();
+    @Override
+    void dropContents() {
+        page = null;
     }
 
     final byte @Nullable [] get(byte[] key) {
         Leaf leaf = leafFor(key);
-        int index = Page.search(leaf.page, key);
+        int index = Page.search(leaf.page(), key);
         return index < 0 ? null : leaf.value(index);
     }
 

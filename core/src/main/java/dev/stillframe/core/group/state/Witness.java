@@ -1,9 +1,11 @@
 package dev.stillframe.core.group.state;
 
 import dev.stillframe.core.base.wire.Encoder;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class Witness implements Rows {
     private final Subtree root;
 
-    /** The nodes that reads entered, and for a leaf the rows whose values they took. */
-    private final IdentityHashMap<Subtree, BitSet> entered = new IdentityHashMap<>();
+    /** The hashes of the nodes that reads entered, and for a leaf the rows whose values they took. */
+    private final Map<ByteBuffer, BitSet> entered = new HashMap<>();
 
     public Witness(Snapshot snapshot) {
-        root = snapshot.root;
+        root = snapshot.root();
     }
 
     @Override
@@ -41,19 +43,19 @@ public final class Witness implements Rows {
     /** The proof of every read so far. */
     public byte[] toBytes() {
         Encoder out = new Encoder();
-        write(root, entered::get, new Hasher(), out);
+        write(root, node -> entered.get(ByteBuffer.wrap(node.hash())), new Hasher(), out);
         return out.toBytes();
     }
 
     private void cover(Subtree node, byte[] from, byte[] to) {
-        BitSet rows = entered.computeIfAbsent(node, _ -> new BitSet());
-        int last = Page.countBelow(node.page, to);
+        BitSet rows = entered.computeIfAbsent(ByteBuffer.wrap(node.hash()), _ -> new BitSet());
+        int last = Page.countBelow(node.page(), to);
         if (node instanceof Inner inner) {
             for (int i = inner.indexFor(from); i <= last; i++) {
-                cover(inner.children[i], from, to);
+                cover(inner.children()[i], from, to);
             }
         } else {
-            rows.set(Page.countBelow(node.page, from), last);
+            rows.set(Page.countBelow(node.page(), from), last);
         }
     }
 
@@ -63,13 +65,13 @@ public final class Witness implements Rows {
         if (rows == null) {
             node.writeHash(out.u8(Subtree.PRUNED));
         } else if (node instanceof Inner inner) {
-            Page.writeKeys(inner.page, out.u8(Subtree.INNER));
-            for (Subtree child : inner.children) {
+            Page.writeKeys(inner.page(), out.u8(Subtree.INNER));
+            for (Subtree child : inner.children()) {
                 write(child, shown, hasher, out);
             }
         } else {
             Leaf leaf = node.asLeaf();
-            Page.writeKeys(leaf.page, out.u8(Subtree.LEAF));
+            Page.writeKeys(leaf.page(), out.u8(Subtree.LEAF));
             for (int i = 0; i < leaf.count(); i++) {
                 if (rows.get(i)) {
                     leaf.writeValue(i, 1, out);

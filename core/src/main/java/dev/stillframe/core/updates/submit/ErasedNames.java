@@ -9,6 +9,7 @@ import dev.stillframe.core.group.catalog.ErasureReport;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -49,6 +50,7 @@ final class ErasedNames {
     /** A refusal of a release that has a field which only some groups have erased: old values would show in the others' rows. */
     static Optional<Failure> halfErased(Release release, List<ErasureReport> reports) {
         return reports.stream()
+                .sorted(Comparator.comparingInt(ErasureReport::group))
                 .flatMap(erased -> reports.stream()
                         .filter(other -> other.hasMissedErasureOf(erased))
                         .map(behind -> new Failure(

@@ -25,49 +25,49 @@ class CheckpointsTest {
     private final RandomGenerator random = new SplittableRandom(1);
     private final MemoryDisk disk = new MemoryDisk();
     private final ManualHost host = new ManualHost(disk, 1);
-    private final Checkpoints checkpoints = new Checkpoints(host);
+    private final Checkpoints checkpoints = host.checkpoints();
 
     @Test
     void aLargeStateIsSavedInSlicesAndOutlastsACrash() throws IOException {
         Checkpoint saved = checkpoint(7, 9 << 20);
-        checkpoints.save(saved, () -> disk.crash(random));
+        checkpoints.save(saved, false, () -> disk.crash(random));
         assertThat(checkpoints.isSaving()).isTrue();
-        assertThat(host.runJobs()).isEqualTo(3);
+        assertThat(host.runJobs()).isGreaterThanOrEqualTo(3);
         assertThat(checkpoints.isSaving()).isFalse();
-        assertSame(checkpoints.recover(), saved);
+        assertSame(host.checkpoints().recover(), saved);
     }
 
     @Test
     void savesRunInOrderAndTheLastWinsAtAnyHeight() throws IOException {
         List<Integer> durable = new ArrayList<>();
         Checkpoint last = new Checkpoint(5, new byte[0], Snapshot.EMPTY);
-        checkpoints.save(checkpoint(9, 5 << 20), () -> {
+        checkpoints.save(checkpoint(9, 5 << 20), false, () -> {
             durable.add(1);
-            checkpoints.save(last, () -> durable.add(3));
+            checkpoints.save(last, false, () -> durable.add(3));
         });
-        checkpoints.save(checkpoint(5, 0), () -> durable.add(2));
+        checkpoints.save(checkpoint(5, 0), false, () -> durable.add(2));
         host.runJobs();
 
         assertThat(durable).containsExactly(1, 2, 3);
-        assertThat(disk.list()).hasSize(1);
-        assertSame(checkpoints.recover(), last);
+        assertThat(StateFiles.checkpointNames(disk)).hasSize(1);
+        assertSame(host.checkpoints().recover(), last);
     }
 
     @Test
     void aCrashAtAnyStepLeavesTheOldCheckpointOrTheNew() throws IOException {
         Checkpoint old = checkpoint(9, 0);
-        Checkpoint next = checkpoint(4, 300_000);
         save(old);
         boolean durable = false;
         for (int steps = 0; !durable; steps++) {
             for (int round = 0; round < 10; round++) {
+                Checkpoint next = checkpoint(4, 300_000);
                 MemoryDisk copy = disk.copy();
                 durable = saveWithin(steps, copy, next);
                 copy.crash(random);
 
-                Checkpoint recovered = new Checkpoints(new ManualHost(copy, 1)).recover();
+                Checkpoint recovered = new ManualHost(copy, 1).checkpoints().recover();
                 assertSame(recovered, durable || recovered.height() == next.height() ? next : old);
-                assertThat(copy.list()).hasSize(1);
+                assertThat(StateFiles.checkpointNames(copy)).hasSize(1);
             }
         }
     }
@@ -76,24 +76,27 @@ class CheckpointsTest {
     void savingSparesOtherFiles() throws IOException {
         disk.open("log-1").sync();
         save(checkpoint(1, 0));
-        checkpoints.save(checkpoint(2, 0), () -> disk.crash(random));
+        checkpoints.save(checkpoint(2, 0), false, () -> disk.crash(random));
         host.runJobs();
-        assertThat(disk.list()).containsExactly("checkpoint-000000000002", "log-1");
+        assertThat(disk.list()).containsExactly("checkpoint-000000000002", "log-1", "pages-000000000001");
     }
 
     @Test
     void aDamagedCheckpointIsKeptUntilTheNextAndAnOlderOneUsed() throws IOException {
         Checkpoint older = checkpoint(1, 0);
-        CheckpointFile.write(checkpoint(2, 0), disk.open("checkpoint-000000000002"));
-        disk.corrupt(random);
-        assertThat(new Checkpoints(new ManualHost(disk.copy(), 1)).recover()).isNull();
+        save(older);
+        byte[] kept = contents(disk.open("checkpoint-000000000001"));
+        save(checkpoint(2, 0));
+        disk.open("checkpoint-000000000002").write(40, new byte[8], 0, 8);
+        assertThat(new ManualHost(disk.copy(), 1).checkpoints().recover()).isNull();
 
-        CheckpointFile.write(older, disk.open("checkpoint-000000000001"));
-        assertSame(checkpoints.recover(), older);
-        assertThat(disk.list()).containsExactly("checkpoint-000000000001", "checkpoint-000000000002");
+        disk.open("checkpoint-000000000001").write(0, kept, 0, kept.length);
+        assertSame(host.checkpoints().recover(), older);
+        assertThat(StateFiles.checkpointNames(disk))
+                .containsExactly("checkpoint-000000000001", "checkpoint-000000000002");
 
         save(checkpoint(3, 0));
-        assertThat(disk.list()).containsExactly("checkpoint-000000000003");
+        assertThat(StateFiles.checkpointNames(disk)).containsExactly("checkpoint-000000000003");
     }
 
     @Test
@@ -105,14 +108,14 @@ class CheckpointsTest {
         checkpoints.save(new Checkpoint(2, new byte[0], state), true, () -> {});
 
         assertThatThrownBy(host::runJobs).hasMessageContaining("damaged in memory");
-        assertSame(checkpoints.recover(), good);
+        assertSame(host.checkpoints().recover(), good);
     }
 
     @Test
     void anyChangeToTheFileIsReportedAsDamage() throws IOException {
         DiskFile file = disk.open("backup");
-        CheckpointFile.write(new Checkpoint(3, new byte[] {1, 2}, RandomRows.snapshot(random, 2, 0)), file);
-        byte[] intact = contents(file);
+        var small = new Checkpoint(3, new byte[] {1, 2}, RandomRows.snapshot(random, 2, 0));
+        byte[] intact = CheckpointFile.writePart(small, 0, new Encoder()).toBytes();
         for (int round = 0; round < 3_000; round++) {
             byte[] damaged = RandomRows.mutate(intact, random);
             file.truncate(0);
@@ -123,15 +126,15 @@ class CheckpointsTest {
 
     @Test
     void aLaterVersionStopsTheStartAndIsKept() throws IOException {
-        Encoder preamble = new Encoder().string(CheckpointFile.FORMAT).varint(CheckpointFile.VERSION + 1);
+        Encoder preamble = new Encoder().string(Sections.FORMAT).varint(Sections.PAGED + 1);
         ByteBuffer section = ByteBuffer.allocate(8 + preamble.size())
                 .putInt(preamble.size())
-                .putInt(CheckpointFile.checksum(preamble.buffer(), 0, preamble.size()))
+                .putInt(Sections.checksum(preamble.buffer(), 0, preamble.size()))
                 .put(preamble.toBytes());
         disk.open("checkpoint-000000000001").write(0, section.array(), 0, section.capacity());
 
-        assertThatIOException().isThrownBy(checkpoints::recover).withMessageContaining("format version 2");
-        assertThat(disk.list()).hasSize(1);
+        assertThatIOException().isThrownBy(checkpoints::recover).withMessageContaining("format version 3");
+        assertThat(StateFiles.checkpointNames(disk)).hasSize(1);
     }
 
     static void assertSame(Checkpoint actual, Checkpoint expected) {
@@ -147,7 +150,7 @@ class CheckpointsTest {
     }
 
     private void save(Checkpoint checkpoint) {
-        checkpoints.save(checkpoint, () -> {});
+        checkpoints.save(checkpoint, false, () -> {});
         host.runJobs();
     }
 
@@ -155,7 +158,7 @@ class CheckpointsTest {
         FusedDisk fused = new FusedDisk(disk);
         fused.blowAfter(steps);
         ManualHost failing = new ManualHost(fused, 1);
-        new Checkpoints(failing).save(checkpoint, () -> {});
+        failing.checkpoints().save(checkpoint, false, () -> {});
         try {
             return failing.runJobs() > 0;
         } catch (UncheckedIOException _) {

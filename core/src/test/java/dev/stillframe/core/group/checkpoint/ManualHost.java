@@ -3,6 +3,8 @@ package dev.stillframe.core.group.checkpoint;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.thread.DiskWaits;
+import dev.stillframe.core.group.state.ResidentKeys;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.Worker;
@@ -25,11 +27,19 @@ public class ManualHost implements Host, Worker {
         this.random = new SplittableRandom(seed);
     }
 
+    /** Returns whether there was one. */
+    protected boolean runJob() {
+        Runnable next = jobs.poll();
+        if (next != null) {
+            next.run();
+        }
+        return next != null;
+    }
+
     /** Returns how many jobs ran. */
     protected int runJobs() {
         int count = 0;
-        while (!jobs.isEmpty()) {
-            jobs.remove().run();
+        while (runJob()) {
             count++;
         }
         return count;
@@ -42,10 +52,14 @@ public class ManualHost implements Host, Worker {
 
     static <T> T run(Job<T> job) {
         try {
-            return job.run();
+            return DiskWaits.allowed(job::run);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    Checkpoints checkpoints() {
+        return new Checkpoints(settings(3, 0), this, ResidentKeys.NONE);
     }
 
     static Settings settings(int replicas, int self) {

@@ -7,6 +7,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.state.RandomRows;
+import dev.stillframe.core.group.state.SharedPast;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import java.util.ArrayList;
@@ -191,7 +192,10 @@ class TransferTest {
         source.serve(10);
         for (int attempt = 0; attempt <= Source.MAX_PINS; attempt++) {
             source.transfer.receive(
-                    0, new Decoder(new Message.Open(attempt, 1).encode().toBytes()));
+                    0,
+                    new Decoder(new Message.Open(attempt, 1, SharedPast.NONE)
+                            .encode()
+                            .toBytes()));
         }
         assertThat(network.stream().map(packet -> Message.decode(new Decoder(packet.bytes()))))
                 .filteredOn(Message.Offer.class::isInstance)
@@ -248,7 +252,7 @@ class TransferTest {
         Peer(int index) {
             this.index = index;
             host = new ManualHost(new MemoryDisk(), index);
-            transfer = new Transfer(ManualHost.settings(REPLICAS, index), host, this);
+            transfer = new Transfer(ManualHost.settings(REPLICAS, index), host, host.checkpoints(), this);
         }
 
         Checkpoint serve(long height) {

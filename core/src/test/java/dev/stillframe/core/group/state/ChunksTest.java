@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
+import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,7 @@ class ChunksTest {
     }
 
     @Test
-    void damageIsAlwaysReportedAsMalformed() {
+    void damageIsAlwaysReportedAsMalformed() throws IOException {
         Draft draft = Snapshot.EMPTY.edit();
         for (int id = 0; id < 100; id++) {
             draft.put(key(1, random.nextInt(500)), RandomRows.bytes(random, id == 50 ? 300 : random.nextInt(4)));

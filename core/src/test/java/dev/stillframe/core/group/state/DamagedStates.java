@@ -8,7 +8,7 @@ public final class DamagedStates {
         Draft draft = Snapshot.EMPTY.edit();
         draft.put(new byte[] {1}, new byte[1_000]);
         Snapshot state = draft.commit();
-        state.root.asLeaf().blob(0).value()[0] ^= 1;
+        state.root().asLeaf().blob(0).value()[0] ^= 1;
         return state;
     }
 }

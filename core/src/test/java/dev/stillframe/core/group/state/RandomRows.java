@@ -2,6 +2,8 @@ package dev.stillframe.core.group.state;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -63,7 +65,11 @@ public final class RandomRows {
         for (int i = 0; i < Chunks.count(snapshot); i++) {
             Encoder chunk = new Encoder();
             Chunks.write(snapshot, i, chunk);
-            reader.read(new Decoder(chunk.toBytes()));
+            try {
+                reader.read(new Decoder(chunk.toBytes()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
         return reader.finish(snapshot.rootHash());
     }

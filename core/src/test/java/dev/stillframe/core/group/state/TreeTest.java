@@ -55,7 +55,7 @@ class TreeTest {
         for (Version version : versions) {
             assertThat(RandomScan.everything().on(version.snapshot()))
                     .isEqualTo(RandomScan.everything().on(version.model()));
-            leafDepth(version.snapshot().root);
+            leafDepth(version.snapshot().root());
         }
     }
 
@@ -158,8 +158,8 @@ class TreeTest {
             draft.put(key(1, id), VALUE);
             draft.delete(key(1, id - 100));
         }
-        assertThat(leaves(draft.commit().root)).isLessThanOrEqualTo(100 / Leaf.MAX_ROWS + 2);
-        assertThat(leafDepth(draft.commit().root)).isEqualTo(1);
+        assertThat(leaves(draft.commit().root())).isLessThanOrEqualTo(100 / Leaf.MAX_ROWS + 2);
+        assertThat(leafDepth(draft.commit().root())).isEqualTo(1);
     }
 
     @Test
@@ -173,7 +173,7 @@ class TreeTest {
                 draft.delete(key(1, id));
             }
         }
-        assertThat(1_000 / leaves(draft.commit().root)).isGreaterThan(Leaf.MAX_ROWS / 4);
+        assertThat(1_000 / leaves(draft.commit().root())).isGreaterThan(Leaf.MAX_ROWS / 4);
     }
 
     @Test
@@ -218,12 +218,12 @@ class TreeTest {
         for (int id = 0; id < 20_000; id++) {
             draft.put(key(1, order.applyAsLong(id)), VALUE);
         }
-        return 20_000.0 / leaves(draft.commit().root);
+        return 20_000.0 / leaves(draft.commit().root());
     }
 
     private static int leaves(Subtree node) {
         return node instanceof Inner inner
-                ? Arrays.stream(inner.children).mapToInt(TreeTest::leaves).sum()
+                ? Arrays.stream(inner.children()).mapToInt(TreeTest::leaves).sum()
                 : 1;
     }
 
@@ -232,7 +232,7 @@ class TreeTest {
         if (!(node instanceof Inner inner)) {
             return 0;
         }
-        int[] depths = Arrays.stream(inner.children)
+        int[] depths = Arrays.stream(inner.children())
                 .mapToInt(TreeTest::leafDepth)
                 .distinct()
                 .toArray();

@@ -1,0 +1,75 @@
+package dev.stillframe.cluster;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ref.Cleaner;
+import java.nio.channels.FileChannel;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The files that this process has deleted, and that old snapshots may still read. Each is closed, which frees its room on the
+ * disk, once the collector finds it out of reach. A heap with room to spare is seldom collected, so when they add up this asks
+ * for a collection, and spends at most a twentieth of the time on those.
+ */
+public final class DeletedFiles {
+    private static final long WORTH_COLLECTING_BYTES = 256 << 20;
+    private static final long WORTH_COLLECTING_FILES = 200;
+    private static final long LEAST_WAIT_MILLIS = 3_000;
+    private static final int WAIT_PER_COLLECTION = 20;
+
+    private static final Cleaner CLEANER = Cleaner.create();
+    private static final AtomicLong BYTES = new AtomicLong();
+    private static final AtomicLong FILES = new AtomicLong();
+    private static final AtomicBoolean COLLECTING = new AtomicBoolean();
+    private static volatile long waitMillis = LEAST_WAIT_MILLIS;
+
+    private DeletedFiles() {}
+
+    /** The room that they still take. */
+    public static long bytes() {
+        return BYTES.get();
+    }
+
+    static void add(DataFile file) throws IOException {
+        FileChannel channel = file.channel();
+        long size = channel.size();
+        BYTES.addAndGet(size);
+        FILES.incrementAndGet();
+        CLEANER.register(file, () -> close(channel, size));
+        collectLater();
+    }
+
+    private static void close(FileChannel channel, long size) {
+        BYTES.addAndGet(-size);
+        FILES.decrementAndGet();
+        try {
+            channel.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean areWorthCollecting() {
+        return BYTES.get() >= WORTH_COLLECTING_BYTES || FILES.get() >= WORTH_COLLECTING_FILES;
+    }
+
+    private static void collectLater() {
+        if (areWorthCollecting() && COLLECTING.compareAndSet(false, true)) {
+            CompletableFuture.delayedExecutor(waitMillis, TimeUnit.MILLISECONDS).execute(DeletedFiles::collect);
+        }
+    }
+
+    private static void collect() {
+        if (areWorthCollecting()) {
+            long began = System.nanoTime();
+            System.gc();
+            long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+            waitMillis = Math.max(LEAST_WAIT_MILLIS, WAIT_PER_COLLECTION * tookMillis);
+        }
+        COLLECTING.set(false);
+        collectLater();
+    }
+}

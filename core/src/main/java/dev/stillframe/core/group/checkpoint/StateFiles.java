@@ -1,0 +1,179 @@
+package dev.stillframe.core.group.checkpoint;
+
+import dev.stillframe.core.base.thread.DiskWaits;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.state.PageCache;
+import dev.stillframe.core.group.state.PageFiles;
+import dev.stillframe.core.group.state.PageWriter;
+import dev.stillframe.core.group.state.ResidentKeys;
+import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A replica's state on its disk: the page files, and a small checkpoint file that names a root in them. Those are numbered in the
+ * order of their saving, not by height, because a replica that rebuilds its state may go back.
+ *
+ * <p>A save goes in this order, and each step is durable before the next: the new pages, the new checkpoint, the deletion of the
+ * older checkpoints, and that of the page files which only they needed. Every call blocks.
+ */
+public final class StateFiles implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(StateFiles.class);
+    private static final String PREFIX = "checkpoint-";
+    private static final String UNFINISHED = PREFIX + "unfinished";
+    private static final Pattern FINISHED = Pattern.compile(PREFIX + "[0-9]{12}");
+
+    private static final long SEEDED_FILE_BYTES = 4 << 20;
+
+    final PageFiles pages;
+
+    private final Disk disk;
+
+    StateFiles(Disk disk, PageCache cache, long leastFileBytes) {
+        this.disk = disk;
+        this.pages = new PageFiles(disk, cache, leastFileBytes);
+    }
+
+    private StateFiles(Disk disk) {
+        this(disk, new PageCache(() -> Long.MAX_VALUE, ResidentKeys.NONE, () -> false), SEEDED_FILE_BYTES);
+    }
+
+    /** Gives a new replica's disk its first checkpoint. */
+    public static void seed(Disk disk, Checkpoint first) throws IOException {
+        try (var files = new StateFiles(disk)) {
+            files.finishSave(first, DiskWaits.allowed(() -> files.pages.writeWhole(first.state(), first.height())));
+        }
+    }
+
+    /**
+     * The same from a {@link CheckpointFile} of any size. Returns the header that it saved.
+     *
+     * @param change makes the first checkpoint out of the file's
+     * @throws MalformedException if that file is damaged
+     */
+    public static byte[] seed(Disk disk, DiskFile whole, UnaryOperator<Checkpoint> change) throws IOException {
+        try (var files = new StateFiles(disk)) {
+            return DiskWaits.allowed(() -> {
+                Checkpoint first = change.apply(
+                        CheckpointFile.read(whole, height -> files.pages.beginCopy(Snapshot.EMPTY, height)));
+                PageWriter writer = files.beginSave(first, false);
+                boolean done = false;
+                while (!done) {
+                    done = files.saveSlice(first, writer);
+                }
+                return first.header();
+            });
+        }
+    }
+
+    /** The header of the last checkpoint's block, unless there is none or it is damaged. It changes nothing. */
+    public static Optional<byte[]> lastHeader(Disk disk) throws IOException {
+        List<String> names = checkpointNames(disk);
+        if (names.isEmpty()) {
+            return Optional.empty();
+        }
+        try (DiskFile file = disk.open(names.getLast())) {
+            return Optional.of(
+                    new Sections(file).readStart(Sections.WHOLE, Sections.PAGED).header());
+        } catch (MalformedException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** In the order of their saving. */
+    public static List<String> checkpointNames(Disk disk) throws IOException {
+        return disk.list().stream().filter(FINISHED.asMatchPredicate()).toList();
+    }
+
+    /**
+     * The last checkpoint that is intact and has all its page files, with none of its state in memory. Older ones are deleted. A
+     * damaged one stays until another is saved, and so do its pages.
+     */
+    @Nullable
+    Checkpoint open() throws IOException {
+        List<String> names = checkpointNames(disk);
+        for (String name : names.reversed()) {
+            try (DiskFile file = disk.open(name)) {
+                Sections sections = new Sections(file);
+                Manifest manifest = sections.readStart(Sections.PAGED, Sections.PAGED);
+                Decoder places = sections.next();
+                sections.requireEnd();
+                boolean isLast = name.equals(names.getLast());
+                pages.open(places);
+                deleteBefore(name);
+                if (isLast) {
+                    pages.deleteStrays();
+                }
+                return new Checkpoint(manifest.height(), manifest.header(), pages.savedTree());
+            } catch (MalformedException e) {
+                LOG.warn("Passing over {}, which is damaged: {}", name, e.getMessage());
+            }
+        }
+        disk.delete(UNFINISHED);
+        if (names.isEmpty()) {
+            pages.deleteStrays();
+        }
+        return null;
+    }
+
+    PageWriter beginSave(Checkpoint checkpoint, boolean scrub) throws IOException {
+        disk.open(UNFINISHED).close();
+        return pages.beginSave(checkpoint.state(), checkpoint.height(), scrub);
+    }
+
+    /** Returns whether the checkpoint is now durable. */
+    boolean saveSlice(Checkpoint checkpoint, PageWriter writer) throws IOException {
+        boolean done = writer.writeSlice();
+        if (done) {
+            finishSave(checkpoint, writer);
+        }
+        return done;
+    }
+
+    @Override
+    public void close() throws IOException {
+        pages.close();
+    }
+
+    private void finishSave(Checkpoint checkpoint, PageWriter writer) throws IOException {
+        Encoder places = new Encoder();
+        pages.describe(writer, places);
+        Encoder out = new Encoder();
+        Sections.writeStart(Sections.PAGED, checkpoint, out);
+        Sections.write(out, () -> out.raw(places.toBytes()));
+        try (DiskFile file = disk.open(UNFINISHED)) {
+            file.truncate(0);
+            file.write(0, out.buffer(), 0, out.size());
+            file.sync();
+        }
+        List<String> older = checkpointNames(disk);
+        long number = older.isEmpty() ? 1 : Long.parseLong(older.getLast().substring(PREFIX.length())) + 1;
+        String name = PREFIX + String.format(Locale.ROOT, "%012d", number);
+        disk.rename(UNFINISHED, name);
+        deleteBefore(name);
+        pages.saved(writer);
+    }
+
+    private void deleteBefore(String kept) throws IOException {
+        // The kept file's name must be safe before another goes, even if an earlier process did the renaming.
+        disk.syncFolder();
+        for (String name : disk.list()) {
+            if (name.equals(UNFINISHED) || (FINISHED.matcher(name).matches() && name.compareTo(kept) < 0)) {
+                disk.delete(name);
+                disk.syncFolder();
+            }
+        }
+    }
+}

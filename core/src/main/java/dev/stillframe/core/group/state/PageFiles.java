@@ -1,0 +1,322 @@
+package dev.stillframe.core.group.state;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.DiskFile;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's page files, which form a queue. Pages are appended to the newest. Cleaning appends the live pages of the oldest
+ * again, and a file is deleted once a durable checkpoint does without it. Nothing is overwritten, so whatever a crash
+ * interrupts, the last checkpoint is whole.
+ *
+ * <p>Calls block, and belong to one thread at a time, but for those that say otherwise.
+ */
+public final class PageFiles {
+    private static final Pattern NAME = Pattern.compile(PageFile.PREFIX + "[0-9]{12}");
+
+    /** A state lies in about so many files, which all stay open. */
+    private static final int FILES = 64;
+
+    private static final long MOST_FILE_BYTES = 1 << 30;
+    private static final long MOST_FREE_MOVE_BYTES = 16 << 20;
+
+    // The files' size in percent of the live pages': where cleaning begins, how much of them it leaves alone, and where
+    // it
+    // goes on even if no update pays for it.
+    private static final int CLEAN_AT_PERCENT = 170;
+    private static final int LEFT_PERCENT = 140;
+    private static final int HURRY_AT_PERCENT = 200;
+
+    final PageCache cache;
+    final long leastFileBytes;
+
+    private final Disk disk;
+    private volatile PageFile[] files = {};
+
+    /** The newest file, if it may grow. A start begins another. */
+    private @Nullable PageFile open;
+
+    private long lastNumber;
+    private long unsyncedBytes;
+
+    /** The size of all files when the newest was begun. */
+    private long sizeHintBytes;
+
+    /** The root of the last checkpoint. */
+    private byte @Nullable [] reference;
+
+    private final AtomicLong diskBytes = new AtomicLong();
+    private volatile long liveBytes;
+
+    /** Cleaning is emptying the files below this number. */
+    private long goal;
+
+    /** It must empty those below this, since one has a damaged page that memory still has. */
+    private volatile long soundFrom;
+
+    /** The files after this one hold only what the last copy from a peer wrote, or -1. */
+    private long beforeCopy = -1;
+
+    public PageFiles(Disk disk, PageCache cache, long leastFileBytes) {
+        this.disk = disk;
+        this.cache = cache;
+        this.leastFileBytes = leastFileBytes;
+    }
+
+    /**
+     * Opens the files of a checkpoint, and reads no page.
+     *
+     * @param in what {@link #describe} wrote
+     * @throws MalformedException if one is missing or cut short
+     */
+    public void open(Decoder in) throws IOException {
+        List<String> names = disk.list();
+        PageFile[] listed = new PageFile[in.count()];
+        for (int i = 0; i < listed.length; i++) {
+            long number = in.varint();
+            long size = in.varint();
+            DiskFile file = names.contains(PageFile.nameOf(number)) ? disk.open(PageFile.nameOf(number)) : null;
+            if (file == null || file.size() < size) {
+                throw new MalformedException(PageFile.nameOf(number) + " is missing or cut short");
+            }
+            if (file.size() > size) {
+                file.truncate(size);
+            }
+            listed[i] = new PageFile(number, file, size, cache);
+        }
+        setFiles(listed);
+        reference = in.bytes();
+        liveBytes = Objects.requireNonNull(savedRoot().place()).storedBytes();
+    }
+
+    /** Undoes {@link #open}, for a checkpoint that has proved damaged. Its files stay until another is saved. */
+    public void forget() {
+        setFiles(new PageFile[0]);
+        reference = null;
+        liveBytes = 0;
+    }
+
+    /** The last checkpoint's state, for the replica to go on from. It reads only the resident rows. */
+    public Snapshot savedState() {
+        Subtree root = savedRoot();
+        cache.opened(root);
+        return Snapshot.of(root, cache);
+    }
+
+    /** The same for a walk, with no resident rows and nothing in memory. It does not block. */
+    public Snapshot savedTree() {
+        return new Snapshot(savedRoot());
+    }
+
+    /**
+     * Begins to append the pages that a state lacks on this disk, and some that cleaning wants moved.
+     *
+     * @param scrub whether to hash each page again as it is written
+     */
+    public PageWriter beginSave(Snapshot state, long height, boolean scrub) throws IOException {
+        cache.saving();
+        goal = Math.max(goal, soundFrom);
+        if (goal <= firstNumber() && isOver(CLEAN_AT_PERCENT)) {
+            long excessBytes = diskBytes() - liveBytes * LEFT_PERCENT / 100;
+            for (int i = 0; i < files.length && excessBytes > 0; i++) {
+                excessBytes -= files[i].size();
+                goal = files[i].number + 1;
+            }
+        }
+        if (open != null && open.number < goal) {
+            seal();
+        }
+        return new PageWriter(this, height, goal, scrub).saving(state);
+    }
+
+    /** Appends a whole state, which stays as it is, so that other disks may be given it too. */
+    public PageWriter writeWhole(Snapshot state, long height) throws IOException {
+        return new PageWriter(this, height, 0, false).writeWhole(state);
+    }
+
+    /**
+     * A reader that appends what it reads, and keeps next to nothing in memory. What the last such reader appended is deleted,
+     * unless there has been a save since.
+     *
+     * @param known the state that has whatever the chunks leave out
+     */
+    public ChunkReader beginCopy(Snapshot known, long height) throws IOException {
+        seal();
+        long last = beforeCopy;
+        if (last >= 0) {
+            retire(number -> number > last);
+        }
+        beforeCopy = lastNumber();
+        return new ChunkReader(new KnownTree(known), new PageWriter(this, height, 0, false)::spill);
+    }
+
+    /** Makes all that a finished writer wrote durable, and writes what a checkpoint needs to find it again. */
+    public void describe(PageWriter finished, Encoder out) throws IOException {
+        sync();
+        disk.syncFolder();
+        out.list(
+                List.of(finished.span().files),
+                (file, to) -> to.varint(file.number).varint(file.size()));
+        out.bytes(finished.reference());
+    }
+
+    /** Hears that such a checkpoint is durable, and that no older one is left. */
+    public void saved(PageWriter finished) throws IOException {
+        reference = finished.reference();
+        liveBytes = finished.storedBytes();
+        long oldest = finished.span().oldestNumber();
+        boolean deletes = oldest > firstNumber();
+        retire(number -> number < oldest);
+        deleteStrays();
+        cache.saved(deletes);
+    }
+
+    /** Deletes the page files that the last checkpoint does not list, as a crash leaves them. */
+    public void deleteStrays() throws IOException {
+        List<String> own =
+                Arrays.stream(files).map(file -> PageFile.nameOf(file.number)).toList();
+        for (String name : names()) {
+            if (!own.contains(name)) {
+                disk.delete(name);
+            }
+        }
+    }
+
+    /** For a disk that no replica is using. */
+    public void close() throws IOException {
+        for (PageFile file : files) {
+            file.file.close();
+        }
+    }
+
+    /** The size of the files. Any thread may ask. */
+    public long diskBytes() {
+        return diskBytes.get();
+    }
+
+    /** The part of that which the last checkpoint needs. Any thread may ask. */
+    public long liveBytes() {
+        return liveBytes;
+    }
+
+    /** Whether a checkpoint is due only so that it cleans, as after many rows were deleted. Any thread may ask. */
+    public boolean wantsCleaning() {
+        return isOver(HURRY_AT_PERCENT) || soundFrom > firstNumber();
+    }
+
+    /** Has cleaning write again what a scrub found damaged on disk, but whole in memory. One other thread may call this. */
+    public void heal(Scrub findings) {
+        soundFrom = Math.max(soundFrom, findings.soundFrom());
+    }
+
+    /** Files below this number have been deleted, so no checkpoint may refer to them. */
+    long firstNumber() {
+        PageFile[] present = files;
+        return present.length == 0 ? Long.MAX_VALUE : present[0].number;
+    }
+
+    /** What a save may move beyond what its own new pages pay for. */
+    long freeMoveBytes() {
+        return Math.max(2 * leastFileBytes, wantsCleaning() ? Math.min(liveBytes / 16, MOST_FREE_MOVE_BYTES) : 0);
+    }
+
+    FileSpan span(long oldestNumber, PageFile newest) {
+        return FileSpan.of(files, oldestNumber, newest.number);
+    }
+
+    /** Hears that a state's own pages are being appended, so that the newest files are no longer a copy's alone. */
+    void saving() {
+        beforeCopy = -1;
+    }
+
+    /** The file to append to, or null if it would be full with so many more bytes. */
+    @Nullable
+    PageFile roomAfter(int bufferedBytes) {
+        long mostBytes = Math.min(MOST_FILE_BYTES, Math.max(leastFileBytes, sizeHintBytes / FILES));
+        return open != null && open.size() + bufferedBytes < mostBytes ? open : null;
+    }
+
+    PageFile beginFile() throws IOException {
+        seal();
+        sizeHintBytes = diskBytes();
+        lastNumber = lastNumber() + 1;
+        DiskFile file = disk.open(PageFile.nameOf(lastNumber));
+        PageFile[] more = Arrays.copyOf(files, files.length + 1);
+        open = new PageFile(lastNumber, file, 0, cache);
+        more[files.length] = open;
+        files = more;
+        return open;
+    }
+
+    void append(byte[] records, int length) throws IOException {
+        Objects.requireNonNull(open).append(records, length);
+        diskBytes.addAndGet(length);
+        unsyncedBytes += length;
+        if (unsyncedBytes >= PageWriter.SLICE_BYTES) {
+            // This keeps few dirty pages for the log's syncs to wait behind.
+            sync();
+        }
+    }
+
+    private void sync() throws IOException {
+        if (open != null && unsyncedBytes > 0) {
+            open.file.sync();
+            unsyncedBytes = 0;
+        }
+    }
+
+    private void seal() throws IOException {
+        sync();
+        open = null;
+    }
+
+    private void setFiles(PageFile[] present) {
+        files = present;
+        diskBytes.set(Arrays.stream(present).mapToLong(PageFile::size).sum());
+    }
+
+    private Subtree savedRoot() {
+        return reference == null ? Leaf.EMPTY : PageRecord.readReference(new Decoder(reference), files);
+    }
+
+    private boolean isOver(int percent) {
+        return diskBytes() > liveBytes * percent / 100 + 2 * leastFileBytes;
+    }
+
+    private void retire(LongPredicate unneeded) throws IOException {
+        PageFile[] before = files;
+        setFiles(Arrays.stream(before)
+                .filter(file -> !unneeded.test(file.number))
+                .toArray(PageFile[]::new));
+        for (PageFile file : before) {
+            if (unneeded.test(file.number)) {
+                disk.delete(PageFile.nameOf(file.number));
+                file.retire();
+            } else {
+                file.forgetSpansTo(unneeded);
+            }
+        }
+    }
+
+    /** A damaged checkpoint's files are not opened, but their numbers are taken. */
+    private long lastNumber() throws IOException {
+        if (lastNumber == 0 && !names().isEmpty()) {
+            lastNumber = Long.parseLong(names().getLast().substring(PageFile.PREFIX.length()));
+        }
+        return lastNumber;
+    }
+
+    private List<String> names() throws IOException {
+        return disk.list().stream().filter(NAME.asMatchPredicate()).toList();
+    }
+}

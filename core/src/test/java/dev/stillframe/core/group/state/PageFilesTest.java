@@ -1,0 +1,151 @@
+package dev.stillframe.core.group.state;
+
+import static dev.stillframe.core.group.state.PagedState.assertSame;
+import static dev.stillframe.core.group.state.PagedState.rows;
+import static dev.stillframe.core.group.state.PagedState.writes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.base.thread.DiskWaits;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.checkpoint.Checkpoint;
+import dev.stillframe.core.group.checkpoint.CheckpointFile;
+import dev.stillframe.core.group.checkpoint.StateFiles;
+import dev.stillframe.core.group.log.FusedDisk;
+import dev.stillframe.core.runtime.host.DiskFile;
+import dev.stillframe.core.runtime.host.MemoryDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PageFilesTest {
+    private final MemoryDisk disk = new MemoryDisk();
+
+    /** Writes, reads and sweeps fall between the slices of saves, and the disk fails at any step. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aPagedTreeEqualsOneInMemoryThroughCleaningAndCrashes(int seed) throws IOException {
+        var random = new SplittableRandom(seed);
+        List<Snapshot> inMemory = new ArrayList<>(List.of(Snapshot.EMPTY));
+        long[] durableHeight = {0};
+        for (int life = 0; life < 25; life++) {
+            var fused = new FusedDisk(disk);
+            var paged = new PagedState(fused);
+            assertThat(paged.height).isGreaterThanOrEqualTo(durableHeight[0]);
+            inMemory.subList((int) paged.height + 1, inMemory.size()).clear();
+            assertSame(paged.state, inMemory.getLast());
+            fused.blowAfter(random.nextInt(1_200));
+            try {
+                while (true) {
+                    var writes = writes(random.nextLong(), random.nextInt(20), life % 8 < 6 ? 20 : 95);
+                    inMemory.add(PagedState.after(inMemory.getLast(), writes));
+                    assertThat(paged.write(writes).state.rootHash())
+                            .isEqualTo(inMemory.getLast().rootHash());
+                    RandomScan scan = RandomScan.draw(random);
+                    assertThat(DiskWaits.allowed(() -> scan.on(paged.state))).isEqualTo(scan.on(inMemory.getLast()));
+                    if (!paged.step()) {
+                        long height = paged.height;
+                        paged.beginSave(() -> durableHeight[0] = height);
+                    }
+                }
+            } catch (UncheckedIOException _) {
+                if (random.nextInt(4) > 0) {
+                    disk.crash(random);
+                }
+            }
+        }
+        assertThat(disk.list()).doesNotContain(PageFile.nameOf(1));
+    }
+
+    @Test
+    void aCheckpointAppendsOnlyWhatHasChanged() throws IOException {
+        var paged = new PagedState(disk)
+                .write(rows(0, 10_000, 50))
+                .write(rows(0, 16, 20_000))
+                .save();
+        long before = paged.bytesOnDisk();
+
+        paged.write(rows(5, 6, 40)).save();
+
+        assertThat(paged.bytesOnDisk() - before).isBetween(1L, 4_000L);
+    }
+
+    @Test
+    void overwritesKeepTheFilesInProportionAndAnOldSnapshotWhole() throws IOException {
+        var random = new SplittableRandom(1);
+        var paged = new PagedState(disk).write(rows(0, 10_000, 50)).save();
+        Snapshot pinned = new PagedState(disk.copy()).state;
+        Snapshot first = paged.state;
+        List<String> firstFiles = paged.pageFiles();
+
+        for (int round = 0; round < 300; round++) {
+            paged.write(rows -> random.ints(10, 0, 10_000)
+                    .forEach(id -> rows.put(RandomRows.key(1, id), RandomRows.bytes(random, 50))));
+            assertThat(paged.save().bytesOnDisk()).isLessThan(10_000 * 66 * 5 / 2);
+        }
+
+        assertThat(paged.pageFiles()).doesNotContainAnyElementsOf(firstFiles);
+        assertSame(first, pinned);
+    }
+
+    @Test
+    void deletedRowsGiveTheirRoomBackInSmallSteps() throws IOException {
+        var paged = new PagedState(disk).write(rows(0, 2_000, 1_000)).save();
+        paged.write(rows -> {
+            for (int id = 0; id < 2_000; id++) {
+                if (id % 4 > 0) {
+                    rows.delete(RandomRows.key(1, id));
+                }
+            }
+        });
+
+        int saves = 0;
+        while (paged.save().checkpoints.pages().wantsCleaning()) {
+            assertThat(++saves).isLessThan(100);
+        }
+
+        assertThat(saves).isGreaterThan(5);
+        assertThat(paged.bytesOnDisk()).isLessThan(500 * 1_016 * 5 / 2);
+    }
+
+    @Test
+    void aStartReadsOnlyTheResidentRows() throws IOException {
+        new PagedState(disk)
+                .write(rows(0, 20_000, 50))
+                .write(rows -> rows.put(new byte[] {0, 1, 5}, new byte[300]))
+                .save();
+
+        var restarted = new PagedState(disk);
+
+        assertThat(restarted.checkpoints.cache().loads()).isLessThan(8);
+        assertThat(restarted.state.get(new byte[] {0, 1, 5})).hasSize(300);
+    }
+
+    @Test
+    void aBackupGoesFromPagesToPagesPastTheCache() throws IOException {
+        var paged = new PagedState(disk)
+                .write(writes(1, 6_000, 10))
+                .write(rows(0, 2, 600_000))
+                .save();
+        var checkpoint = new Checkpoint(7, new byte[] {1}, paged.state);
+        Encoder parts = new Encoder();
+        for (int i = 0; i < CheckpointFile.parts(checkpoint); i++) {
+            int index = i;
+            DiskWaits.allowed(() -> CheckpointFile.writePart(checkpoint, index, parts));
+        }
+        DiskFile backup = new MemoryDisk().open("backup");
+        backup.write(0, parts.buffer(), 0, parts.size());
+        assertThat(paged.checkpoints.cache().loads()).isZero();
+
+        var other = new MemoryDisk();
+        StateFiles.seed(other, backup, UnaryOperator.identity());
+        other.crash(new SplittableRandom(1));
+
+        assertSame(new PagedState(other).state, paged.state);
+    }
+}
