@@ -1,5 +1,6 @@
 package dev.stillframe.api;
 
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -15,17 +16,32 @@ public final class Table<K, V> {
     private final @Nullable String shardKey;
     private final boolean perShard;
 
-    private Table(String name, Class<K> keyType, Class<V> valueType, @Nullable String shardKey, boolean perShard) {
+    private final @Nullable Expiry expiry;
+    private final long limitBytes;
+
+    /** Rows are deleted once {@code lifetime} has passed since the time in their value's {@code field}. */
+    public record Expiry(String field, Duration lifetime) {}
+
+    private Table(
+            String name,
+            Class<K> keyType,
+            Class<V> valueType,
+            @Nullable String shardKey,
+            boolean perShard,
+            @Nullable Expiry expiry,
+            long limitBytes) {
         this.name = name;
         this.keyType = keyType;
         this.valueType = valueType;
         this.shardKey = shardKey;
         this.perShard = perShard;
+        this.expiry = expiry;
+        this.limitBytes = limitBytes;
     }
 
     /** Keys are ordered naturally, and a record's component by component. */
     public static <K, V> Table<K, V> of(String name, Class<K> keyType, Class<V> valueType) {
-        return new Table<>(name, keyType, valueType, null, false);
+        return new Table<>(name, keyType, valueType, null, false, null, Long.MAX_VALUE);
     }
 
     /**
@@ -56,7 +72,39 @@ public final class Table<K, V> {
         if (shardKey != null || perShard) {
             throw new IllegalArgumentException("table " + name + " says twice whose its rows are");
         }
-        return new Table<>(name, keyType, valueType, newShardKey, newPerShard);
+        return new Table<>(name, keyType, valueType, newShardKey, newPerShard, expiry, limitBytes);
+    }
+
+    /**
+     * The table, with each row deleted once {@code lifetime} has passed since the {@link java.time.Instant} in a field of its
+     * value. A row whose field is null stays. The delete is never early, and may be late by a twentieth of the lifetime, so
+     * code that must not use an expired row compares the time itself.
+     */
+    public Table<K, V> expiring(String valueField, Duration lifetime) {
+        if (expiry != null || lifetime.isNegative()) {
+            throw new IllegalArgumentException("table " + name + " needs one expiry, with a lifetime of zero or more");
+        }
+        return new Table<>(name, keyType, valueType, shardKey, perShard, new Expiry(valueField, lifetime), limitBytes);
+    }
+
+    /**
+     * The table, with a limit on about what its rows take in each shard. An update that would pass the limit is refused as
+     * {@code overloaded}. No row is ever evicted.
+     */
+    public Table<K, V> limitedTo(long bytes) {
+        if (limitBytes != Long.MAX_VALUE || bytes <= 0) {
+            throw new IllegalArgumentException("table " + name + " needs one limit, of a byte or more");
+        }
+        return new Table<>(name, keyType, valueType, shardKey, perShard, expiry, bytes);
+    }
+
+    public Optional<Expiry> expiry() {
+        return Optional.ofNullable(expiry);
+    }
+
+    /** {@link Long#MAX_VALUE} if it has none. */
+    public long limitBytes() {
+        return limitBytes;
     }
 
     /** The field of the key that it is sharded by, which is an empty string for the whole key. */

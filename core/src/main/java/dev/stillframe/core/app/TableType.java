@@ -18,6 +18,7 @@ public final class TableType {
     private final KeyCodec key;
     private final Codec value;
     private final @Nullable RowOwner owner;
+    private final @Nullable RowExpiry expiry;
 
     TableType(ServiceType service, int index, Table<?, ?> declared, KeyCodec key, Codec value)
             throws UnsupportedTypeException {
@@ -28,6 +29,7 @@ public final class TableType {
         this.key = key;
         this.value = value;
         this.owner = RowOwner.of(this);
+        this.expiry = RowExpiry.of(declared, value);
     }
 
     public String name() {
@@ -54,6 +56,16 @@ public final class TableType {
     /** Null unless it declares a shard key, in a sharded service. */
     public @Nullable RowOwner owner() {
         return owner;
+    }
+
+    /** Null unless its rows expire. */
+    public @Nullable RowExpiry expiry() {
+        return expiry;
+    }
+
+    /** The most for its rows in one shard, or {@link Long#MAX_VALUE}. */
+    public long limitBytes() {
+        return declared.limitBytes();
     }
 
     /** Whether its service has shards, and it says nothing of where its rows belong. No such jar is deployed, but one may be stored. */

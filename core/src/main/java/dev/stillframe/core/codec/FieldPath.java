@@ -33,6 +33,18 @@ public final class FieldPath {
         return collect(key.value, new ArrayList<>(), new ArrayList<>(), paths) ? paths : List.of();
     }
 
+    /** The way to a record's field of this name and type, or null if it has none. */
+    public static @Nullable FieldPath to(Codec type, String name, Class<?> fieldType) throws UnsupportedTypeException {
+        if (type instanceof RecordCodec record) {
+            for (Component field : record.fields()) {
+                if (field.name().equals(name) && field.codec().type == fieldType) {
+                    return new FieldPath(List.of(record), List.of(field), KeyCodec.of(field.codec(), "", 0));
+                }
+            }
+        }
+        return null;
+    }
+
     /** Returns whether it has left nothing out. */
     private static boolean collect(
             Codec type, List<RecordCodec> records, List<Component> fields, List<FieldPath> paths) {

@@ -31,6 +31,7 @@ class ScriptedBugsTest {
                     LegacyBugs.ALL,
                     MessageBugs.ALL,
                     ReadBugs.ALL,
+                    RowBugs.ALL,
                     SettlementBugs.ALL,
                     ShardBugs.ALL,
                     UpdateBugs.ALL)

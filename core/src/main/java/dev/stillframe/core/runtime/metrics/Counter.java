@@ -49,6 +49,8 @@ public enum Counter {
     MESSAGES_FAILED("those of them that failed, and had no callback to tell"),
     SHARDS_TAKEN_OVER("shards that moved to this leader's group"),
     TIMERS_FIRED("messages that this leader sent because their time had come"),
+    ROWS_AWAITED("rows and ranges that this leader had to load from its disk before it could go on"),
+    ROWS_EXPIRED("rows that this leader deleted because their time had come"),
     CONFLICTS("chained updates tried again at a new frame"),
     RUNS_GIVEN_UP("runs of updates that passed the limit on processor time"),
     BLOCKS_REPRODUCED("blocks whose updates this follower ran, to check its leader"),

@@ -63,10 +63,15 @@ public final class AgreedTime {
         return isKnown() ? Math.min(micros, reachedMicros) : micros;
     }
 
+    /** The time as it seems here, whether or not the wall clocks have shown it. */
+    public long seen() {
+        long stamped = clock.now() + skewMicros;
+        return isKnown() ? Math.min(stamped, now()) : stamped;
+    }
+
     /** Whether a timer's time has come. If it seems so but no wall clocks have shown it, they are read again. */
     public boolean hasCome(long dueMicros) {
-        long seen = clock.now() + skewMicros;
-        long leftMicros = dueMicros - (isKnown() ? Math.min(seen, now()) : seen);
+        long leftMicros = dueMicros - seen();
         boolean wasAwaited = awaited;
         awaited = leftMicros <= 0 && vouched(dueMicros) < dueMicros;
         if (leftMicros > 0 || (awaited && !wasAwaited)) {

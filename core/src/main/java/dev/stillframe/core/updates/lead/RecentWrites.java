@@ -37,6 +37,11 @@ public final class RecentWrites {
         unindexed.add(new Unindexed(List.copyOf(keys), stamp, frame));
     }
 
+    /** Notes rows that the platform has deleted. */
+    public void addDeleted(Set<byte[]> keys, long stamp) {
+        add(keys, stamp, NO_FRAME);
+    }
+
     void addTime(String shard, long stamp, long timeMicros) {
         times.put(shard, new Told(stamp, timeMicros));
     }

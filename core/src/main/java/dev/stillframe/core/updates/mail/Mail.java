@@ -61,6 +61,7 @@ public final class Mail {
     private long timersCheckedHeight = -1;
     private long timerDueMicros;
     private final TimerJob timerJob;
+    private final Expirer expirer;
     private boolean firing;
     private boolean timersAreDue;
     private boolean pruning;
@@ -75,6 +76,7 @@ public final class Mail {
         this.leaders = leaders;
         this.starter = starter;
         this.timerJob = new TimerJob(node);
+        this.expirer = new Expirer(leading, starter);
         this.room = new InboxRoom(node.settings());
     }
 
@@ -167,7 +169,9 @@ public final class Mail {
             timerDueMicros = TimerJob.firstDueMicros(ledger.tip().state());
             seekStranded();
         }
-        timersAreDue = node.time().hasCome(timerDueMicros);
+        // The clocks are read again for one time, so it asks about whichever comes first.
+        long firstMicros = Math.min(timerDueMicros, expirer.turn());
+        timersAreDue = node.time().hasCome(firstMicros) && firstMicros == timerDueMicros;
         if (timersAreDue && !firing) {
             fire();
         }

@@ -1,0 +1,58 @@
+package dev.stillframe.core.app;
+
+import dev.stillframe.api.Table;
+import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.FieldPath;
+import dev.stillframe.core.codec.UnsupportedTypeException;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** When the rows of a table expire. It reads their bytes, and runs no service code. */
+public final class RowExpiry {
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** Far beyond any clock, and small enough to add. */
+    private static final long MOST_SECONDS = Long.MAX_VALUE / 4_000_000;
+
+    private final FieldPath field;
+    private final long lifetimeMicros;
+
+    private RowExpiry(FieldPath field, Duration lifetime) {
+        this.field = field;
+        this.lifetimeMicros = microsOf(lifetime.toSeconds(), lifetime.toNanosPart());
+    }
+
+    /**
+     * Null if the table declares none.
+     *
+     * @throws IllegalArgumentException if its value has no such field
+     */
+    static @Nullable RowExpiry of(Table<?, ?> table, Codec value) throws UnsupportedTypeException {
+        Table.Expiry declared = table.expiry().orElse(null);
+        if (declared == null) {
+            return null;
+        }
+        FieldPath field = FieldPath.to(value, declared.field(), Instant.class);
+        if (field == null) {
+            throw new IllegalArgumentException("expires by " + declared.field() + ", so its value, "
+                    + table.valueType().getSimpleName() + ", must be a record with an Instant of that name");
+        }
+        return new RowExpiry(field, declared.lifetime());
+    }
+
+    public long lifetimeMicros() {
+        return lifetimeMicros;
+    }
+
+    /** The time of day from which a row with this value may be deleted, or {@link #NEVER}. */
+    public long dueMicros(byte[] bytes, int offset, int length) {
+        return field.follow(bytes, offset, length) instanceof Instant time
+                ? microsOf(time.getEpochSecond(), time.getNano()) + lifetimeMicros
+                : NEVER;
+    }
+
+    private static long microsOf(long seconds, int nanos) {
+        return Math.clamp(seconds, -MOST_SECONDS / 2, MOST_SECONDS) * 1_000_000 + Math.ceilDiv(nanos, 1000);
+    }
+}
