@@ -26,6 +26,7 @@ final class RealHost implements Host {
     private final Worker bulkWorker;
     private final Worker proofWorker;
     private final Worker fillWorker;
+    private final Worker hashWorker;
     private final Worker pageWorker;
     private final ServiceRunner serviceWorker;
     private volatile long wallErrorMicros;
@@ -40,6 +41,7 @@ final class RealHost implements Host {
                 new ThreadWorker("fill", Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3), loop);
         this.pageWorker = new ThreadWorker("pages", PAGE_THREADS, loop);
         this.proofWorker = new ThreadWorker("proof", loop);
+        this.hashWorker = new ThreadWorker("hash", loop);
         this.serviceWorker = serviceWorker;
     }
 
@@ -98,6 +100,11 @@ final class RealHost implements Host {
     @Override
     public Worker bulkWorker() {
         return bulkWorker;
+    }
+
+    @Override
+    public Worker hashWorker() {
+        return hashWorker;
     }
 
     @Override

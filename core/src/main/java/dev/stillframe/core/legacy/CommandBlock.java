@@ -16,6 +16,7 @@ import dev.stillframe.core.updates.block.Commands;
 import dev.stillframe.core.updates.block.Effect;
 import dev.stillframe.core.updates.block.Execution;
 import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.Tip;
 import java.security.MessageDigest;
 
 /** One run of an entry of release 0.1.0. It writes straight to the tree, since the root depends on the order of the writes. */
@@ -35,7 +36,7 @@ final class CommandBlock {
         this.term = term;
         this.commands = commands;
         this.tree = previous.state().edit(BlockRun.isRoomy(settings, previous.state()));
-        this.run = new BlockRun(settings, previous, term, commands, catalog, tree);
+        this.run = new BlockRun(settings, Tip.of(previous), term, commands, catalog, tree);
         this.keyBytes = previous.header().tally().keyBytes();
     }
 

@@ -14,6 +14,7 @@ import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.updates.block.Commands;
 import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.Tip;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -81,13 +82,13 @@ public final class Conversion {
                 node.limits().micros(Limit.IDEMPOTENCY_MS),
                 NO_MESSAGES,
                 List.of());
-        var run = new BlockRun(node.settings(), tip, raft.term(), opening, Catalog.EMPTY);
+        var run = new BlockRun(node.settings(), Tip.of(tip), raft.term(), opening, Catalog.EMPTY);
         if (advance(run)) {
             run.apply(new Item.Enter(new Regime(Version.CURRENT, run.regime().epoch())));
             LOG.info("has converted the state in {} ms", (node.now() - begunAt) / 1000);
         }
         run.commands().items().forEach(Conversion::requireUnseenByReads);
-        BlockRun.Finished finished = run.finish();
+        BlockRun.Finished finished = run.finish(tip);
         byte[] payload = finished.block().toPayload();
         raft.propose(payload);
         logged.accept(finished, payload.length);

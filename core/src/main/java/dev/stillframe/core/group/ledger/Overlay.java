@@ -13,22 +13,39 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A block's writes so far, on top of the state before it. It keeps the arrays that it is given. For one thread. */
+/** A block's writes so far, on top of the state before it. It keeps the arrays that it is given. Any threads may read it once nobody writes. */
 public final class Overlay implements WritableRows {
     private record Write(byte @Nullable [] value, OptionalLong shardKeyHash) {}
 
     private static final Write DELETED = new Write(null, OptionalLong.empty());
 
+    private static final int HASH_BITS = 14;
+
     private final Rows base;
-    private final TreeMap<byte[], Write> writes = new TreeMap<>(Arrays::compareUnsigned);
+    private final NavigableMap<byte[], Write> writes;
+
+    /** A bit for the hash of each written key. Most rows that a block reads it has not written, and those need no search. */
+    private final long[] written;
 
     public Overlay(Rows base) {
+        this(base, new TreeMap<>(Arrays::compareUnsigned), new long[(1 << HASH_BITS) / Long.SIZE]);
+    }
+
+    private Overlay(Rows base, NavigableMap<byte[], Write> writes, long[] written) {
         this.base = base;
+        this.writes = writes;
+        this.written = written;
+    }
+
+    /** The same writes on other rows that equal its base, so that a chain of overlays stays short. */
+    public Rows over(Rows equal) {
+        return new Overlay(equal, writes, written);
     }
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-        Write write = writes.get(key);
+        int bit = bitOf(key);
+        Write write = (written[bit / Long.SIZE] & (1L << bit)) == 0 ? null : writes.get(key);
         if (write == null) {
             return base.get(key);
         }
@@ -70,12 +87,22 @@ public final class Overlay implements WritableRows {
         if (key.length > MAX_KEY_BYTES) {
             throw new IllegalArgumentException("a key of " + key.length + " bytes is longer than " + MAX_KEY_BYTES);
         }
-        writes.put(key, new Write(value, shardKeyHash));
+        write(key, new Write(value, shardKeyHash));
     }
 
     @Override
     public void delete(byte[] key) {
-        writes.put(key, DELETED);
+        write(key, DELETED);
+    }
+
+    private void write(byte[] key, Write write) {
+        int bit = bitOf(key);
+        written[bit / Long.SIZE] |= 1L << bit;
+        writes.put(key, write);
+    }
+
+    private static int bitOf(byte[] key) {
+        return (Arrays.hashCode(key) * 0x9E3779B9) >>> (Integer.SIZE - HASH_BITS);
     }
 
     public boolean isEmpty() {

@@ -52,6 +52,16 @@ public interface Host {
         return bulkWorker();
     }
 
+    /** For hashing a large block while the service worker runs the next. */
+    default Worker hashWorker() {
+        return bulkWorker();
+    }
+
+    /** A block with fewer updates is hashed where it ran, since that takes little longer than handing it over. Any thread may ask. */
+    default int leastUpdatesHashedApart() {
+        return Integer.MAX_VALUE;
+    }
+
     /** The processor time that the service worker's thread has used. */
     default long serviceCpuMicros() {
         return 0;

@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One run of a block's {@link Commands}. A leader makes them up as it goes, and a replica that reproduces the block runs
  * them as they came. It belongs to one thread at a time.
+ *
+ * <p>Only the running of its updates must follow the last block's. Once it is {@linkplain #close closed} it no longer changes, so
+ * one thread may {@link #finish} it while another runs the next block on its {@link #tip}.
  */
 public final class BlockRun {
     /** A leader enforced its own limits before an update got into the log. These only stop a replica that has diverged. */
@@ -53,14 +56,17 @@ public final class BlockRun {
             .with(Limit.WRITES, Integer.MAX_VALUE)
             .with(Limit.VALUE_BYTES, Integer.MAX_VALUE);
 
+    /** A block that adds more is hashed before the next one runs, since nothing has counted its copies yet. */
+    private static final long MOST_UNHASHED_BYTES = 2 << 20;
+
     private final Settings settings;
-    private final AppliedBlock previous;
+    private final Tip previous;
     private final long term;
     private final Commands opening;
     private final Catalog catalog;
     private final long stamp;
     private final long runningMicros;
-    private final Snapshot base;
+
     private final WritableRows draft;
 
     private final Receipts receipts;
@@ -78,20 +84,17 @@ public final class BlockRun {
     private long addedBytes;
     private long effectBytes;
 
+    /** Null until it is closed. */
+    private @Nullable Tally tally;
+
     /** {@code catalog} is the code of the previous state. The items of {@code opening} are not applied. */
-    public BlockRun(Settings settings, AppliedBlock previous, long term, Commands opening, Catalog catalog) {
-        this(settings, previous, term, opening, catalog, new Overlay(previous.knownState()));
+    public BlockRun(Settings settings, Tip previous, long term, Commands opening, Catalog catalog) {
+        this(settings, previous, term, opening, catalog, new Overlay(previous.state()));
     }
 
     /** One that writes to the caller's copy of the previous state. The caller then makes the block, in place of {@link #finish}. */
-    public BlockRun(
-            Settings settings,
-            AppliedBlock previous,
-            long term,
-            Commands opening,
-            Catalog catalog,
-            WritableRows draft) {
-        Tally before = previous.header().tally();
+    public BlockRun(Settings settings, Tip previous, long term, Commands opening, Catalog catalog, WritableRows draft) {
+        Tally before = previous.tally();
         this.settings = settings;
         this.previous = previous;
         this.term = term;
@@ -99,9 +102,8 @@ public final class BlockRun {
         this.catalog = catalog;
         this.stamp = Math.max(opening.proposedStamp(), previous.stamp() + 1);
         this.runningMicros = before.runningMicros() + Math.min(stamp - previous.stamp(), Block.LONGEST_STEP_MICROS);
-        this.base = previous.knownState();
         this.draft = draft;
-        this.regime = previous.header().regime();
+        this.regime = previous.regime();
         this.oldestLeap = Leap.oldest(draft);
         this.receipts = new Receipts(draft, height(), runningMicros, before.keyBytes());
         this.ids = before.ids();
@@ -148,13 +150,13 @@ public final class BlockRun {
 
     /** About the most that the state takes by now. */
     public long stateBytes() {
-        return base.bytes() + addedBytes + HeapBytes.of(effectBytes);
+        return previous.stateBytes() + addedBytes + HeapBytes.of(effectBytes);
     }
 
     /** About what a space took before this block. */
     public long bytesBefore(StateKeys.Space space) {
         byte[] prefix = space.key().toBytes();
-        return base.estimateBytes(prefix, StateKeys.after(prefix));
+        return previous.tree().estimateBytes(prefix, StateKeys.after(prefix));
     }
 
     /** What one more reply would add to {@link #stateBytes}. A block's replies share a row, which may come to need whole pages. */
@@ -261,7 +263,7 @@ public final class BlockRun {
 
     /** Applies an item that runs no service code. */
     public void apply(Item item) {
-        items.add(item);
+        add(item);
         switch (item) {
             case Item.Update _ -> throw new IllegalArgumentException("an update is committed with its run");
             case Item.RaiseIds raise -> ids = Math.max(ids, raise.ids());
@@ -338,7 +340,7 @@ public final class BlockRun {
         if (item instanceof Item.Delivery delivery) {
             acknowledge(delivery.message(), result, sent);
         }
-        items.add(item);
+        add(item);
         checks = updates < checks.length ? checks : Arrays.copyOf(checks, 2 * updates);
         checks[updates++] = execution == null ? 0 : execution.check();
         Effect effect = new Effect(result, sent);
@@ -374,9 +376,28 @@ public final class BlockRun {
                 result);
     }
 
-    /** Ends the block. */
-    public Finished finish() {
-        Tally tally = close();
+    /** Whether it has so many updates that the next block should not wait for it to be hashed. */
+    public boolean isWorthHashingApart(int leastUpdates) {
+        return updates >= leastUpdates && addedBytes() <= MOST_UNHASHED_BYTES;
+    }
+
+    /** What the next block may run on. {@code before} is the block that this one follows, with its state. */
+    public Tip tip(AppliedBlock before) {
+        Snapshot base = stateOf(before);
+        return new Tip(
+                height(),
+                stamp,
+                regime,
+                close(),
+                ((Overlay) draft).over(base),
+                base,
+                addedBytes + HeapBytes.of(effectBytes));
+    }
+
+    /** Writes the tree, and hashes the block. {@code before} is as in {@link #tip}. */
+    public Finished finish(AppliedBlock before) {
+        Snapshot base = stateOf(before);
+        Tally after = close();
         var overlay = (Overlay) draft;
         Changes changes = overlay.changes(key -> !StateKeys.isInternal(key));
         Changes internal = overlay.changes(StateKeys::isInternal);
@@ -389,8 +410,8 @@ public final class BlockRun {
                 term,
                 stamp,
                 regime,
-                tally,
-                previous.digest(),
+                after,
+                before.digest(),
                 Block.effectsHash(log, internal),
                 changes.hash(),
                 outcome.state().rootHash());
@@ -404,13 +425,38 @@ public final class BlockRun {
         }
     }
 
-    private Tally close() {
-        receipts.sweep(previous.header().tally().runningMicros(), expiredUpTo(), opening.keyLifeMicros());
-        receipts.storeGathered();
-        if (oldestLeap != null && oldestLeap.untilRunningMicros() <= runningMicros) {
-            oldestLeap.forget(draft);
+    /** Makes the last changes to the state. No item can be added afterwards. */
+    public Tally close() {
+        if (tally == null) {
+            receipts.sweep(previous.tally().runningMicros(), expiredUpTo(), opening.keyLifeMicros());
+            receipts.storeGathered();
+            if (oldestLeap != null && oldestLeap.untilRunningMicros() <= runningMicros) {
+                oldestLeap.forget(draft);
+            }
+            tally = new Tally(opening.wallMicros(), runningMicros, receipts.keyBytes(), ids);
         }
-        return new Tally(opening.wallMicros(), runningMicros, receipts.keyBytes(), ids);
+        return tally;
+    }
+
+    /** Whether it has run on what that block left. */
+    public boolean follows(AppliedBlock before) {
+        return before.height() == previous.height()
+                && before.stamp() == previous.stamp()
+                && before.header().tally().equals(previous.tally());
+    }
+
+    private Snapshot stateOf(AppliedBlock before) {
+        if (!follows(before)) {
+            throw new IllegalStateException("height " + height() + " has run on another block than it is to follow");
+        }
+        return before.knownState();
+    }
+
+    private void add(Item item) {
+        if (tally != null) {
+            throw new IllegalStateException("height " + height() + " is closed, and another thread may be reading it");
+        }
+        items.add(item);
     }
 
     private final class RecordedRows implements WritableRows {

@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.block;
 
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.Snapshot;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +28,12 @@ public final class ReceiptIndex {
      * @param certifiedHeight up to here, its history can never change
      * @param branch the same object for two views only if the later one's history includes the earlier's
      */
-    public record View(Snapshot state, long height, long certifiedHeight, Object branch) {}
+    public record View(Rows rows, long height, long certifiedHeight, Object branch) {
+        /** For a height that has been hashed. */
+        public Snapshot state() {
+            return (Snapshot) rows;
+        }
+    }
 
     private static final class OfShelf {
         final @Nullable HeightTable[] parts = new HeightTable[PARTS];
@@ -62,7 +68,7 @@ public final class ReceiptIndex {
         return part == null
                 ? null
                 : part.search(hashOf(id.high()), low -> {
-                    for (Entry row : shelf.at(view.state(), view.height() + (low - (int) view.height()))) {
+                    for (Entry row : shelf.at(view.rows(), view.height() + (low - (int) view.height()))) {
                         Receipt receipt = ReceiptBatch.find(row.value(), shelf.keyed(), id);
                         if (receipt != null && wanted.test(receipt)) {
                             return receipt;
@@ -77,7 +83,7 @@ public final class ReceiptIndex {
      * must be of a certified height. Returns whether it has indexed all.
      */
     public boolean keepUp(View view, long mostBytes) {
-        List<ReceiptTable> present = ReceiptTable.all(view.state());
+        List<ReceiptTable> present = ReceiptTable.all(view.rows());
         shelves.keySet().retainAll(Set.copyOf(present));
         long leftBytes = mostBytes;
         long total = 0;
@@ -93,7 +99,7 @@ public final class ReceiptIndex {
 
     private static void noteOldest(View view, ReceiptTable shelf, OfShelf index) {
         index.oldestHeight = ReceiptTable.heightOf(
-                shelf.from(view.state(), 0, 1, 0).getFirst().key());
+                shelf.from(view.rows(), 0, 1, 0).getFirst().key());
     }
 
     /** Returns what is left of {@code mostBytes}. */
@@ -104,7 +110,7 @@ public final class ReceiptIndex {
         }
         long leftBytes = mostBytes;
         while (index.indexedHeight < view.height() && leftBytes > 0) {
-            List<Entry> rows = shelf.from(view.state(), index.indexedHeight + 1, Integer.MAX_VALUE, PAGE_BYTES);
+            List<Entry> rows = shelf.from(view.rows(), index.indexedHeight + 1, Integer.MAX_VALUE, PAGE_BYTES);
             rows.forEach(row -> add(index, row));
             long read = Range.bytesOf(rows);
             leftBytes -= read;
@@ -113,7 +119,7 @@ public final class ReceiptIndex {
                     : ReceiptTable.heightOf(rows.getLast().key());
             if (read > PAGE_BYTES) {
                 // The page may have ended among the bundles of one height.
-                shelf.at(view.state(), index.indexedHeight).forEach(row -> add(index, row));
+                shelf.at(view.rows(), index.indexedHeight).forEach(row -> add(index, row));
             }
         }
         index.certainHeight = Math.max(index.certainHeight, Math.min(index.indexedHeight, view.certifiedHeight()));

@@ -35,6 +35,7 @@ import dev.stillframe.core.updates.block.ReadFrame;
 import dev.stillframe.core.updates.block.Receipt;
 import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.block.ReceiptTable;
+import dev.stillframe.core.updates.block.Tip;
 import dev.stillframe.core.updates.block.Transaction;
 import dev.stillframe.core.updates.reproduce.Proposal;
 import dev.stillframe.core.updates.submit.Settled;
@@ -102,10 +103,11 @@ public final class BlockBuilder {
     private @Nullable Boolean stopped;
     private @Nullable Reshard reshard;
     private @Nullable List<ReceiptTable> shelves;
+    private boolean ended;
     private @Nullable Product product;
 
     /** {@code branch} is as in {@link ReceiptIndex.View}. */
-    public BlockBuilder(LeaderContext leading, AppliedBlock previous, Object branch, long stamp, Catalog catalog) {
+    public BlockBuilder(LeaderContext leading, Tip previous, Object branch, long stamp, Catalog catalog) {
         this.leading = leading;
         this.node = leading.node();
         this.previousStamp = previous.stamp();
@@ -128,10 +130,10 @@ public final class BlockBuilder {
                 leading.courier().run(),
                 List.of());
         this.run = new BlockRun(node.settings(), previous, leading.term(), opening, catalog);
-        this.keyRoom = new KeyRoom(node.settings(), run, previous.state());
+        this.keyRoom = new KeyRoom(node.settings(), run, previous.tree());
         if (run.regime().version() != Version.CURRENT) {
             // Any other state has been converted before its group has a leader that takes work.
-            if (!Arrays.equals(previous.header().root(), Snapshot.EMPTY.rootHash())) {
+            if (!Arrays.equals(previous.tree().rootHash(), Snapshot.EMPTY.rootHash())) {
                 throw new IllegalStateException("only the first block of a new group may enter the cluster version");
             }
             add(new Item.Enter(new Regime(Version.CURRENT, run.regime().epoch())));
@@ -213,7 +215,7 @@ public final class BlockBuilder {
     /** Those that held receipts when this cut began. */
     public List<ReceiptTable> shelves() {
         if (shelves == null) {
-            shelves = ReceiptTable.all(receipts.state());
+            shelves = ReceiptTable.all(receipts.rows());
         }
         return shelves;
     }
@@ -407,19 +409,34 @@ public final class BlockBuilder {
         return null;
     }
 
-    /** Makes the block. A cut that nobody wants is left without one. */
-    public void finish() {
-        BlockRun.Finished finished = run.finish();
+    /** Ends the running of a cut that is to make a block. One that nobody wants is left without. */
+    public void end() {
+        ended = true;
+        var _ = run.close();
+    }
+
+    public boolean makesBlock() {
+        return ended;
+    }
+
+    /** Hashes and encodes the block, on any thread and with no change to this cut. {@code before} is the block that it follows. */
+    public Product hash(AppliedBlock before) {
+        BlockRun.Finished finished = run.finish(before);
         byte[] payload = finished.block().toPayload();
         // The window then shares the log's copy.
         Block block = Block.parse(payload);
         boolean checked = !block.isEmpty() && node.topology().voting() > 1;
-        product = new Product(
+        return new Product(
                 new BlockRun.Finished(block, finished.outcome()),
                 payload,
                 checked ? Proposal.of(block.header(), run.commands(), run.checks()) : null);
     }
 
+    public void hashed(Product made) {
+        product = made;
+    }
+
+    /** Null until it has been hashed, and for good if it makes no block. */
     @Nullable
     public Product product() {
         return product;
@@ -428,7 +445,7 @@ public final class BlockBuilder {
     /** What it keeps until it is logged. Ask only once it has run. */
     public long heldBytes() {
         if (product == null) {
-            return keptBytes;
+            return keptBytes + (ended ? run.addedBytes() + 2 * run.shownBytes() : 0);
         }
         Proposal proposal = product.proposal();
         return keptBytes + product.payload().length + (proposal == null ? 0 : proposal.commands().length);

@@ -1,10 +1,10 @@
 package dev.stillframe.core.updates.lead;
 
-import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.time.AgreedTime;
 import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.updates.block.Tip;
 
 /**
  * The time that one block's services and timers see.
@@ -13,7 +13,7 @@ import dev.stillframe.core.updates.block.BlockRun;
  */
 public record BlockTime(long stamp, Skew before, Skew skew, long timerMicros) {
     /** Whether the block after this one would correct the group's skew. */
-    public static boolean needsCorrection(AppliedBlock last, Node node) {
+    public static boolean needsCorrection(Tip last, Node node) {
         Skew skew = Skew.of(last.state().get(Skew.key()));
         return !corrected(skew, last.stamp(), node).equals(skew);
     }

@@ -9,6 +9,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.Tip;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.reproduce.Finding;
@@ -16,6 +17,9 @@ import dev.stillframe.core.updates.reproduce.Panel;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * The blocks that a leader has cut, on their way into the log. Each was run on the state that the one before left, and
  * enters the log once another replica has reproduced it. If one cannot, it and all behind it are discarded, and their jobs
  * are done again.
+ *
+ * <p>A large block is hashed on a worker of its own, while the next one runs. Blocks are hashed one at a time and in order, and no cut
+ * begins behind more than one that is unhashed.
  */
 final class Pipeline {
     private static final Logger LOG = LoggerFactory.getLogger(Pipeline.class);
@@ -41,6 +48,12 @@ final class Pipeline {
     /** No cut can enter the log any more. They are discarded as soon as the jobs are not in use. */
     private boolean spoilt;
 
+    /** Those of the cuts that wait to be hashed. The first is being. */
+    private final ArrayDeque<BlockBuilder> unhashed = new ArrayDeque<>();
+
+    /** The block that the first of those follows. */
+    private @Nullable AppliedBlock beforeUnhashed;
+
     private long bytes;
     private Object branch = new Object();
 
@@ -52,14 +65,41 @@ final class Pipeline {
         this.events = events;
     }
 
+    /** Whether it has a {@link #tip}. */
+    boolean hasTip() {
+        return unhashed.size() <= 1;
+    }
+
     /** What the next cut follows. */
-    AppliedBlock tip() {
+    Tip tip() {
+        if (!hasTip()) {
+            throw new IllegalStateException(unhashed.size() + " blocks are unhashed, and no cut can see them all");
+        }
+        return unhashed.isEmpty()
+                ? Tip.of(lastHashed())
+                : unhashed.element().run().tip(Objects.requireNonNull(beforeUnhashed));
+    }
+
+    /** Gives the step that ends the next cut, on whichever thread runs that. It hashes a small block at once, to spare two hand-offs. */
+    Consumer<BlockBuilder> ending() {
+        AppliedBlock before = unhashed.isEmpty() ? lastHashed() : null;
+        return cut -> {
+            cut.end();
+            if (before != null && !cut.run().isWorthHashingApart(node.host().leastUpdatesHashedApart())) {
+                cut.hashed(cut.hash(before));
+            }
+        };
+    }
+
+    private AppliedBlock lastHashed() {
         for (BlockBuilder cut : cuts.reversed()) {
             if (cut.product() != null) {
                 return cut.product().finished().applied();
             }
         }
-        return leading.ledger().tip();
+        AppliedBlock logged = leading.ledger().tip();
+        var _ = logged.state();
+        return logged;
     }
 
     /** Changes whenever cuts are discarded. */
@@ -83,6 +123,47 @@ final class Pipeline {
     void add(BlockBuilder cut, boolean crowded) {
         cuts.add(cut);
         bytes += cut.heldBytes();
+        if (cut.makesBlock() && cut.product() == null) {
+            unhashed.add(cut);
+            if (unhashed.size() == 1) {
+                hash(cut, crowded);
+            }
+        } else {
+            ask(cut, crowded);
+        }
+    }
+
+    private void hash(BlockBuilder cut, boolean crowded) {
+        AppliedBlock before = lastHashed();
+        beforeUnhashed = before;
+        // As in log(), consensus may have added an entry of its own.
+        spoilt |= !cut.run().follows(before);
+        if (spoilt) {
+            return;
+        }
+        Object ownBranch = branch;
+        node.host().hashWorker().submit(() -> cut.hash(before), product -> {
+            if (ownBranch.equals(branch)) {
+                unhashed.remove();
+                beforeUnhashed = null;
+                bytes -= cut.heldBytes();
+                cut.hashed(product);
+                bytes += cut.heldBytes();
+                node.timers().refresh();
+                ask(cut, crowded);
+                if (!unhashed.isEmpty()) {
+                    hash(unhashed.element(), crowded);
+                }
+            }
+        });
+    }
+
+    /** Ends the term, after which no block is hashed or proposed. */
+    void abandon() {
+        spoilt = true;
+    }
+
+    private void ask(BlockBuilder cut, boolean crowded) {
         BlockBuilder.Product product = cut.product();
         if (product != null && product.proposal() != null && !spoilt) {
             panel.ask(product.proposal(), crowded);
@@ -109,6 +190,8 @@ final class Pipeline {
         }
         List<BlockBuilder> taken = List.copyOf(cuts.reversed());
         cuts.clear();
+        unhashed.clear();
+        beforeUnhashed = null;
         panel.clear();
         branch = new Object();
         bytes = 0;
@@ -121,7 +204,7 @@ final class Pipeline {
     private boolean log(BlockBuilder cut) {
         BlockBuilder.Product product = cut.product();
         if (product == null) {
-            return true;
+            return !cut.makesBlock();
         }
         Header header = product.finished().applied().header();
         // Consensus adds an entry of its own when a replica joins.

@@ -18,7 +18,6 @@ import dev.stillframe.core.group.catalog.Equipment;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Sweep;
 import dev.stillframe.core.group.consensus.Raft;
-import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.work.Guard;
@@ -37,6 +36,7 @@ import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.KeyInheritance;
 import dev.stillframe.core.updates.block.ReceiptIndex;
+import dev.stillframe.core.updates.block.Tip;
 import dev.stillframe.core.updates.deploy.DeployJob;
 import dev.stillframe.core.updates.deploy.LostDropJob;
 import dev.stillframe.core.updates.deploy.SweepJob;
@@ -64,6 +64,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -311,7 +312,10 @@ public final class Proposer {
             spoilt.discarded();
             news = true;
         }
-        AppliedBlock tip = pipeline.tip();
+        if (!pipeline.hasTip()) {
+            return;
+        }
+        Tip tip = pipeline.tip();
         if (rejoiner.isApart() && HistoryLoss.isUnnoticed(tip.state(), raft.term())) {
             if (canPropose()) {
                 notice(tip);
@@ -341,19 +345,20 @@ public final class Proposer {
     }
 
     /** This block has the next stamp of all, so that no frame from after the loss shows the state without its mark. */
-    private void notice(AppliedBlock tip) {
+    private void notice(Tip tip) {
         BlockBuilder cut = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
         HistoryLoss.notice(cut.writes(), raft.term(), tip.stamp(), node.clock().now());
         cut.want();
-        cut.finish();
+        pipeline.ending().accept(cut);
         conclude(cut, Map.of());
         pipeline.advance();
     }
 
     /** This one has it too, so that no frame from after a leap of the stamps is read with the skew from before. */
-    private void correctTime(AppliedBlock tip) {
+    private void correctTime(Tip tip) {
         BlockBuilder cut = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
-        cut.finish();
+        pipeline.ending().accept(cut);
+        lastStamp = Math.max(lastStamp, cut.stamp());
         pipeline.add(cut, horizon.isCrowded());
         pipeline.advance();
         node.timers().wakeIn(0);
@@ -387,6 +392,7 @@ public final class Proposer {
 
     public void abdicate() {
         abdicated = true;
+        pipeline.abandon();
         leading.backlog().close();
         leading.replies().abdicate();
     }
@@ -435,7 +441,7 @@ public final class Proposer {
     /** How long an update that had just been admitted would wait for its tick. */
     private long microsUntilCut() {
         long tick = tick();
-        return tick > Math.max(pipeline.tip().stamp(), lastStamp) && !(turnstile.isLent() && tick <= offeredTick)
+        return tick > Math.max(ledger.tip().stamp(), lastStamp) && !(turnstile.isLent() && tick <= offeredTick)
                 ? 0
                 : tick + intervalMicros() - node.clock().now();
     }
@@ -463,7 +469,7 @@ public final class Proposer {
         sweeping &= !(job instanceof SweepJob);
     }
 
-    private void offer(AppliedBlock tip, long tick, boolean sealDue) {
+    private void offer(Tip tip, long tick, boolean sealDue) {
         Catalog catalog = leading.catalogs().of(tip.state());
         Catalog loadable = catalog != null ? catalog : leading.catalogs().withoutUnloadable(tip.state());
         BlockBuilder cut = new BlockBuilder(
@@ -482,9 +488,11 @@ public final class Proposer {
         }
         leading.courier().drainPrunable(cut.stamp(), prunes::put);
         Map<Channel, Long> due = takePrunes(tip.state());
+        Consumer<BlockBuilder> ending = pipeline.ending();
         Runnable finish = () -> {
             if (sealDue || cut.isWanted()) {
-                finish(cut, due);
+                prune(cut, due);
+                ending.accept(cut);
             }
         };
         if (catalog == null || updates.size() == 0 || cut.isClosed()) {
@@ -548,13 +556,12 @@ public final class Proposer {
         return taken;
     }
 
-    private static void finish(BlockBuilder cut, Map<Channel, Long> prunes) {
+    private static void prune(BlockBuilder cut, Map<Channel, Long> prunes) {
         prunes.forEach((channel, upTo) -> {
             if (channel.mayPrune(cut.run().state(), upTo)) {
                 cut.add(new Item.Prune(channel, upTo));
             }
         });
-        cut.finish();
     }
 
     private void conclude(BlockBuilder cut, Map<Channel, Long> pruned) {
@@ -563,7 +570,7 @@ public final class Proposer {
         leftOver = updates.hasUnattempted();
         admission.review(attempted, updates.settle(cut));
         Runnable pruneLater = () -> pruned.forEach((channel, upTo) -> prunes.merge(channel, upTo, Math::max));
-        if (cut.product() == null) {
+        if (!cut.makesBlock()) {
             pruneLater.run();
         } else {
             lastStamp = cut.stamp();

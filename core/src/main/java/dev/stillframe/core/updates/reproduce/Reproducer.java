@@ -6,20 +6,25 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
-import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.group.work.Guard;
 import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Tip;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A follower's side: it runs the proposals that it is sent, one at a time, and tells their leader how they came out. A
  * block that it computed differently, and that reaches the log all the same, was reproduced by another replica. So this one
  * is outvoted.
+ *
+ * <p>While a large block is hashed, the next may run ahead on its writes. Such a run counts for nothing, and nobody hears of it, until
+ * the block before has proved to be the leader's.
  */
 public final class Reproducer {
     private static final int MOST_KEPT = 2 * Panel.MOST_UNDECIDED;
@@ -35,6 +40,14 @@ public final class Reproducer {
 
         @Nullable
         Proposal waiting;
+
+        /** What the next block may run ahead on, while this one is being hashed. */
+        @Nullable
+        Tip hashing;
+
+        /** What follows from a run ahead, once this one has ended. */
+        @Nullable
+        Runnable sequel;
 
         Rerun.@Nullable Ended ended;
 
@@ -158,35 +171,89 @@ public final class Reproducer {
 
     private void startIfReady(Case next, boolean wanted) {
         Proposal proposal = next.waiting;
-        AppliedBlock previous = proposal == null || !wanted || !hasRoomFor(next) ? null : blockBefore(proposal);
-        if (proposal == null || previous == null) {
+        if (proposal == null || !wanted || !hasRoomFor(next)) {
             return;
         }
-        Snapshot state = previous.state();
-        Catalog catalog = proposal.checks().length == 0 ? Catalog.EMPTY : catalogs.of(state);
+        Case own = find(proposal.previous());
+        if (own != null && own.hashing != null) {
+            if (own.sequel == null) {
+                start(next, proposal, own.hashing, null, (rerun, ended) -> afterRunAhead(next, own, rerun, ended));
+            }
+            return;
+        }
+        AppliedBlock previous = blockBefore(proposal);
+        if (previous != null) {
+            var _ = previous.state();
+            start(next, proposal, Tip.of(previous), previous, (rerun, ended) -> conclude(next, previous, rerun, ended));
+        }
+    }
+
+    private void afterRunAhead(Case next, Case before, Rerun rerun, Optional<Rerun.Ended> ended) {
+        Rerun.Computed computed = before.computed();
+        if (before.ended == null) {
+            before.sequel = () -> afterRunAhead(next, before, rerun, ended);
+        } else if (computed == null) {
+            next.waiting = rerun.proposal();
+        } else {
+            conclude(next, computed.block(), rerun, ended);
+        }
+    }
+
+    private void conclude(Case ran, AppliedBlock before, Rerun rerun, Optional<Rerun.Ended> ended) {
+        if (ended.isPresent()) {
+            end(ran, ended.get());
+        } else {
+            ran.hashing = rerun.block().tip(before);
+            node.host().hashWorker().submit(() -> rerun.hash(before), hashed -> end(ran, hashed));
+        }
+    }
+
+    private void end(Case over, Rerun.Ended ended) {
+        Runnable sequel = over.sequel;
+        over.sequel = null;
+        over.hashing = null;
+        over.ended = ended;
+        node.counters().increment(Counter.BLOCKS_REPRODUCED);
+        node.send(over.leader, ended.finding());
+        if (sequel != null) {
+            sequel.run();
+        }
+    }
+
+    /** {@code before} is null for a run ahead. {@code then} hears how the run ended, unless the block has yet to be hashed. */
+    private void start(
+            Case next,
+            Proposal proposal,
+            Tip tip,
+            @Nullable AppliedBlock before,
+            BiConsumer<Rerun, Optional<Rerun.Ended>> then) {
+        Catalog catalog = proposal.checks().length == 0 ? Catalog.EMPTY : catalogs.of(tip.state());
         if (catalog == null) {
             return;
         }
         next.waiting = null;
-        var rerun = new Rerun(node.settings(), proposal, previous, catalog);
+        var rerun = new Rerun(node.settings(), proposal, tip, catalog);
         running = true;
-        jobs.submit(new ServiceJobs.Job<Rerun.Ended>() {
+        jobs.submit(new ServiceJobs.Job<Optional<Rerun.Ended>>() {
             @Override
-            public Rerun.Ended run(Guard guard) {
-                return rerun.run(guard);
+            public Optional<Rerun.Ended> run(Guard guard) {
+                Rerun.Ended early = rerun.run(guard);
+                return early != null
+                                || before == null
+                                || rerun.block().isWorthHashingApart(node.host().leastUpdatesHashedApart())
+                        ? Optional.ofNullable(early)
+                        : Optional.of(rerun.hash(before));
             }
 
             @Override
-            public void done(Rerun.Ended ended) {
+            public void done(Optional<Rerun.Ended> ended) {
                 running = false;
-                next.ended = ended;
-                node.counters().increment(Counter.BLOCKS_REPRODUCED);
-                node.send(next.leader, ended.finding());
+                then.accept(rerun, ended);
             }
 
             @Override
             public void stalled() {
-                done(rerun.stalled());
+                done(Optional.of(rerun.stalled()));
             }
 
             /** The leader finished in time, and this machine may be slower or colder. */

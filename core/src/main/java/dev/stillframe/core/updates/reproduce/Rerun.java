@@ -10,11 +10,13 @@ import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.updates.block.Commands;
 import dev.stillframe.core.updates.block.Execution;
 import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.Tip;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a proposal's commands, on the service worker. */
+/** One run of a proposal's commands on the service worker, and the hashing of the outcome there or on the hash worker. */
 final class Rerun {
     /** {@code computed} is null unless the finding is that it is the same. */
     record Ended(Finding finding, @Nullable Computed computed) {}
@@ -28,18 +30,20 @@ final class Rerun {
 
     private final Proposal proposal;
     private final Settings settings;
-    private final AppliedBlock previous;
+    private final Tip previous;
     private final Catalog catalog;
     private int update;
+    private @Nullable BlockRun closed;
 
-    /** {@code previous} must have its state. */
-    Rerun(Settings settings, Proposal proposal, AppliedBlock previous, Catalog catalog) {
+    Rerun(Settings settings, Proposal proposal, Tip previous, Catalog catalog) {
         this.proposal = proposal;
         this.settings = settings;
         this.previous = previous;
         this.catalog = catalog;
     }
 
+    /** Returns null if every update came out as on the leader, so that only the digest can tell. */
+    @Nullable
     Ended run(Guard guard) {
         Commands commands = Commands.read(new Decoder(proposal.commands()));
         var run = new BlockRun(settings, previous, proposal.term(), commands, catalog);
@@ -57,10 +61,26 @@ final class Rerun {
             run.commit(next, execution);
             update++;
         }
-        BlockRun.Finished finished = run.finish();
+        var _ = run.close();
+        closed = run;
+        return null;
+    }
+
+    Proposal proposal() {
+        return proposal;
+    }
+
+    /** The block, once it has run to its end. */
+    BlockRun block() {
+        return Objects.requireNonNull(closed);
+    }
+
+    /** {@code before} is the block that it has run on, with its state. */
+    Ended hash(AppliedBlock before) {
+        BlockRun.Finished finished = block().finish(before);
         byte[] digest = finished.applied().digest();
         return Arrays.equals(digest, proposal.digest())
-                ? new Ended(finding(Finding.Kind.SAME, 0), computed(finished))
+                ? new Ended(finding(Finding.Kind.SAME, 0), computed(before, finished))
                 : new Ended(finding(Finding.Kind.DIFFERENT, new Decoder(digest).i64()), null);
     }
 
@@ -77,9 +97,9 @@ final class Rerun {
         }
     }
 
-    private Computed computed(BlockRun.Finished finished) {
+    private static Computed computed(AppliedBlock before, BlockRun.Finished finished) {
         AppliedBlock.Outcome outcome = finished.outcome();
-        long grownBytes = outcome.state().bytes() - previous.knownState().bytes();
+        long grownBytes = outcome.state().bytes() - before.knownState().bytes();
         return new Computed(
                 outcome,
                 AppliedBlock.base(finished.applied().header(), outcome.state()),

@@ -90,7 +90,7 @@ class LeapTest {
     /** Applies a block as a follower does, and returns up to when it takes attempts for expired. */
     private long commit(long microsLater, Item... items) {
         var commands = new Commands(Header.FORMAT, tip.stamp() + microsLater, 0, HOUR, 1, List.of());
-        BlockRun run = new BlockRun(SETTINGS, tip, 1, commands, Catalog.EMPTY);
+        BlockRun run = new BlockRun(SETTINGS, Tip.of(tip), 1, commands, Catalog.EMPTY);
         for (Item item : items) {
             if (item instanceof Item.Update update) {
                 run.commit(update, null);
@@ -98,7 +98,7 @@ class LeapTest {
                 run.apply(item);
             }
         }
-        tip = run.finish().applied();
+        tip = run.finish(tip).applied();
         return run.expiredUpTo();
     }
 }
