@@ -13,6 +13,7 @@ import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.CheckpointFile;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.StateKeys;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * A folder with every group's state at one frame. Its manifest is written last, so half a backup is none.
@@ -100,7 +102,7 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
     private long check(Consumer<Header> headers) {
         var audit = new ChannelAudit();
         for (int group : topology.groupNumbers()) {
-            AppliedBlock block = read(group);
+            AppliedBlock block = read(group, false);
             requireEveryHome(block);
             if (FinalBackup.isIn(path) && !FinalStop.isIn(block.state())) {
                 throw new ClusterException(Topology.groupName(group) + " had not stopped at the frame of " + path
@@ -142,23 +144,28 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
 
     private void seed(ClusterFolder cluster, Restoration restoration) {
         for (int group : topology.groupNumbers()) {
-            Checkpoint first = restoration.firstCheckpoint(read(group));
+            UnaryOperator<Checkpoint> change = saved -> restoration.firstCheckpoint(verified(group, saved));
             cluster.config().membersOf(group).parallelStream()
-                    .forEach(member -> cluster.node(member.node()).format(first));
+                    .forEach(member -> cluster.node(member.node()).format(fileOf(path, group), change));
         }
     }
 
-    AppliedBlock read(int group) {
+    /** @param whole whether to keep every row in memory, or only the {@link StateKeys#RESIDENT} ones. All are checked */
+    AppliedBlock read(int group, boolean whole) {
         Path file = fileOf(path, group);
         try (var in = new DataFile(file.toString(), FileChannel.open(file))) {
-            AppliedBlock block = AppliedBlock.of(CheckpointFile.read(in));
-            if (!Arrays.equals(block.digest(), digestOf(group)) || block.stamp() > frame) {
-                throw new MalformedException("it is not the state that " + MANIFEST + " names");
-            }
-            return block;
+            return verified(group, whole ? CheckpointFile.read(in) : CheckpointFile.read(in, StateKeys.RESIDENT));
         } catch (IOException | MalformedException e) {
             throw ClusterException.of("cannot use " + file, e);
         }
+    }
+
+    private AppliedBlock verified(int group, Checkpoint saved) {
+        AppliedBlock block = AppliedBlock.of(saved);
+        if (!Arrays.equals(block.digest(), digestOf(group)) || block.stamp() > frame) {
+            throw new MalformedException("it is not the state that " + MANIFEST + " names");
+        }
+        return block;
     }
 
     private byte[] digestOf(int group) {

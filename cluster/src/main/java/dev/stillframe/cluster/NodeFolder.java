@@ -8,11 +8,13 @@ import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.log.Vote;
 import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,12 +69,31 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
 
     /** Writes the data of a node whose group, if it has one, is new, and begins with {@code first} or nothing. A replica with no data is blank. */
     void format(@Nullable Checkpoint first) {
-        try (DataFolder data = DataFolder.lock(data())) {
+        write(data -> {
             if (first != null) {
                 Replica.format(data, first);
             } else if (config.topology().isVoter(member.node())) {
                 Replica.format(data);
             }
+        });
+    }
+
+    /** The same from a backup's file, whose state {@code change} turns into the first. */
+    void format(Path backup, UnaryOperator<Checkpoint> change) {
+        write(data -> {
+            try (var file = new DataFile(backup.toString(), FileChannel.open(backup))) {
+                Replica.format(data, file, change);
+            }
+        });
+    }
+
+    private interface FirstData {
+        void writeTo(DataFolder data) throws IOException;
+    }
+
+    private void write(FirstData first) {
+        try (DataFolder data = DataFolder.lock(data())) {
+            first.writeTo(data);
             Identity.issue(this, data);
             Ownership.inherit(data());
         } catch (IOException e) {

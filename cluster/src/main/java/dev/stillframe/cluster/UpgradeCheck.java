@@ -101,7 +101,7 @@ public final class UpgradeCheck {
             var run = new BackupRun(folder.config(), admin, copy);
             Backup backup = run.copy(run.requireEveryGroup());
             for (int group : backup.topology().groupNumbers()) {
-                checkState(backup.read(group).state());
+                checkState(backup.read(group, true).state());
             }
         } catch (ClusterException e) {
             findings.add("The data could not be checked: " + ClusterException.reason(e) + ".");

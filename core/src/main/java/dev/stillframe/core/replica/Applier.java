@@ -260,7 +260,7 @@ final class Applier {
                 !isRebuilding()
                         && !replayPutOff
                         && !late.isFull()
-                        && !checkpoints.cache().isSaveBehind()
+                        && !checkpoints.cache().isSaveFarBehind()
                         && ledger.tip().height() < raft.lastIndex()
                         && ledger.tip().height() + 1 >= raft.firstIndex();
                 taken++) {

@@ -28,6 +28,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.DiskFile;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.metrics.Counters;
@@ -44,6 +45,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One node, with a vote or without. A single thread calls every method, and callbacks run on that thread, perhaps before a call returns. */
@@ -80,6 +82,12 @@ public final class Replica {
     public static void format(Disk disk, Checkpoint first) throws IOException {
         Raft.format(disk, Applier.positionOf(AppliedBlock.of(first)));
         StateFiles.seed(disk, first);
+    }
+
+    /** The same, for a group that begins with a changed copy of a backup's state, which need not fit in memory. */
+    public static void format(Disk disk, DiskFile backup, UnaryOperator<Checkpoint> change) throws IOException {
+        Header first = Header.read(new Decoder(StateFiles.seed(disk, backup, change)));
+        Raft.format(disk, new LogPosition(first.height(), first.term()));
     }
 
     /** Whether a start would go on from a log or a checkpoint of release 0.1.0. It changes nothing. */

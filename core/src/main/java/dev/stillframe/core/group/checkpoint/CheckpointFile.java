@@ -4,6 +4,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.state.ChunkReader;
 import dev.stillframe.core.group.state.Chunks;
+import dev.stillframe.core.group.state.ResidentKeys;
 import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.IOException;
 
@@ -26,6 +27,11 @@ public final class CheckpointFile {
      */
     public static Checkpoint read(DiskFile file) throws IOException {
         return read(file, _ -> new ChunkReader());
+    }
+
+    /** The same for a file of any size, of whose state only some rows can then be read. */
+    public static Checkpoint read(DiskFile file, ResidentKeys kept) throws IOException {
+        return read(file, _ -> new ChunkReader(kept));
     }
 
     static Checkpoint read(DiskFile file, Destination destination) throws IOException {

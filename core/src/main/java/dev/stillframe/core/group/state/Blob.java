@@ -2,15 +2,11 @@ package dev.stillframe.core.group.state;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.HeapBytes;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
 /** A value that is kept outside its leaf's page, so that writing a neighbour neither copies, hashes nor reads it. */
 final class Blob extends Pageable {
     static final int OVERHEAD_BYTES = 88;
-
-    private static final VarHandle CONTENTS = field(MethodHandles.lookup(), "contents", byte[].class);
 
     final int length;
 
@@ -28,7 +24,7 @@ final class Blob extends Pageable {
     }
 
     byte[] value() {
-        byte[] loaded = (byte[]) CONTENTS.getAcquire(this);
+        byte[] loaded = acquired(contents);
         touch();
         return loaded != null ? loaded : ((Blob) load()).value();
     }
@@ -46,7 +42,7 @@ final class Blob extends Pageable {
     @Override
     void share(Pageable copy) {
         if (!isLoaded()) {
-            CONTENTS.setRelease(this, ((Blob) copy).contents);
+            contents = released(((Blob) copy).contents);
         }
     }
 

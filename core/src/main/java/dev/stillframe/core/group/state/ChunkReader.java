@@ -36,6 +36,8 @@ public final class ChunkReader {
     private final Hasher hasher = new Hasher();
     private final ArrayDeque<OpenInner> path = new ArrayDeque<>();
     private final Encoder blobSoFar = new Encoder();
+    private PageCache cache = PageCache.NONE;
+    private @Nullable ResidentRows resident;
     private @Nullable OpenLeaf leaf;
     private @Nullable Subtree root;
     private int leafDepth = -1;
@@ -43,6 +45,15 @@ public final class ChunkReader {
     /** A reader that keeps the whole tree in memory. */
     public ChunkReader() {
         this(new KnownTree(Snapshot.EMPTY), _ -> {});
+    }
+
+    /** A reader that keeps only some rows. Its snapshot has the whole tree's hash, but no other row can be read from it. */
+    public ChunkReader(ResidentKeys kept) {
+        this(
+                new KnownTree(Snapshot.EMPTY),
+                nodes -> nodes.replaceAll(node -> new Pruned(node.bytes(), new Decoder(node.hash()))));
+        cache = new PageCache(() -> Long.MAX_VALUE, kept, () -> false);
+        resident = new ResidentRows(Leaf.EMPTY, kept);
     }
 
     ChunkReader(KnownTree known, Spill spill) {
@@ -83,7 +94,7 @@ public final class ChunkReader {
         if (!Arrays.equals(root.hash(), rootHash)) {
             throw new MalformedException("the tree does not have the root hash that was recorded for it");
         }
-        return new Snapshot(root);
+        return new Snapshot(root, resident == null ? Leaf.EMPTY : resident.freeze(), cache, 0);
     }
 
     private void openInner(Decoder in) {
@@ -137,6 +148,9 @@ public final class ChunkReader {
     /** Hands a finished node to its parent, which it may finish in turn. */
     private void close(Subtree node) {
         hasher.hash(node);
+        if (resident != null && node instanceof Leaf) {
+            Scan.of(KeyRange.ALL).lend(node, resident::keep);
+        }
         OpenInner parent = path.peek();
         if (parent == null) {
             root = node;

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Inner extends Subtree {
     static final int MAX_CHILDREN = 16;
 
-    private static final VarHandle PREIMAGE = field(MethodHandles.lookup(), "preimage", byte[].class);
-    private static final VarHandle CHILDREN = field(MethodHandles.lookup(), "children", Subtree[].class);
+    private static final VarHandle PREIMAGE = findPreimage();
 
     private Subtree @Nullable [] children;
 
@@ -50,7 +49,7 @@ final class Inner extends Subtree {
     }
 
     Subtree[] children() {
-        Subtree[] loaded = (Subtree[]) CHILDREN.getAcquire(this);
+        Subtree[] loaded = acquired(children);
         return loaded != null ? loaded : ((Inner) load()).children();
     }
 
@@ -58,7 +57,7 @@ final class Inner extends Subtree {
     @Nullable
     Subtree loadedChildFor(byte[] key) {
         byte[] separators = loadedPage();
-        Subtree[] loaded = (Subtree[]) CHILDREN.getAcquire(this);
+        Subtree[] loaded = acquired(children);
         return separators == null || loaded == null ? null : loaded[Page.countUpTo(separators, key)];
     }
 
@@ -109,7 +108,7 @@ final class Inner extends Subtree {
     @Override
     @Nullable
     Pageable[] loadedParts() {
-        Subtree[] loaded = (Subtree[]) CHILDREN.getAcquire(this);
+        Subtree[] loaded = acquired(children);
         return loaded == null ? NO_PARTS : loaded;
     }
 
@@ -130,7 +129,7 @@ final class Inner extends Subtree {
         if (isLoaded()) {
             ((Inner) copy).children = children;
         } else {
-            CHILDREN.setRelease(this, ((Inner) copy).children);
+            children = released(((Inner) copy).children);
         }
         super.share(copy);
     }
@@ -167,6 +166,14 @@ final class Inner extends Subtree {
         Subtree[] merged = Arrays.copyOf(children(), children().length + others.length);
         System.arraycopy(others, 0, merged, children().length, others.length);
         return new Inner(Page.of(rows), merged);
+    }
+
+    private static VarHandle findPreimage() {
+        try {
+            return MethodHandles.lookup().findVarHandle(Inner.class, "preimage", byte[].class);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("the field is there", e);
+        }
     }
 
     private Inner nextVersion() {

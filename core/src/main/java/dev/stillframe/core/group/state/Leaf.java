@@ -2,8 +2,6 @@ package dev.stillframe.core.group.state;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,8 +19,6 @@ final class Leaf extends Subtree {
     private static final int MIN_ROWS_TO_SPLIT = 4;
 
     private static final @Nullable Blob[] NO_BLOBS = {};
-
-    private static final VarHandle BLOBS = field(MethodHandles.lookup(), "blobs", Blob[].class);
 
     static final Leaf EMPTY = new Hasher().hash(new Leaf(Page.EMPTY, NO_BLOBS));
 
@@ -132,7 +128,7 @@ final class Leaf extends Subtree {
     @Override
     @Nullable
     Pageable[] loadedParts() {
-        @Nullable Blob[] loaded = (Blob[]) BLOBS.getAcquire(this);
+        @Nullable Blob[] loaded = acquired(blobs);
         return loaded == null ? NO_PARTS : loaded;
     }
 
@@ -147,7 +143,7 @@ final class Leaf extends Subtree {
         if (isLoaded()) {
             ((Leaf) copy).blobs = blobs;
         } else {
-            BLOBS.setRelease(this, ((Leaf) copy).blobs);
+            blobs = released(((Leaf) copy).blobs);
         }
         super.share(copy);
     }
@@ -192,7 +188,7 @@ final class Leaf extends Subtree {
     }
 
     private @Nullable Blob[] blobs() {
-        @Nullable Blob[] loaded = (Blob[]) BLOBS.getAcquire(this);
+        @Nullable Blob[] loaded = acquired(blobs);
         return loaded != null ? loaded : ((Leaf) load()).blobs();
     }
 

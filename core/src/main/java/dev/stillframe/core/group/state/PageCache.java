@@ -20,6 +20,7 @@ public final class PageCache {
     private static final int STEPS = 8;
 
     private static final int SAVE_AT_FRACTION = 5;
+    private static final long LEAST_BACKLOG_BYTES = 1 << 20;
     private static final long LEAST_OVERRUN_BYTES = 64 << 10;
 
     final ResidentKeys resident;
@@ -83,9 +84,9 @@ public final class PageCache {
         return hasEvicted && unwrittenBytes > budgetBytes() / SAVE_AT_FRACTION;
     }
 
-    /** Whether they take so much, while a checkpoint is being saved, that more writes must wait for it. */
-    public synchronized boolean isSaveBehind() {
-        return hasEvicted && savingBytes > 0 && unwrittenBytes > budgetBytes() / 2 + LEAST_OVERRUN_BYTES;
+    /** Whether they take so much, while a checkpoint is being saved, that even committed blocks must wait for it. */
+    public boolean isSaveFarBehind() {
+        return isSaveBehindBy(budgetBytes());
     }
 
     /** How many pages have been read into the cache. */
@@ -173,6 +174,10 @@ public final class PageCache {
     /** The most heap that a snapshot of the present can come to keep for itself. */
     synchronized long mostPinnedBytes() {
         return hasEvicted ? unwrittenBytes : Long.MAX_VALUE;
+    }
+
+    synchronized boolean isSaveBehindBy(long bytes) {
+        return hasEvicted && savingBytes > 0 && unwrittenBytes - LEAST_BACKLOG_BYTES > bytes;
     }
 
     synchronized void saving() {

@@ -163,12 +163,16 @@ abstract sealed class Pageable permits Subtree, Blob {
         holds += count;
     }
 
-    static VarHandle field(MethodHandles.Lookup owner, String name, Class<?> type) {
-        try {
-            return owner.findVarHandle(owner.lookupClass(), name, type);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("the field is there", e);
-        }
+    /** Wraps the read of a field that another thread may have just loaded. A node's shallow inlining makes a handle dearer than a fence. */
+    static <T> @Nullable T acquired(@Nullable T contents) {
+        VarHandle.acquireFence();
+        return contents;
+    }
+
+    /** Wraps what is written to such a field. */
+    static <T> @Nullable T released(@Nullable T contents) {
+        VarHandle.releaseFence();
+        return contents;
     }
 
     /** Every read of a page begins here. */

@@ -37,6 +37,10 @@ final class Scan {
         return new Scan(key.clone(), Page.successor(key), 1, 0, false);
     }
 
+    static Scan of(KeyRange keys) {
+        return new Scan(keys.from(), keys.to(), Integer.MAX_VALUE, Long.MAX_VALUE, false);
+    }
+
     /** Does it again from its start, and holds each page that it enters. */
     void hold(Subtree root, long mostBytes, HeldPages pages) {
         Scan again = new Scan(from, to, limit, Math.min(maxBytes, mostBytes), backward);

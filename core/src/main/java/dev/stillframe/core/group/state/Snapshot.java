@@ -49,7 +49,7 @@ public final class Snapshot implements Rows {
     static Snapshot of(Subtree root, PageCache cache) {
         ResidentRows rows = new ResidentRows(Leaf.EMPTY, cache.resident);
         for (KeyRange range : cache.resident.ranges()) {
-            new Scan(range.from(), range.to(), Integer.MAX_VALUE, Long.MAX_VALUE, false).lend(root, rows::keep);
+            Scan.of(range).lend(root, rows::keep);
         }
         return new Snapshot(root, rows.freeze(), cache, 0);
     }
@@ -104,6 +104,11 @@ public final class Snapshot implements Rows {
     /** For a recent version: the most heap that it can come to keep, however much is overwritten later. */
     public long mostPinnedBytes() {
         return Math.min(rootToEstimate().bytes(), cache.mostPinnedBytes());
+    }
+
+    /** Whether pages are being changed faster than the replica's disk takes them, so that new writes should wait. */
+    public boolean isSaveBehind() {
+        return cache.isSaveBehindBy(cache.budgetBytes() / 3 * 2);
     }
 
     /** Whether a put of the key would find its pages in memory now. A get may need its large value too, and a delete a neighbour. */

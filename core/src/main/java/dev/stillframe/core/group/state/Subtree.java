@@ -1,8 +1,6 @@
 package dev.stillframe.core.group.state;
 
 import dev.stillframe.core.base.wire.MalformedException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +21,6 @@ abstract sealed class Subtree extends Pageable permits Leaf, Inner, Pruned {
 
     private static final int ARRAY_BYTES = 16;
     private static final int REFERENCE_BYTES = 8;
-    private static final VarHandle PAGE = field(MethodHandles.lookup(), "page", byte[].class);
 
     /** The halves of an overfull node. Keys from {@code separator} up belong to {@code right}. */
     record Split(Subtree left, byte[] separator, Subtree right) {}
@@ -53,7 +50,7 @@ abstract sealed class Subtree extends Pageable permits Leaf, Inner, Pruned {
     }
 
     final byte @Nullable [] loadedPage() {
-        return (byte[]) PAGE.getAcquire(this);
+        return acquired(page);
     }
 
     @Override
@@ -71,7 +68,7 @@ abstract sealed class Subtree extends Pageable permits Leaf, Inner, Pruned {
     @Override
     void share(Pageable copy) {
         if (!isLoaded()) {
-            PAGE.setRelease(this, ((Subtree) copy).page);
+            page = released(((Subtree) copy).page);
         }
     }
 

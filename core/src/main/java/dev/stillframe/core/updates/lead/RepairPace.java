@@ -98,8 +98,8 @@ public final class RepairPace {
 
     private boolean isAhead(Laggard laggard) {
         long mostBytes = node.settings().repairBytes();
-        long stateBytes = ledger.newestState().bytes();
-        // A small state never costs its source too much.
+        long stateBytes = ledger.newestState().mostPinnedBytes();
+        // A small state never costs its source too much, nor does one whose old pages can be evicted.
         long pinnedBytes =
                 laggard.isCopying() && stateBytes > mostBytes ? ledger.overwrittenBytes() - overwrittenBefore : 0;
         if (pinnedBytes > mostBytes) {
