@@ -1,6 +1,5 @@
 package dev.stillframe.server;
 
-import dev.stillframe.core.base.cluster.Kinship;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -26,9 +25,7 @@ final class RestartTurns {
         boolean votes = topology.isVoter(self);
         List<Integer> line = votes
                 ? topology.nodesOf(topology.groupOf(self))
-                : topology.readers().stream()
-                        .filter(node -> Kinship.replicasIn(topology, node).isEmpty())
-                        .toList();
+                : topology.readers().stream().filter(topology::isApart).toList();
         int others = line.size() - 1;
         if (others <= 0) {
             return true;

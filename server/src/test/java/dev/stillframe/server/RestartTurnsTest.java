@@ -31,6 +31,17 @@ class RestartTurnsTest {
                 .isTrue();
     }
 
+    @Test
+    void aSharedNodeGoesOnlyIfEveryOneOfItsGroupsCanSpareIt() {
+        Topology shared = new Topology(2, 3).onSharedNodes(3);
+        int first = shared.holderOf(0);
+
+        assertThat(RestartTurns.mayGo(shared, first, 0, _ -> true)).isTrue();
+        assertThat(RestartTurns.mayGo(shared, first + 1, 0, _ -> true)).isFalse();
+        assertThat(RestartTurns.mayGo(shared, first, 0, seat -> seat != shared.node(1, 2)))
+                .isFalse();
+    }
+
     private static List<Long> seconds(int node, IntPredicate isReady) {
         return LongStream.range(0, 45)
                 .filter(second -> RestartTurns.mayGo(TOPOLOGY, node, second * 1_000_000, isReady))

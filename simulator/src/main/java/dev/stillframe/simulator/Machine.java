@@ -12,8 +12,10 @@ import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,7 @@ public final class Machine {
     /** The machine that has the process: this one, unless it is held. */
     private final Machine holder;
 
+    private final Map<Integer, Machine> seats = new TreeMap<>();
     private final Topology given;
     private Settings settings;
     private long heapBytes;
@@ -68,6 +71,7 @@ public final class Machine {
         this.random = random;
         boolean held = given.isHeld(settings.self());
         holder = held ? cluster.machine(given.holderOf(settings.self())) : this;
+        holder.seats.put(settings.self(), this);
         drive = held ? new Drive(holder.drive) : new Drive();
         processor = held ? holder.processor : new Processor();
         clocks = held ? holder.clocks : new Clocks(cluster.timeline());
@@ -80,11 +84,12 @@ public final class Machine {
 
     /** Every seat that is or was in its process, itself included. */
     public List<Machine> housemates() {
-        return !given.isShared(holder.node())
-                ? List.of(this)
-                : cluster.everyMachine()
-                        .filter(other -> other.holder.equals(holder))
-                        .toList();
+        return List.copyOf(holder.seats.values());
+    }
+
+    /** A seat that has left this process may have another machine by now. */
+    Machine housemate(int seat) {
+        return Objects.requireNonNull(holder.seats.get(seat));
     }
 
     public int node() {

@@ -37,7 +37,6 @@ final class ReplicaProcess implements NodeHost {
     private final byte @Nullable [] wrongJar;
     private final SplittableRandom random;
     private final Map<Integer, Host> hosts = new HashMap<>();
-    private final Map<Integer, Machine> machines = new HashMap<>();
     private final NodeReplicas replicas;
     /** That of its own seat. */
     private final Replica replica;
@@ -76,22 +75,23 @@ final class ReplicaProcess implements NodeHost {
 
     @Override
     public Host hostOf(int seat) {
-        return hosts.computeIfAbsent(seat, _ -> new SimulatedHost(cluster, this, machineOf(seat), random, wrongJar));
+        return hosts.computeIfAbsent(
+                seat, _ -> new SimulatedHost(cluster, this, machine.housemate(seat), random, wrongJar));
     }
 
     @Override
     public Settings settingsOf(int seat, Topology topology) {
-        return machineOf(seat).settingsUnder(topology);
+        return machine.housemate(seat).settingsUnder(topology);
     }
 
     @Override
     public void started(HostedReplica life) {
-        machineOf(life.seat()).lives(life);
+        machine.housemate(life.seat()).lives(life);
     }
 
     @Override
     public void ending(HostedReplica life, @Nullable Throwable failure) {
-        Machine held = machineOf(life.seat());
+        Machine held = machine.housemate(life.seat());
         if (failure != null && !(failure instanceof Machine.BrokenInvariant)) {
             throw new IllegalStateException(held.name() + " threw " + failure, failure);
         }
@@ -104,12 +104,6 @@ final class ReplicaProcess implements NodeHost {
     @Override
     public void release(int seat) {
         hosts.remove(seat);
-        machines.remove(seat);
-    }
-
-    /** A seat keeps its machine, and so its disk, until it is released. */
-    private Machine machineOf(int seat) {
-        return seat == machine.node() ? machine : machines.computeIfAbsent(seat, cluster::machine);
     }
 
     NodeReplicas replicas() {
@@ -274,6 +268,6 @@ final class ReplicaProcess implements NodeHost {
         if (!inbox.isEmpty()) {
             turnBy(earliestTurnMicros);
         }
-        replicas.forEach(life -> machineOf(life.seat()).turned());
+        replicas.forEach(life -> machine.housemate(life.seat()).turned());
     }
 }

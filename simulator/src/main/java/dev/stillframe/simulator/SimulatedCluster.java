@@ -34,7 +34,6 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -172,11 +171,6 @@ public final class SimulatedCluster {
     /** Those of the present epoch. */
     public List<Machine> machines() {
         return present;
-    }
-
-    /** With those that have left. */
-    Stream<Machine> everyMachine() {
-        return machines.values().stream();
     }
 
     public List<Machine> group(int group) {

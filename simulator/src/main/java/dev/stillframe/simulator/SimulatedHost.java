@@ -10,6 +10,7 @@ import dev.stillframe.core.runtime.host.StepCost;
 import dev.stillframe.core.runtime.host.Worker;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class SimulatedHost implements Host {
     private final Worker bulkWorker;
     private final Worker proofWorker;
     private final Worker serviceWorker;
+    private int abandonments;
 
     SimulatedHost(
             SimulatedCluster cluster,
@@ -93,7 +95,21 @@ final class SimulatedHost implements Host {
 
     @Override
     public Worker serviceWorker() {
-        return serviceWorker;
+        return this::submitServiceJob;
+    }
+
+    private <T> void submitServiceJob(Worker.Job<T> job, Consumer<T> done) {
+        int before = abandonments;
+        serviceWorker.submit(job, result -> {
+            if (abandonments == before) {
+                done.accept(result);
+            }
+        });
+    }
+
+    @Override
+    public void abandonServiceWorker() {
+        abandonments++;
     }
 
     @Override

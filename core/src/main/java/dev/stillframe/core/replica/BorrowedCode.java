@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
@@ -15,13 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that name and hold code, for a node with no group. The deployment comes from its store where that has it.
- * Otherwise, and for jars, it asks replicas in turn until one answers.
+ * Otherwise, and for jars, it asks one replica for as long as that has news, and a shared node's own ones first.
  */
 final class BorrowedCode implements Catalogs.NewestRows {
     private static final long REFRESH_MICROS = 100_000;
 
     /** A jar may be 16 MiB, so each further try waits longer, up to this. */
     private static final long LONGEST_PATIENCE_MICROS = 3_200_000;
+
+    /** Even an idle group certifies a block in this time. */
+    private static final long NEWS_MICROS = 400_000;
 
     private static final int MOST_JARS = 16;
 
@@ -39,15 +43,19 @@ final class BorrowedCode implements Catalogs.NewestRows {
     private long stamp = -1;
     private int group;
     private long refreshAt;
+    private int informant = Topology.NO_NODE;
+    private long newsDueAt;
+    private int informantsTried;
 
     BorrowedCode(Node node, Store store) {
         this.node = node;
         this.cursor = store.cursor();
     }
 
-    /** Whether it has heard of every deployment up to a frame. */
+    /** Whether the row that it gave last shows every deployment up to a frame. */
     boolean isKnownAt(long frame) {
-        return stamp >= frame || (look(group) && stamp >= frame);
+        byte[] given = deployment;
+        return stamp >= frame || (look(group) && stamp >= frame && Arrays.equals(given, deployment));
     }
 
     @Override
@@ -75,7 +83,13 @@ final class BorrowedCode implements Catalogs.NewestRows {
         if (wanted != null && row.value() != null && Jars.belongsAt(row.key(), row.value())) {
             wanted.jar = row.value();
         } else if (Arrays.equals(row.key(), deploymentKey)) {
-            learn(row.value(), row.stamp());
+            boolean equipped =
+                    row.value() != null && !Deployment.of(row.value()).unconfirmed();
+            newsDueAt = equipped && row.stamp() > stamp ? node.now() + NEWS_MICROS : newsDueAt;
+            // A group that has just been added may lack the applications that the others run.
+            if (equipped || deployment == null) {
+                learn(row.value(), row.stamp());
+            }
         }
     }
 
@@ -115,9 +129,14 @@ final class BorrowedCode implements Catalogs.NewestRows {
     }
 
     private void ask(byte[] key) {
-        List<Integer> voters = node.topology().nodeNumbers().stream()
-                .filter(node.topology()::isVoter)
-                .toList();
-        node.send(voters.get(node.host().random().nextInt(voters.size())), new AskCode(key));
+        Topology topology = node.topology();
+        if (node.now() >= newsDueAt || !topology.isVoter(informant)) {
+            List<Integer> held = topology.heldBy(node.self());
+            List<Integer> voters = informantsTried++ % 2 == 0 && !held.isEmpty()
+                    ? held
+                    : topology.nodeNumbers().stream().filter(topology::isVoter).toList();
+            informant = voters.get(node.host().random().nextInt(voters.size()));
+        }
+        node.send(informant, new AskCode(key));
     }
 }

@@ -50,16 +50,29 @@ final class DiskDamage {
 
     /** Takes the copy that a later roll-back returns to. */
     void backUp(Machine machine) {
-        backups.put(machine, machine.drive().disk().copy());
+        machine.housemates()
+                .forEach(each -> backups.put(each, each.drive().disk().copy()));
     }
 
-    /** Stops a machine and damages its disk, unless that would exceed the bound. */
+    /**
+     * Stops a machine and damages its disk, unless that would exceed the bound. On a shared node that strikes the whole disk, or
+     * else one folder: a replica's, or the node's own with the journal of all their logs.
+     */
     void inflict(Machine machine, Kind kind) {
-        MemoryDisk backup = backups.get(machine);
-        if (!isWithinBound(machine) || (kind == Kind.ROLLED_BACK && backup == null)) {
+        List<Machine> replicas = replicasBeside(machine);
+        if (!replicas.stream().allMatch(this::isWithinBound)
+                || (kind == Kind.ROLLED_BACK && !backups.containsKey(machine))) {
             return;
         }
         machine.cutPower();
+        List<Machine> folders = machine.housemates();
+        (folders.size() == 1 || dice.chance(0.5) ? folders : List.of(dice.pick(folders)))
+                .forEach(each -> damage(each, kind));
+        damaged.addAll(replicas);
+    }
+
+    private void damage(Machine machine, Kind kind) {
+        MemoryDisk backup = backups.get(machine);
         cluster.trace().note(() -> machine.name() + " has its disk " + kind);
         if (kind == Kind.CORRUPT) {
             machine.drive().disk().corrupt(dice.random());
@@ -70,7 +83,6 @@ final class DiskDamage {
         if (kind == Kind.EMPTY || (kind == Kind.ROLLED_BACK && machine.given().voting() > 1)) {
             machine.forgetEpochs();
         }
-        damaged.add(machine);
     }
 
     /**
@@ -78,14 +90,24 @@ final class DiskDamage {
      * A group has one such at most, since two that made the same mistake would vouch for each other's blocks.
      */
     void miscompile(Machine machine) {
-        boolean alone =
-                miscompiled.stream().noneMatch(other -> !other.equals(machine) && other.group() == machine.group());
-        if (alone && isWithinBound(machine)) {
-            miscompiled.add(machine);
+        List<Machine> replicas = replicasBeside(machine);
+        if (replicas.stream().allMatch(each -> wouldDivergeAlone(each) && isWithinBound(each))) {
+            miscompiled.addAll(replicas);
             machine.kill();
             machine.startWith(ProbeJars.WRONG);
-            damaged.add(machine);
+            damaged.addAll(replicas);
         }
+    }
+
+    private boolean wouldDivergeAlone(Machine machine) {
+        return miscompiled.stream().noneMatch(other -> !other.equals(machine) && other.group() == machine.group());
+    }
+
+    /** With itself. */
+    private List<Machine> replicasBeside(Machine machine) {
+        return machine.housemates().stream()
+                .filter(each -> each.equals(machine) || cluster.topology().isVoter(each.node()))
+                .toList();
     }
 
     private boolean isWithinBound(Machine machine) {

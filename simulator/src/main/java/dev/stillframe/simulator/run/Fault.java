@@ -57,7 +57,9 @@ public enum Fault {
     RESIZING,
     REDEPLOY,
     /** Single links between a group's replicas are cut, some one way only, and so are a few that lead out of it. */
-    PARTIAL_PARTITION;
+    PARTIAL_PARTITION,
+    /** A replica finds one of its invariants broken. */
+    BROKEN_INVARIANT;
 
     /** Those that any plan may have. Adding one changes the story of every seed. */
     static final List<Fault> GENERAL = List.copyOf(EnumSet.range(KILL, REDEPLOY));

@@ -88,7 +88,9 @@ final class Nemesis implements Observer {
 
     @Override
     public void stopping(Machine machine) {
-        restartLater(machine);
+        if (machine.holder().equals(machine)) {
+            restartLater(machine);
+        }
     }
 
     private void restartLater(Machine machine) {
@@ -119,6 +121,7 @@ final class Nemesis implements Observer {
         Machine victim = victimOf(fault, group);
         switch (fault) {
             case KILL -> victim.kill();
+            case BROKEN_INVARIANT -> victim.breakInvariant();
             case POWER_CUT -> victim.cutPower();
             case GROUP_OUTAGE ->
                 dice.some(members, dice.between(cluster.topology().majority(), members.size()))

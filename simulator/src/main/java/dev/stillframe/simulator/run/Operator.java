@@ -47,7 +47,7 @@ final class Operator {
 
     void changeReaders() {
         Topology now = cluster.topology();
-        int node = dice.pick(now.nodeNumbers());
+        int node = dice.pick(now.processes());
         if (!busy) {
             boolean apart = dice.chance(0.4) && now.nodeNumbers().size() < MOST_NODES;
             race(
@@ -183,7 +183,7 @@ final class Operator {
     private void race(Topology own, Runnable then) {
         busy = true;
         Topology now = cluster.topology();
-        int node = dice.pick(now.nodeNumbers());
+        int node = dice.pick(now.processes());
         Topology rival = NextEpoch.setReader(now, node, !now.isReader(node));
         register.agree(dice.chance(0.5) ? List.of(own, rival) : List.of(own), agreed -> {
             if (agreed.equals(own)) {

@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,25 @@ public record Plan(
                 null);
     }
 
+    /** The same, with the replicas on one set of shared nodes or two, where they may also fail alone. */
+    Plan onSharedNodes(Dice dice) {
+        int sets = Math.min(dice.oneOf(1, 1, 2), topology.groupCount());
+        return new Plan(
+                topology.onSharedNodes(sets * topology.replicas()),
+                limits,
+                heapBytes,
+                dice.chance(0.5)
+                        ? faults
+                        : Stream.concat(faults.stream(), Stream.of(Fault.BROKEN_INVARIANT))
+                                .toList(),
+                victims,
+                stormMicros,
+                faultGapMicros,
+                callGapMicros,
+                rush,
+                habit);
+    }
+
     /** None at all, followers, nodes with no vote, or both. */
     private static Topology withReaders(Topology voters, Dice dice) {
         return ReaderChoice.addFollowers(voters, dice.oneOf(0, 0, 1, 2, 2, 3), node -> node)
@@ -93,10 +113,11 @@ public record Plan(
                 .filter(limit -> limits.get(limit) != limit.defaultValue())
                 .map(limits::describe)
                 .collect(Collectors.joining(", "));
-        return "%d groups of %d and the readers %s, with %d MiB heaps, %s; for %d ms, every %d ms one of %s%s%s"
+        return "%d groups of %d in %d processes, and the readers %s, with %d MiB heaps, %s; for %d ms, every %d ms one of %s%s%s"
                 .formatted(
                         topology.groupBound(),
                         topology.replicas(),
+                        topology.processes().size(),
                         topology.readers().stream().map(topology::nodeName).toList(),
                         heapBytes >> 20,
                         changed,

@@ -40,6 +40,7 @@ public final class Run {
     private static final long DELIVERY_WAIT_MICROS = 500_000;
     private static final int MOST_DELIVERY_WAITS = 20;
     private static final int PARTITIONED_ONE_SEED_IN = 4;
+    private static final int SHARED_ONE_SEED_IN = 3;
 
     private final Dice dice;
     private final Dice alarmDice;
@@ -56,7 +57,9 @@ public final class Run {
     private Run(long seed, Function<Dice, Plan> plans) {
         dice = new Dice(new SplittableRandom(seed));
         alarmDice = new Dice(new SplittableRandom(~seed));
-        plan = plans.apply(dice.split());
+        Dice planDice = dice.split();
+        Plan drawn = plans.apply(planDice);
+        plan = seed % SHARED_ONE_SEED_IN == 0 ? drawn.onSharedNodes(planDice) : drawn;
         cluster = new SimulatedCluster(
                 plan.topology(), plan.limits(), plan.heapBytes(), dice.random().nextLong());
         recorder = new Recorder(cluster, new CertificateWatch(cluster, coverage, violations::add));

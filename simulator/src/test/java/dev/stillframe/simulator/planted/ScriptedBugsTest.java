@@ -30,10 +30,12 @@ class ScriptedBugsTest {
                     JournalBugs.ALL,
                     LegacyBugs.ALL,
                     MessageBugs.ALL,
+                    PageBugs.ALL,
                     ReadBugs.ALL,
                     RowBugs.ALL,
                     SettlementBugs.ALL,
                     ShardBugs.ALL,
+                    SharedNodeBugs.ALL,
                     UpdateBugs.ALL)
             .flatMap(List::stream)
             .toList();

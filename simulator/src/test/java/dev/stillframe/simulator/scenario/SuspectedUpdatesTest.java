@@ -24,7 +24,7 @@ class SuspectedUpdatesTest {
             @Exposed public static int loaded(Read cx) { return cx.get(ROWS, 0).orElse(0); }
             """);
 
-    private final Stage stage = new Stage(JAR, new Topology(1, 5), Limits.DEFAULTS, 256 << 20, 1);
+    private Stage stage = new Stage(JAR, new Topology(1, 5), Limits.DEFAULTS, 256 << 20, 1);
 
     @Test
     void anUpdateWhoseLeaderDiedUnderItRunsAgainAfterAPause() {
@@ -65,6 +65,23 @@ class SuspectedUpdatesTest {
 
         assertThat(load.code()).isEqualTo("over_budget");
         assertThat(load.message()).contains("two nodes");
+    }
+
+    @Test
+    void oneUnderWhichASharedNodeHasDiedIsNotHandedToASecondForAMinute() {
+        stage = new Stage(JAR, new Topology(1, 3).onSharedNodes(3), Limits.DEFAULTS, 256 << 20, 1);
+        int door = leaderDiesRunningLoad();
+        stage.runFor(2_500);
+
+        Stage.Reply load = stage.await(stage.startUpdate(door, "shop.load", "{}", "key"));
+
+        assertThat(load.code()).isEqualTo("unavailable");
+        assertThat(load.message()).contains("shared node");
+        assertThat(stage.update(door, "shop.other", "{}").outcome()).isEqualTo("2");
+        stage.runFor(60_000);
+        assertThat(stage.await(stage.startUpdate(door, "shop.load", "{}", "key"))
+                        .outcome())
+                .isEqualTo("1");
     }
 
     @Test
@@ -116,8 +133,9 @@ class SuspectedUpdatesTest {
                 .u8(suspicion.tag().ordinal())
                 .bytes(body.toBytes())
                 .toBytes();
-        var others = stage.cluster.nodes(
-                node -> node != leader.node() && stage.cluster.machine(node).isUp());
+        var others = stage.cluster.nodes(node -> node != leader.node()
+                && stage.cluster.topology().isVoter(node)
+                && stage.cluster.machine(node).isUp());
         for (int word = 0; word < 3; word++) {
             others.forEach(
                     node -> stage.cluster.machine(node).replica().receive(leader.node(), batch, 0, batch.length));

@@ -32,6 +32,10 @@ public final class Quarantine {
     private static final String OUTLIVED_TWO =
             "had been running for long on two nodes when each fell silent, so for a minute it is not run with this argument";
 
+    /** The death of a second shared node could cost every group on the two its majority, so there one is enough. */
+    private static final String OUTLIVED_SHARED =
+            "had been running for long on a shared node when that fell silent, so for a minute it is not run with this argument";
+
     /** Of a sentence that only holds messages back, on another node's word. */
     private static final String HEARSAY = "hearsay";
 
@@ -42,6 +46,10 @@ public final class Quarantine {
     private record Sentence(@Nullable Code code, String reason, long waitsUntil, long endsAt) {
         boolean isForTwoDeaths() {
             return code != null && reason.equals(OUTLIVED_TWO);
+        }
+
+        boolean isForDeathsAt(long now) {
+            return now >= waitsUntil && (isForTwoDeaths() || reason.equals(OUTLIVED_SHARED));
         }
     }
 
@@ -80,6 +88,9 @@ public final class Quarantine {
     public @Nullable Failure holdOf(Subject message, Catalog catalog) {
         Map<Long, Sentence> known = sentences;
         Sentence sentence = known.isEmpty() ? null : known.get(message.fingerprint(catalog));
+        if (sentence != null && sentence.isForDeathsAt(node.host().monotonicMicros())) {
+            return new Failure(Code.UNAVAILABLE, message.path() + " " + sentence.reason());
+        }
         return sentence != null
                         && (sentence.isForTwoDeaths() || sentence.reason().equals(HEARSAY))
                 ? new Failure(Code.UNAVAILABLE, message.path() + " " + OUTLIVED_TWO)
@@ -106,11 +117,13 @@ public final class Quarantine {
         Sentence sentence = switch (suspicion.stage()) {
             case ENDED -> null;
             case RUNNING ->
-                new Sentence(
-                        hasOutlivedANode(suspicion.fingerprint()) ? Code.OVER_BUDGET : null,
-                        OUTLIVED_TWO,
-                        node.now() + SILENCE_MICROS,
-                        endsAt);
+                node.topology().isHeld(node.self())
+                        ? new Sentence(Code.UNAVAILABLE, OUTLIVED_SHARED, node.now() + SILENCE_MICROS, endsAt)
+                        : new Sentence(
+                                hasOutlivedANode(suspicion.fingerprint()) ? Code.OVER_BUDGET : null,
+                                OUTLIVED_TWO,
+                                node.now() + SILENCE_MICROS,
+                                endsAt);
             case GIVEN_UP ->
                 new Sentence(
                         Code.OVER_BUDGET,
@@ -139,7 +152,7 @@ public final class Quarantine {
             remindAt = node.now() + REMINDER_MICROS;
             node.timers().wakeAt(remindAt);
             sentences.forEach((fingerprint, sentence) -> {
-                if (sentence.isForTwoDeaths() && node.now() >= sentence.waitsUntil()) {
+                if (sentence.isForDeathsAt(node.now())) {
                     announce(fingerprint, Suspicion.Stage.OUTLIVED_TWO);
                 }
             });

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
@@ -247,7 +248,7 @@ final class ReadTask extends Task {
 
     /** Returns whether it may go on. A replicated read is no fallback, and its consensus rounds ration it. */
     private boolean payForFetches(boolean fetches) {
-        if (!fetches || rounds != null || troubled) {
+        if (!fetches || rounds != null || troubled || staysInHeldGroup()) {
             return true;
         }
         FetchBudget budget = reads.fetches.budget();
@@ -263,6 +264,16 @@ final class ReadTask extends Task {
             budget.spend(now - lane.now(), now);
         }
         return deposit != FetchBudget.REFUSED;
+    }
+
+    /** A group answers the reads that stay inside it whatever happens to the readers, so those are no fallback either. */
+    private boolean staysInHeldGroup() {
+        Topology topology = reads.node.topology();
+        if (!topology.isShared(reads.node.self())) {
+            return false;
+        }
+        int[] entered = chain().enteredGroups().limit(2).toArray();
+        return entered.length == 1 && topology.groupsOn(reads.node.self()).contains(entered[0]);
     }
 
     /** If it does, it gets its deposit back, since its lateness says nothing of the groups that answer. */

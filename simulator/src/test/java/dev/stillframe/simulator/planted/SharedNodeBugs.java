@@ -1,0 +1,80 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** The scripted bugs in nodes that hold replicas of many groups. */
+final class SharedNodeBugs {
+    private static final String SCENARIO = "SharedNodesTest";
+
+    static final List<ScriptedBug> ALL = List.of(
+            bug(
+                    "each group is led from another node",
+                    "base/cluster/Topology",
+                    "++ / MOST_LED_TOGETHER",
+                    "++",
+                    SCENARIO,
+                    "oneNodeLeadsAllGroupsAndTheirBatchesTravelTogether"),
+            bug(
+                    "each batch travels alone",
+                    "runtime/link/Bundles",
+                    "FULL_BYTES = 60 << 10",
+                    "FULL_BYTES = 1",
+                    SCENARIO,
+                    "oneNodeLeadsAllGroupsAndTheirBatchesTravelTogether"),
+            bug(
+                    "a failed replica ends its node",
+                    "replica/HostedReplica",
+                    "if (!held || failure",
+                    "if (held || failure",
+                    SCENARIO,
+                    "aGroupWhoseEveryReplicaFailsStopsNoNeighbourAndComesBackWhole"),
+            bug(
+                    "two lives share a disk",
+                    "replica/SeatHost",
+                    "return jobs == 0;",
+                    "return true;",
+                    SCENARIO,
+                    "aFailedReplicaStartsAgainOnlyOnceItsLastWriteHasEnded"),
+            bug(
+                    "a failing replica restarts every second",
+                    "replica/Relaunches",
+                    "2 * last.micros()",
+                    "last.micros()",
+                    SCENARIO,
+                    "oneThatKeepsFailingPausesForLongerEachTime"),
+            bug(
+                    "reads of a held group are rationed",
+                    "reads/read/ReadTask",
+                    "|| staysInHeldGroup()",
+                    "",
+                    SCENARIO,
+                    "readsThatStayInOneGroupAreNotRationedWhileTheReadersAreDown"),
+            bug(
+                    "a removed replica runs on",
+                    "replica/NodeReplicas",
+                    "end(life, null);",
+                    "",
+                    SCENARIO,
+                    "aRunningNodeStartsAnAddedGroupsReplicaAndEndsARemovedOne"),
+            bug(
+                    "a deadly call gets a second node",
+                    "group/work/Quarantine",
+                    "node.topology().isHeld(node.self())",
+                    "node.self() < 0",
+                    "SuspectedUpdatesTest",
+                    "oneUnderWhichASharedNodeHasDiedIsNotHandedToASecondForAMinute"),
+            bug(
+                    "any process speaks for any seat",
+                    "runtime/link/Bundles",
+                    "&& topology.holderOf(from) == process",
+                    "",
+                    "dev.stillframe.core.runtime.link.BundlesTest",
+                    "aProcessSpeaksOnlyForTheSeatsThatItHolds"));
+
+    private SharedNodeBugs() {}
+
+    private static ScriptedBug bug(
+            String name, String file, String right, String wrong, String scenario, String method) {
+        return new ScriptedBug(new PlantedBug("Shared node: " + name, file + ".java", right, wrong), scenario, method);
+    }
+}

@@ -1,0 +1,135 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.Observer;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Three groups on three shared nodes. Each has one service: {@code a}, {@code b} and {@code c}. */
+class SharedNodesTest {
+    private static final List<String> SERVICES = List.of("a", "b", "c");
+    private static final String SERVICE = """
+            @Service(name = "%1$s") class Service%1$s {
+                static final Table<Integer, Integer> SUMS = Table.of("sums", Integer.class, Integer.class);
+                @Exposed public static int add(Update cx, int key) {
+                    int sum = cx.get(SUMS, key).orElse(0) + 1;
+                    cx.put(SUMS, key, sum);
+                    return sum;
+                }
+                @Exposed public static int sum(Read cx, int key) { return cx.get(SUMS, key).orElse(0); }
+            }
+            """;
+    private static final byte[] JAR = TestJars.compile(
+            "@Application(name = \"trio\", services = {Servicea.class, Serviceb.class, Servicec.class}) class Trio {}"
+                    + SERVICES.stream().map(SERVICE::formatted).collect(Collectors.joining()));
+    private static final Topology TOPOLOGY = new Topology(3, 3).onSharedNodes(3).withReadersApart(1);
+    private static final int FIRST_NODE = 9;
+    private static final int READER = 12;
+
+    private final Stage stage = new Stage(JAR, TOPOLOGY, Limits.DEFAULTS, 64 << 20, 1);
+    private final SimulatedCluster cluster = stage.cluster;
+
+    @Test
+    void oneNodeLeadsAllGroupsAndTheirBatchesTravelTogether() {
+        stage.runFor(5_000);
+        assertThat(TOPOLOGY.groupNumbers())
+                .allMatch(group -> cluster.awaitLeader(group).holder().node() == FIRST_NODE);
+        long[] bundles = {0};
+        cluster.observe(new Observer() {
+            @Override
+            public void sent(Machine machine, int to, byte[] batch) {
+                bundles[0]++;
+            }
+        });
+        long batches = stage.count(Counter.BATCHES_SENT);
+
+        for (int i = 0; i < 500; i++) {
+            SERVICES.forEach(service -> stage.startUpdate(FIRST_NODE, service + ".add", 0, null));
+            stage.runFor(2);
+        }
+
+        assertThat(bundles[0]).isLessThan((stage.count(Counter.BATCHES_SENT) - batches) * 2 / 3);
+    }
+
+    @Test
+    void aGroupWhoseEveryReplicaFailsStopsNoNeighbourAndComesBackWhole() {
+        SERVICES.forEach(
+                service -> stage.update(FIRST_NODE, service + ".add", 0).result());
+        stage.runFor(5_000);
+        long term = cluster.awaitLeader(1).replica().status().term();
+
+        cluster.group(0).forEach(Machine::breakInvariant);
+        stage.runFor(10);
+
+        assertThat(cluster.group(0)).noneMatch(Machine::isUp);
+        assertThat(stage.update(FIRST_NODE, "b.add", 0).outcome()).isEqualTo("2");
+        stage.awaitOutcome(FIRST_NODE, "a.sum", 0, "1");
+        assertThat(cluster.awaitLeader(1).replica().status().term()).isEqualTo(term);
+    }
+
+    @Test
+    void aFailedReplicaStartsAgainOnlyOnceItsLastWriteHasEnded() {
+        Machine failing = cluster.group(0).getLast();
+        failing.drive().slowBy(3_600_000_000L);
+        stage.update(FIRST_NODE, "a.add", 0).result();
+        stage.runFor(500);
+
+        failing.breakInvariant();
+        stage.runFor(5_000);
+
+        assertThat(failing.isUp()).isFalse();
+    }
+
+    @Test
+    void oneThatKeepsFailingPausesForLongerEachTime() {
+        Machine failing = cluster.group(0).getLast();
+        List<Long> pauses = new ArrayList<>();
+        for (int failure = 0; failure < 4; failure++) {
+            long failedAt = cluster.timeline().nowMicros();
+            failing.breakInvariant();
+            stage.runFor(10);
+            cluster.await("it to start again", failing::isUp);
+            pauses.add((cluster.timeline().nowMicros() - failedAt) / 1_000_000);
+        }
+
+        assertThat(pauses).containsExactly(1L, 2L, 4L, 8L);
+    }
+
+    @Test
+    void readsThatStayInOneGroupAreNotRationedWhileTheReadersAreDown() {
+        cluster.machine(READER).kill();
+        stage.awaitOutcome(FIRST_NODE, "b.sum", 0, "0");
+
+        List<Stage.Reply> replies = IntStream.range(0, 800)
+                .mapToObj(key -> stage.startRead(FIRST_NODE, "b.sum", key))
+                .toList();
+
+        assertThat(replies).allMatch(reply -> stage.await(reply).outcome().equals("0"));
+    }
+
+    @Test
+    void aRunningNodeStartsAnAddedGroupsReplicaAndEndsARemovedOne() {
+        cluster.foundGroupsFrom(cluster.awaitLeader(0));
+        List<Machine> added = cluster.begin(NextEpoch.addGroups(TOPOLOGY, 1));
+        cluster.machine(FIRST_NODE).hear(cluster.topology());
+        cluster.awaitLeader(3);
+
+        cluster.begin(NextEpoch.removeGroup(cluster.topology(), 3));
+        cluster.machine(FIRST_NODE).hear(cluster.topology());
+        stage.runFor(1_000);
+
+        assertThat(added).hasSize(3).noneMatch(Machine::isUp);
+        assertThat(stage.update(FIRST_NODE, "c.add", 0).outcome()).isEqualTo("1");
+    }
+}
