@@ -1,7 +1,7 @@
 /**
  * @typedef {object} Vitals
  * @property {number} at_us
- * @property {"leader" | "follower" | "recovering" | "reader"} role
+ * @property {"leader" | "follower" | "recovering" | "reader" | "shared"} role
  * @property {number} term
  * @property {number} height
  * @property {number} lag_ms
@@ -13,9 +13,17 @@
  * @property {string[]} warnings
  */
 
-/** @typedef {{id: string, reader: boolean, vitals?: Vitals}} Replica */
+/** @typedef {{id: string, node: string, reader: boolean, vitals?: Vitals}} Replica */
 /** @typedef {{name: string, shards: string[], nodes: Replica[]}} Group */
-/** @typedef {{node: string, applications: Record<string, string>, groups: Group[], readers: Replica[]}} Survey */
+
+/**
+ * @typedef {object} Survey
+ * @property {string} node
+ * @property {Record<string, string>} applications
+ * @property {Group[]} groups
+ * @property {Replica[]} readers
+ * @property {Replica[]} shared_nodes
+ */
 
 /**
  * @typedef {object} Call
@@ -83,6 +91,6 @@ async function request(path, body = null, headers = {}) {
 }
 
 /** @param {Survey} survey */
-export function nodesOf({ groups, readers }) {
-  return [...groups.flatMap((group) => group.nodes), ...readers];
+export function nodesOf({ groups, readers, shared_nodes }) {
+  return [...groups.flatMap((group) => group.nodes), ...readers, ...shared_nodes];
 }

@@ -5,16 +5,22 @@ import { bar, count, el, show } from "./dom.js";
 const TROUBLING_LAG_MS = 1000;
 
 /** @param {Survey} survey */
-export function showGroups({ groups, readers }) {
-  show("groups", ...groups.map(card), ...(readers.length > 0 ? [readersCard(readers)] : []));
+export function showGroups({ groups, readers, shared_nodes }) {
+  const others = [...nodesCard("Nodes", "shared", shared_nodes), ...nodesCard("Readers", "no vote", readers)];
+  show("groups", ...groups.map(card), ...others);
 }
 
-/** @param {Replica[]} readers */
-function readersCard(readers) {
-  const ready = readers.filter((node) => node.vitals?.ready).length;
-  const health = el("span", `health ${ready === readers.length ? "good" : "warn"}`, `${ready} ready`);
-  const title = el("h2", "", "Readers", health, el("small", "", "no vote"));
-  return el("article", "panel", title, ...readers.map(row), ...warningsOf(readers));
+/**
+ * A card, or none if there are no such nodes.
+ * @param {string} name
+ * @param {string} remark
+ * @param {Replica[]} nodes
+ */
+function nodesCard(name, remark, nodes) {
+  const ready = nodes.filter((node) => node.vitals?.ready).length;
+  const health = el("span", `health ${ready === nodes.length ? "good" : "warn"}`, `${ready} ready`);
+  const title = el("h2", "", name, health, el("small", "", remark));
+  return nodes.length > 0 ? [el("article", "panel", title, ...nodes.map(row), ...warningsOf(nodes))] : [];
 }
 
 /** @param {Replica[]} nodes */
@@ -43,14 +49,14 @@ function healthOf({ nodes }) {
 }
 
 /** @param {Replica} replica */
-function row({ id, reader, vitals }) {
-  if (!vitals) return el("div", "node", el("span", "", id), el("span", "dot bad", "no answer"));
+function row({ node, reader, vitals }) {
+  if (!vitals) return el("div", "node", el("span", "", node), el("span", "dot bad", "no answer"));
   const tone = !vitals.ready ? "warn" : vitals.role === "leader" ? "good" : "quiet";
-  const role = reader && vitals.role === "follower" ? "reader" : vitals.role;
-  const height = el("span", "number", vitals.role === "reader" ? "" : `#${vitals.height}`);
+  const role = reader && ["follower", "shared"].includes(vitals.role) ? "reader" : vitals.role;
+  const height = el("span", "number", ["reader", "shared"].includes(vitals.role) ? "" : `#${vitals.height}`);
   height.title = "Certified height";
   const lag = el("span", "number quiet", `${count(vitals.lag_ms)} ms`);
   lag.title = "Lag behind the cluster clock";
   const lagBar = bar(vitals.lag_ms < TROUBLING_LAG_MS ? "good" : "warn", 0, vitals.lag_ms / TROUBLING_LAG_MS);
-  return el("div", "node", el("span", "", id), el("span", `dot ${tone}`, role), height, lagBar, lag);
+  return el("div", "node", el("span", "", node), el("span", `dot ${tone}`, role), height, lagBar, lag);
 }

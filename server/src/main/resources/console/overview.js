@@ -18,9 +18,9 @@ const histories = new Map();
  */
 export function showOverview(survey) {
   traffic.add(survey);
-  const nodes = nodesOf(survey);
+  const nodes = nodesOf(survey).filter(({ id, node }) => id === node);
   const ready = nodes.filter((node) => node.vitals?.ready).length;
-  const lag = Math.max(0, ...nodes.map((node) => node.vitals?.lag_ms ?? 0));
+  const lag = Math.max(0, ...nodesOf(survey).map((node) => node.vitals?.lag_ms ?? 0));
   const answered = traffic.perSecond(({ reads, updates }) => ({ reads, updates }));
   const refused = [...traffic.perSecond((vitals) => vitals.failures).values()].reduce((sum, rate) => sum + rate, 0);
   show(

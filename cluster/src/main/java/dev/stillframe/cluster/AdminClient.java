@@ -324,7 +324,10 @@ public final class AdminClient implements AutoCloseable {
     void found(Member replica, byte[] founding) {
         int node = config.topology().holderOf(replica.node());
         String path = "/v1/admin/found?group=" + config.topology().groupOf(replica.node());
-        succeed(node, request(node, path).POST(BodyPublishers.ofByteArray(founding)), DEPLOY_TIMEOUT);
+        for (int offset = 0; offset < founding.length; offset += FirstData.PART_BYTES) {
+var part = BodyPublishers.ofByteArray(founding, offset, Math.min(FirstData.PART_BYTES, founding.length - offset));
+succeed(node, request(node, path + "&offset=" + offset + "&total=" + founding.length).POST(part), DEPLOY_TIMEOUT);
+}
     }
 
     /** Begins a planned stop, as SIGTERM does. */

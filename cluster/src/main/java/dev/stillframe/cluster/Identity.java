@@ -47,11 +47,11 @@ public record Identity(
         return HexFormat.of().formatHex(hash, 0, FINGERPRINT_BYTES);
     }
 
-    private static Identity of(NodeFolder folder, boolean inferred) {
+    private static Identity of(NodeFolder folder, String node, boolean inferred) {
         Topology topology = folder.config().topology();
         return new Identity(
                 fingerprintOf(folder),
-                folder.member().id(),
+                node,
                 topology.foundingGroups(),
                 topology.epoch(),
                 topology.groupNumbers().size(),
@@ -62,7 +62,7 @@ public record Identity(
 
     /** Throws if any of the node's data is another's. */
     public static void check(NodeFolder folder, DataFolder data) throws IOException {
-        Identity told = of(folder, false);
+        Identity told = of(folder, folder.member().id(), false);
         List<String> marks = marksIn(data);
         for (String mark : marks) {
             try {
@@ -136,14 +136,19 @@ public record Identity(
 
     /** Marks data that a node has found in its folder as its own. */
     public static void adopt(NodeFolder folder, DataFolder data, boolean inferred) throws IOException {
-        Identity own = of(folder, inferred);
+        Identity own = of(folder, folder.member().id(), inferred);
         own.write(data, NAME);
         own.write(data, own.ownName());
     }
 
     /** Marks a new node's first data. */
     static void issue(NodeFolder folder, DataFolder data) throws IOException {
-        Identity own = of(folder, false);
+        issue(folder, folder.member().id(), data);
+}
+
+/** The same, for a replica that this node is about to hold. */
+static void issue(NodeFolder folder, String node, DataFolder data) throws IOException {
+Identity own = of(folder, node, false);
         own.write(data, own.ownName());
     }
 

@@ -1,5 +1,7 @@
 package dev.stillframe.server;
 
+import java.util.List;
+import dev.stillframe.server.routes.NodeControls;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.DataFolder;
@@ -134,7 +136,7 @@ final class NodeLoop {
                 NodeSettings.of(folder, config, options),
                 data,
                 new RealSeats.Parts(
-                        seat -> new NodeFolder(folder.path(), newest, newest.member(seat)),
+                        seat -> folder.replica(newest, seat),
                         () -> new ServiceRunner(loop, stalls, standby, this::isAtEase),
                         this::newHost,
                         this::started,
@@ -155,19 +157,19 @@ final class NodeLoop {
 
         Executor aside = threads("reports", 1);
         var access = new Access(config, Identity.fingerprintOf(folder));
-        Function<HostedReplica, Shared> routesOf = life -> {
+        var controls = new NodeControls(() -> folder.replica(membership.config(), self.node()), links::announce, options.allowFaults() ? this::inject : null, this::stop);
+Function<HostedReplica, Shared> routesOf = life -> {
             ReplicaGuard guard = use -> Halt.onFailure(() -> life.run(use));
-            Predicate<Replica> isReady = life.seat() == self.node() ? _ -> replicas.isReady() : Replica::isReady;
+            boolean isOwn = life.seat() == self.node();
+Predicate<Replica> isReady = isOwn ? _ -> replicas.isReady() : Replica::isReady;
             Path path =
-                    new NodeFolder(folder.path(), config, membership.config().member(life.seat())).data();
+                    folder.replica(membership.config(), life.seat()).data();
             var reports = new Reports(
-                    membership::config, life.name(), path, guard, isReady, this::gauges, this::calls, aside, loop);
+                    membership::config, life.name(), path, guard, isReady, isOwn ? held.values() : List.of(), isOwn ? this::gauges : Map::of, this::calls, aside, loop);
             var admin = new AdminRoutes(
                     guard,
                     life.settings().hasGroup(),
-                    reports,
-                    links::announce,
-                    options.allowFaults() ? this::inject : null);
+                    reports, controls);
             return new Shared(config.limits(), replica::likelyCatalog, access, loop, guard, reports, admin, health);
         };
         health.beat();

@@ -1,5 +1,7 @@
 package dev.stillframe.server.routes;
 
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.cluster.FirstData;
 import static dev.stillframe.server.routes.Heads.get;
 import static dev.stillframe.server.routes.Heads.parameter;
 import static dev.stillframe.server.routes.Heads.post;
@@ -35,21 +37,13 @@ public final class AdminRoutes {
     private final ReplicaGuard replica;
     private final Reports reports;
     private final boolean hasGroup;
-    private final Consumer<byte[]> rosters;
-    private final @Nullable Consumer<Faults> faults;
+    private final NodeControls node;
 
-    /** {@code faults} is null unless the node allows them. */
-    public AdminRoutes(
-            ReplicaGuard replica,
-            boolean hasGroup,
-            Reports reports,
-            Consumer<byte[]> rosters,
-            @Nullable Consumer<Faults> faults) {
+public AdminRoutes(ReplicaGuard replica, boolean hasGroup, Reports reports, NodeControls node) {
         this.replica = replica;
         this.reports = reports;
         this.hasGroup = hasGroup;
-        this.rosters = rosters;
-        this.faults = faults;
+        this.node = node;
     }
 
     Route route(String path, HttpRequest head) {
@@ -77,7 +71,9 @@ public final class AdminRoutes {
             case "/v1/admin/roster" ->
                 post(head, new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
             case "/v1/admin/founding" -> ofVoter(get(head, (_, done) -> replica.run(it -> done.accept(founding(it)))));
-            case "/v1/admin/force-election" ->
+            case "/v1/admin/found" -> post(head, found(head));
+case "/v1/admin/shut-down" -> post(head, Route.withSmallBody((_, done) -> shutDown(done)));
+case "/v1/admin/force-election" ->
                 ofVoter(post(head, Route.withSmallBody((_, done) -> forceElection(done))));
             case "/v1/admin/faults" -> post(head, Route.withSmallBody((body, done) -> done.accept(inject(body))));
             default -> throw Routes.notFound(path);
@@ -106,7 +102,26 @@ public final class AdminRoutes {
                 : new Reply(200, "application/octet-stream", replica.founding());
     }
 
-    private Route equip(HttpRequest head) {
+    private Route found(HttpRequest head) {
+int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
+int total = (int) parameter(head, "total", 1, Integer.MAX_VALUE);
+int offset = (int) parameter(head, "offset", 0, total);
+return new Route(FirstData.PART_BYTES, "1 MiB", (part, done) -> reports.aside.reply(() -> {
+try {
+new FirstData(node.folder().get(), group).take(offset, part, total);
+return Reply.OK;
+} catch (ClusterException | MalformedException e) {
+return Reply.failure(Code.BAD_REQUEST, ClusterException.reason(e));
+}
+}, done));
+}
+
+private void shutDown(Consumer<Reply> done) {
+done.accept(Reply.OK);
+node.stop().run();
+}
+
+private Route equip(HttpRequest head) {
         int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
         return Route.withSmallBody((_, done) ->
                 replica.run(it -> it.equip(group, response -> done.accept(Reply.of(response)))));
@@ -193,7 +208,7 @@ public final class AdminRoutes {
 
     private Reply announce(byte[] roster) {
         try {
-            rosters.accept(roster);
+            node.rosters().accept(roster);
             return Reply.OK;
         } catch (ClusterException e) {
             return Reply.failure(Code.BAD_REQUEST, ClusterException.reason(e));
@@ -206,7 +221,8 @@ public final class AdminRoutes {
     }
 
     private Reply inject(byte[] body) {
-        if (faults == null) {
+        Consumer<Faults> faults = node.faults();
+if (faults == null) {
             return Reply.failure(Code.NOT_FOUND, "this node was started without --allow-faults");
         }
         try {

@@ -1,5 +1,6 @@
 package dev.stillframe.server.routes;
 
+import java.io.File;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -40,7 +41,7 @@ public record ProcessUsage(
                 bytesOf("VmHWM:", status),
                 Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory(),
                 liveHeapBytes(),
-                folderBytes(data),
+                bytesIn(data.toFile()),
                 system.getOpenFileDescriptorCount(),
                 gcPauseMs);
     }
@@ -57,11 +58,10 @@ public record ProcessUsage(
     }
 
     /** A file that is deleted meanwhile has the length 0. */
-    private static long folderBytes(Path folder) throws IOException {
-        try (Stream<Path> files = Files.list(folder)) {
-            return files.mapToLong(file -> file.toFile().length()).sum();
-        }
-    }
+    private static long bytesIn(File file) {
+File[] inside = file.listFiles();
+return inside == null ? file.length() : Stream.of(inside).mapToLong(ProcessUsage::bytesIn).sum();
+}
 
     private static long bytesOf(String field, List<String> status) {
         return status.stream()

@@ -1,5 +1,6 @@
 package dev.stillframe.server.routes;
 
+import java.util.List;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Code;
@@ -23,38 +24,41 @@ import java.util.function.Predicate;
 
 /** The body of {@code /metrics}. */
 final class PrometheusText {
-    private final MetricSnapshots.Builder metrics = MetricSnapshots.builder();
+    private final MetricFamilies metrics;
 
-    private PrometheusText() {}
+private PrometheusText(MetricFamilies metrics) {
+this.metrics = metrics;
+}
 
-    /** {@code shown} picks the services and shards that it may name. */
-    static Reply render(Reading reading, Predicate<String> shown, ProcessUsage usage) throws IOException {
-        var text = new PrometheusText();
-        text.add(reading);
-        text.add(usage);
-        ServiceMetrics.of(reading, shown).forEach(text.metrics::metricSnapshot);
-        reading.calls().times().forEach(times -> text.metrics.metricSnapshot(times.collect()));
+    /**
+ * @param replicas those that the node holds, whose metrics get the label {@code replica}
+ * @param shown picks the services and shards that it may name
+ */
+static Reply render(Reading reading, List<Reading> replicas, Predicate<String> shown, ProcessUsage usage) throws IOException {
+var text = new PrometheusText(new MetricFamilies());
+text.addNode(reading);
+text.add(reading, shown);
+text.add(usage);
+ServiceMetrics.addErrors(text.metrics, reading.calls(), shown);
+reading.calls().times().forEach(times -> text.metrics.add(times.collect()));
+for (Reading replica : replicas) {
+new PrometheusText(text.metrics.with("replica", replica.id())).add(replica, shown);
+}
         var writer = PrometheusTextFormatWriter.create();
         var bytes = new ByteArrayOutputStream();
         writer.write(bytes, text.metrics.build());
         return new Reply(200, writer.getContentType(), bytes.toByteArray());
     }
 
-    private void add(Reading reading) {
-        Status status = reading.status();
-        gauge("stillframe_ready", "1 if the node can serve calls by itself", status.ready() ? 1 : 0);
-        gauge(
-                "stillframe_leader",
-                "1 if the node leads its group",
-                status.role().equals("leader") ? 1 : 0);
-        gauge(
+    private void addNode(Reading reading) {
+gauge(
                 "stillframe_reader",
                 "1 if the node is a reader",
                 reading.footing().reader() ? 1 : 0);
         gauge("stillframe_epoch", "counts the changes of nodes and version that it knows of", (double)
                 reading.footing().topology().epoch());
         gauge("stillframe_cluster_version", "the version that the cluster has recorded", Version.CURRENT);
-        metrics.metricSnapshot(InfoSnapshot.builder()
+        metrics.add(InfoSnapshot.builder()
                 .name("stillframe_build")
                 .help("the release that the node runs")
                 .dataPoint(InfoDataPointSnapshot.builder()
@@ -65,6 +69,17 @@ final class PrometheusText {
                 "stillframe_groups",
                 "the groups that the cluster has",
                 reading.footing().topology().groupCount());
+}
+
+private void add(Reading reading, Predicate<String> shown) {
+ServiceMetrics.add(metrics, reading, shown);
+        Status status = reading.status();
+        gauge("stillframe_ready", "1 if the node can serve calls by itself", status.ready() ? 1 : 0);
+        gauge(
+                "stillframe_leader",
+                "1 if the node leads its group",
+                status.role().equals("leader") ? 1 : 0);
+        
         gauge("stillframe_term", "the Raft term", (double) status.term());
         gauge("stillframe_height", "the newest certified height", (double) status.height());
         gauge("stillframe_lag_seconds", "how far that height is behind the cluster clock", status.lagMs() / 1e3);
@@ -73,7 +88,7 @@ final class PrometheusText {
                 "warnings in the node's status",
                 status.warnings().size());
         status.gauges().forEach((name, value) -> gauge("stillframe_" + name, name.replace('_', ' '), (double) value));
-        reading.counters().forEach((it, count) -> counter("stillframe_" + it.label(), it.meaning(), (double) count));
+        reading.counters().forEach((it, count) -> metrics.counter("stillframe_" + it.label(), it.meaning(), (double) count));
         counts("stillframe_failures", "calls that failed", "code", reading.failures(), Code::label);
         counts(
                 "stillframe_overloads",
@@ -84,8 +99,8 @@ final class PrometheusText {
     }
 
     private void add(ProcessUsage usage) {
-        counter("process_cpu_seconds", "CPU time of the process", usage.cpuMicros() / 1e6);
-        counter("jvm_gc_pause_seconds", "pauses of the garbage collector", usage.gcPauseMs() / 1e3);
+        metrics.counter("process_cpu_seconds", "CPU time of the process", usage.cpuMicros() / 1e6);
+        metrics.counter("jvm_gc_pause_seconds", "pauses of the garbage collector", usage.gcPauseMs() / 1e3);
         gauge("process_resident_memory_peak_bytes", "the most memory held so far", (double) usage.rssPeakBytes());
         gauge("process_resident_memory_bytes", "the memory held now", (double) usage.rssBytes());
         gauge("process_open_fds", "open file descriptors", (double) usage.openDescriptors());
@@ -93,27 +108,12 @@ final class PrometheusText {
     }
 
     private void gauge(String name, String help, double value) {
-        metrics.metricSnapshot(GaugeSnapshot.builder()
-                .name(PrometheusNaming.sanitizeMetricName(name))
-                .help(help)
-                .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
-                .build());
+        metrics.gauge(PrometheusNaming.sanitizeMetricName(name), help, value);
     }
 
-    private void counter(String name, String help, double value) {
-        metrics.metricSnapshot(CounterSnapshot.builder()
-                .name(name)
-                .help(help)
-                .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
-                .build());
-    }
+    
 
     private <K> void counts(String name, String help, String label, Map<K, Long> counts, Function<K, String> labelOf) {
-        CounterSnapshot.Builder family = CounterSnapshot.builder().name(name).help(help);
-        counts.forEach((key, count) -> family.dataPoint(CounterDataPointSnapshot.builder()
-                .labels(Labels.of(label, labelOf.apply(key)))
-                .value((double) count)
-                .build()));
-        metrics.metricSnapshot(family.build());
+        counts.forEach((key, count) -> metrics.with(label, labelOf.apply(key)).counter(name, help, (double) count));
     }
 }

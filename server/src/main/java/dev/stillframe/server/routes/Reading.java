@@ -24,7 +24,7 @@ record Reading(
         CallStats.Totals calls,
         List<ShardFigures> shards,
         Map<String, Long> shardCalls) {
-    static Reading of(String id, Replica replica, Map<String, Long> hostGauges, CallStats.Totals calls) {
+    static Reading of(String id, Replica replica, boolean ready, Map<String, Long> hostGauges, CallStats.Totals calls) {
         var counters = new EnumMap<Counter, Long>(Counter.class);
         for (Counter counter : Counter.values()) {
             counters.put(counter, replica.counters().get(counter));
@@ -48,7 +48,7 @@ record Reading(
                 live.stamp(),
                 live.digest(),
                 live.lagMs(),
-                live.ready(),
+                ready,
                 new TreeMap<>(live.services()),
                 new TreeMap<>(live.serviceCalls()),
                 new TreeMap<>(live.applications()),

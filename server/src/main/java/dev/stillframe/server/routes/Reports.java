@@ -1,5 +1,9 @@
 package dev.stillframe.server.routes;
 
+import dev.stillframe.core.replica.HostedReplica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Collection;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.KeyReport;
@@ -29,9 +33,10 @@ public final class Reports {
     private final Path data;
     private final ReplicaGuard replica;
     private final Predicate<Replica> isReady;
+private final Collection<HostedReplica> held;
     private final Supplier<Map<String, Long>> gauges;
     private final Supplier<CallStats.Totals> calls;
-    private final Aside aside;
+    final Aside aside;
     private final ScheduledExecutorService loop;
 
     public Reports(
@@ -39,7 +44,7 @@ public final class Reports {
             String id,
             Path data,
             ReplicaGuard replica,
-            Predicate<Replica> isReady,
+            Predicate<Replica> isReady, Collection<HostedReplica> held,
             Supplier<Map<String, Long>> gauges,
             Supplier<CallStats.Totals> calls,
             Executor worker,
@@ -48,7 +53,7 @@ public final class Reports {
         this.id = id;
         this.data = data;
         this.replica = replica;
-        this.isReady = isReady;
+        this.isReady = isReady; this.held = held;
         this.gauges = gauges;
         this.calls = calls;
         this.aside = new Aside(worker, loop);
@@ -59,7 +64,7 @@ public final class Reports {
         if (!aside.admits(done)) {
             return;
         }
-        read(reading -> aside.reply(() -> StatusJson.render(reading, ProcessUsage.measure(data)), done));
+        read(reading -> aside.reply(() -> StatusJson.render(reading, isHeld() ? null : ProcessUsage.measure(data)), done));
     }
 
     void metrics(ClientKey caller, Consumer<Reply> done) {
@@ -68,7 +73,10 @@ public final class Reports {
         }
         replica.run(it -> {
             Predicate<String> shown = Access.namesOpenTo(caller, it.catalog());
-            read(reading -> aside.reply(() -> PrometheusText.render(reading, shown, ProcessUsage.measure(data)), done));
+            List<Reading> replicas = new ArrayList<>();
+CallStats.Totals totals = calls.get();
+held.forEach(life -> life.run(each -> replicas.add(Reading.of(life.name(), each, each.isReady(), Map.of(), totals))));
+read(reading -> aside.reply(() -> PrometheusText.render(reading, replicas, shown, ProcessUsage.measure(data)), done));
         });
     }
 
@@ -122,7 +130,11 @@ public final class Reports {
         });
     }
 
-    private void read(Consumer<Reading> use) {
-        replica.run(it -> use.accept(Reading.of(id, it, gauges.get(), calls.get())));
+    private boolean isHeld() {
+return config.get().processes().stream().noneMatch(process -> process.id().equals(id));
+}
+
+private void read(Consumer<Reading> use) {
+        replica.run(it -> use.accept(Reading.of(id, it, isReady.test(it), gauges.get(), calls.get())));
     }
 }

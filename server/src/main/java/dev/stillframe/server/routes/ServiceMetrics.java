@@ -1,5 +1,6 @@
 package dev.stillframe.server.routes;
 
+import dev.stillframe.server.lane.CallStats;
 import dev.stillframe.core.replica.ShardFigures;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -16,57 +17,28 @@ final class ServiceMetrics {
     private ServiceMetrics() {}
 
     /** Only those of the services and shards whose names are {@code shown}. */
-    static List<MetricSnapshot> of(Reading reading, Predicate<String> shown) {
-        List<ShardFigures> shards = reading.shards().stream()
-                .filter(shard -> shown.test(shard.shard()))
-                .toList();
-        var calls = CounterSnapshot.builder().name("stillframe_service_calls").help("calls run here");
-        reading.status().serviceCalls().forEach((service, count) -> {
-            if (shown.test(service)) {
-                calls.dataPoint(count(Labels.of("service", service), count));
-            }
-        });
-        var updates = CounterSnapshot.builder()
-                .name("stillframe_service_updates")
-                .help("calls and messages that this node logged, as the shard's leader");
-        shards.forEach(shard -> updates.dataPoint(count(labelsOf(shard), shard.updates())));
-        var errors = CounterSnapshot.builder()
-                .name("stillframe_service_errors")
-                .help("clients' calls to this node that failed");
-        reading.calls().errors().forEach((error, count) -> {
-            if (shown.test(error.service())) {
-                errors.dataPoint(count(
-                        Labels.of(
-                                "service", error.service(), "code", error.code().label()),
-                        count));
-            }
-        });
-        return List.of(
-                calls.build(),
-                updates.build(),
-                errors.build(),
-                size("stillframe_service_rows", "about how many rows a shard has", shards, ShardFigures::rows),
-                size("stillframe_service_bytes", "about the heap that they take", shards, ShardFigures::bytes));
-    }
+    static void add(MetricFamilies metrics, Reading reading, Predicate<String> shown) {
+reading.status().serviceCalls().forEach((service, count) -> {
+if (shown.test(service)) {
+metrics.with("service", service).counter("stillframe_service_calls", "calls run here", (double) count);
+}
+});
+for (ShardFigures shard : reading.shards()) {
+if (shown.test(shard.shard())) {
+MetricFamilies own = metrics.with("service", shard.service()).with("shard", shard.shard());
+own.counter("stillframe_service_updates", "calls and messages that this node logged, as the shard's leader", (double) shard.updates());
+own.gauge("stillframe_service_rows", "about how many rows a shard has", (double) shard.rows());
+own.gauge("stillframe_service_bytes", "about the heap that they take", (double) shard.bytes());
+}
+}
+}
 
-    private static MetricSnapshot size(
-            String name, String help, List<ShardFigures> shards, ToLongFunction<ShardFigures> size) {
-        var family = GaugeSnapshot.builder().name(name).help(help);
-        shards.forEach(shard -> family.dataPoint(GaugeDataPointSnapshot.builder()
-                .labels(labelsOf(shard))
-                .value((double) size.applyAsLong(shard))
-                .build()));
-        return family.build();
-    }
-
-    private static CounterDataPointSnapshot count(Labels labels, long count) {
-        return CounterDataPointSnapshot.builder()
-                .labels(labels)
-                .value((double) count)
-                .build();
-    }
-
-    private static Labels labelsOf(ShardFigures shard) {
-        return Labels.of("service", shard.service(), "shard", shard.shard());
-    }
+static void addErrors(MetricFamilies metrics, CallStats.Totals calls, Predicate<String> shown) {
+calls.errors().forEach((error, count) -> {
+if (shown.test(error.service())) {
+metrics.with("service", error.service()).with("code", error.code().label())
+.counter("stillframe_service_errors", "clients' calls to this node that failed", (double) count);
+}
+});
+}
 }

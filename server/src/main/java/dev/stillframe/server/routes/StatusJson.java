@@ -1,5 +1,6 @@
 package dev.stillframe.server.routes;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.cluster.Version;
@@ -20,7 +21,8 @@ final class StatusJson {
 
     private StatusJson() {}
 
-    static Reply render(Reading reading, ProcessUsage usage) throws IOException {
+    /** {@code usage} is null for a held replica, so that sums count its node's only once. */
+static Reply render(Reading reading, @Nullable ProcessUsage usage) throws IOException {
         Status status = reading.status();
         var bytes = new ByteArrayOutputStream();
         try (JsonGenerator out = JSON.createGenerator(bytes)) {
@@ -62,7 +64,14 @@ final class StatusJson {
                     status.warnings().toArray(String[]::new),
                     0,
                     status.warnings().size());
-            out.writeNumberField("cpu_us", usage.cpuMicros());
+            if (usage != null) { write(out, usage); }
+            out.writeEndObject();
+        }
+        return Reply.json(bytes.toByteArray());
+    }
+
+    private static void write(JsonGenerator out, ProcessUsage usage) throws IOException {
+out.writeNumberField("cpu_us", usage.cpuMicros());
             out.writeNumberField("rss_bytes", usage.rssBytes());
             out.writeNumberField("rss_peak_bytes", usage.rssPeakBytes());
             out.writeNumberField("heap_used_bytes", usage.heapUsedBytes());
@@ -70,12 +79,9 @@ final class StatusJson {
             out.writeNumberField("disk_bytes", usage.diskBytes());
             out.writeNumberField("open_descriptors", usage.openDescriptors());
             out.writeNumberField("gc_pause_ms", usage.gcPauseMs());
-            out.writeEndObject();
-        }
-        return Reply.json(bytes.toByteArray());
-    }
+}
 
-    private static <K> void write(JsonGenerator out, String name, Map<K, ?> values, Function<K, String> label)
+private static <K> void write(JsonGenerator out, String name, Map<K, ?> values, Function<K, String> label)
             throws IOException {
         out.writeObjectFieldStart(name);
         for (Map.Entry<K, ?> entry : values.entrySet()) {

@@ -41,9 +41,10 @@ final class SurveyJson {
             }
             out.writeEndArray();
             List<Member> apart = config.readers().stream()
-                    .filter(member -> !config.topology().isVoter(member.node()))
+                    .filter(member -> config.topology().isApart(member.node()))
                     .toList();
             writeNodes("readers", apart, config, answers, out);
+writeNodes("shared_nodes", config.topology().sharedNodes().stream().map(config::member).toList(), config, answers, out);
         }));
     }
 
@@ -65,6 +66,7 @@ final class SurveyJson {
         for (Member member : members) {
             out.writeStartObject();
             out.writeStringField("id", member.id());
+out.writeStringField("node", config.holderOf(member).id());
             out.writeBooleanField("reader", config.topology().isReader(member.node()));
             Vitals vitals = answers.get(member.node());
             if (vitals != null) {
