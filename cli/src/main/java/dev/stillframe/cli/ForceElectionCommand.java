@@ -15,7 +15,10 @@ import picocli.CommandLine.Parameters;
         description = "Lets a stuck group's bare majority elect a node, without the replicas that it waits for.",
         footer = "If one of that majority has lost or rolled back its disk, acknowledged updates may be lost.")
 final class ForceElectionCommand implements Runnable {
-    @Parameters(paramLabel = "NODE", description = "The replica with the greatest height, such as g0-r1. A shared node stands in each of its groups that has no leader.")
+    @Parameters(
+            paramLabel = "NODE",
+            description =
+                    "The replica with the greatest height, such as g0-r1. A shared node stands in each of its groups that has no leader.")
     String node = "";
 
     @Mixin
@@ -26,23 +29,28 @@ final class ForceElectionCommand implements Runnable {
         ClusterFolder folder = cluster.open();
         try (var admin = new AdminClient(folder)) {
             ClusterConfig config = folder.config();
-int named = config.member(node).node();
-List<Integer> chosen = config.topology().isShared(named) ? withoutLeader(config, admin, named) : List.of(named);
-chosen.forEach(replica -> requireData(config, admin, replica));
-for (int replica : chosen) {
-admin.forceElection(replica);
-System.out.println(config.member(replica).id() + " is standing for election. `stillframe status` shows the outcome.");
-}
-}
-}
+            int named = config.member(node).node();
+            List<Integer> chosen =
+                    config.topology().isShared(named) ? withoutLeader(config, admin, named) : List.of(named);
+            chosen.forEach(replica -> requireData(config, admin, replica));
+            for (int replica : chosen) {
+                admin.forceElection(replica);
+                System.out.println(config.member(replica).id()
+                        + " is standing for election. `stillframe status` shows the outcome.");
+            }
+        }
+    }
 
-private List<Integer> withoutLeader(ClusterConfig config, AdminClient admin, int shared) {
-List<Integer> replicas = config.topology().heldBy(shared).stream().filter(replica -> admin.leader(config.topology().groupOf(replica)).isEmpty()).toList();
-if (replicas.isEmpty()) {
-throw new ClusterException("nothing was changed: every group of " + node + " has a leader");
-}
-return replicas;
-}
+    private List<Integer> withoutLeader(ClusterConfig config, AdminClient admin, int shared) {
+        List<Integer> replicas = config.topology().heldBy(shared).stream()
+                .filter(replica ->
+                        admin.leader(config.topology().groupOf(replica)).isEmpty())
+                .toList();
+        if (replicas.isEmpty()) {
+            throw new ClusterException("nothing was changed: every group of " + node + " has a leader");
+        }
+        return replicas;
+    }
 
     /** An election among empty disks would found an empty group in the place of the real one. */
     private void requireData(ClusterConfig config, AdminClient admin, int chosen) {
@@ -54,7 +62,8 @@ return replicas;
                     .toList();
             if (!up.isEmpty() && up.stream().allMatch(NodeStatus::isEmpty)) {
                 throw new ClusterException(
-                        "every replica of " + config.member(chosen).id() + "'s group that answers has an empty disk. Mount the disks, start"
+                        "every replica of " + config.member(chosen).id()
+                                + "'s group that answers has an empty disk. Mount the disks, start"
                                 + " a replica that has one, or use `stillframe restore`. For a first start, use `stillframe bootstrap`");
             }
         }

@@ -325,9 +325,14 @@ public final class AdminClient implements AutoCloseable {
         int node = config.topology().holderOf(replica.node());
         String path = "/v1/admin/found?group=" + config.topology().groupOf(replica.node());
         for (int offset = 0; offset < founding.length; offset += FirstData.PART_BYTES) {
-var part = BodyPublishers.ofByteArray(founding, offset, Math.min(FirstData.PART_BYTES, founding.length - offset));
-succeed(node, request(node, path + "&offset=" + offset + "&total=" + founding.length).POST(part), DEPLOY_TIMEOUT);
-}
+            var part = BodyPublishers.ofByteArray(
+                    founding, offset, Math.min(FirstData.PART_BYTES, founding.length - offset));
+            succeed(
+                    node,
+                    request(node, path + "&offset=" + offset + "&total=" + founding.length)
+                            .POST(part),
+                    DEPLOY_TIMEOUT);
+        }
     }
 
     /** Begins a planned stop, as SIGTERM does. */

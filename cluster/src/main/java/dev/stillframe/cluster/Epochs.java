@@ -105,6 +105,7 @@ final class Epochs implements AutoCloseable {
                 || !(own || agreed.appliedTo(config()).changes().unfinished().equals(command))) {
             throw lostTo(agreed);
         }
+        new LeavingNodes(this, watch).stopFor(agreed.appliedTo(config()).topology());
         write(agreed.appliedTo(config()));
         if (!own && !moving(true).isEmpty()) {
             throw new ClusterException("the cluster has just agreed on a `" + command + "` from another copy of"
@@ -129,14 +130,11 @@ final class Epochs implements AutoCloseable {
 
     /** Writes the new nodes' folders, has the cluster agree, and then writes the file. No node runs under it yet. */
     void begin(Topology next, Newcomers where, Changes notes) {
-        begin(next, where, notes, List.of(), () -> {});
+        begin(next, where, notes, List.of());
     }
 
-    /**
-     * @param stillJoining nodes of an earlier epoch that the file must go on naming, unless this one removes them
-     * @param lastStep runs once nothing but another command can keep the cluster from agreeing
-     */
-    void begin(Topology next, Newcomers where, Changes notes, List<Member> stillJoining, Runnable lastStep) {
+    /** @param stillJoining nodes of an earlier epoch that the file must go on naming, unless this one removes them */
+    void begin(Topology next, Newcomers where, Changes notes, List<Member> stillJoining) {
         Topology before = topology();
         List<Integer> moved = NodeSets.moved(before, next);
         List<Integer> moving = IntStream.range(0, next.nodes())
@@ -159,7 +157,7 @@ final class Epochs implements AutoCloseable {
         if (!signingKeys.isEmpty()) {
             writeNodes(new ClusterFolder(folder.path(), changed), signingKeys);
         }
-        lastStep.run();
+        new LeavingNodes(this, watch).stopFor(next);
         ProposedEpoch proposed = ProposedEpoch.of(changed);
         ProposedEpoch agreed = agreement().propose(proposed);
         if (!agreed.equals(proposed)) {

@@ -204,8 +204,13 @@ public final class Growth implements AutoCloseable {
     /** Moves every replica to a new node, as far as this layout needs that. {@code nodes} is null for the usual number. */
     public void changeLayout(NodeLayout layout, @Nullable Integer nodes, Newcomers where) {
         var change = LayoutChange.of(epochs, watch, layout, nodes, where);
+        boolean begun = config().changes().unfinished().startsWith(LayoutChange.COMMAND);
+        if (begun) {
+            // After a power cut the groups need the new nodes for an election, and hear them only once they are told.
+            epochs.admin().announceToAll(config().processes(), config().roster());
+        }
         epochs.requireCurrent(change.command());
-        requireFinished(config().changes().unfinished().startsWith(LayoutChange.COMMAND), change.command());
+        requireFinished(begun, change.command());
         resume(change.command());
         change.run();
     }
@@ -238,7 +243,7 @@ public final class Growth implements AutoCloseable {
         requireFinished(undoesTheUnfinished(command), command);
         if (!resume(command)) {
             // A removal undoes only its own part of an addition. The rest has yet to be started.
-            epochs.begin(step.get(), where, config().changes().doing(command), epochs.moving(true), () -> {});
+            epochs.begin(step.get(), where, config().changes().doing(command), epochs.moving(true));
             carryOut(command);
         }
         List<Member> joined = epochs.moving(true);

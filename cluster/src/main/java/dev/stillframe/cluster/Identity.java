@@ -81,7 +81,10 @@ public record Identity(
                     + ". If it has only lost that file, copy " + told.ownName() + " to the second name");
         }
         // A node that joined later may have copied such blocks from its group.
-        if (!marks.contains(NAME) && read(data, marks.getFirst()).epoch == 0 && Replica.holdsFirstFormat(data)) {
+        if (folder.config().topology().isVoter(folder.member().node())
+                && !marks.contains(NAME)
+                && read(data, marks.getFirst()).epoch == 0
+                && Replica.holdsFirstFormat(data)) {
             throw new ClusterException(
                     folder.data() + " holds files of 0.1.0, which this cluster has never run, so it was"
                             + " copied over another cluster's data. " + START_AFRESH);
@@ -144,11 +147,11 @@ public record Identity(
     /** Marks a new node's first data. */
     static void issue(NodeFolder folder, DataFolder data) throws IOException {
         issue(folder, folder.member().id(), data);
-}
+    }
 
-/** The same, for a replica that this node is about to hold. */
-static void issue(NodeFolder folder, String node, DataFolder data) throws IOException {
-Identity own = of(folder, node, false);
+    /** The same, for a replica that this node is about to hold. */
+    static void issue(NodeFolder folder, String node, DataFolder data) throws IOException {
+        Identity own = of(folder, node, false);
         own.write(data, own.ownName());
     }
 

@@ -5,16 +5,14 @@ import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a running cluster to another layout, one replica of every group at a time. Each step has three parts:
  *
  * <ol>
- *   <li>The old nodes stop, and the other replicas catch up with each other. So nothing is left that only a minority of them has.
+ *   <li>The {@link LeavingNodes} stop.
  *   <li>An epoch gives the replicas to new nodes, as their next generation. Until it is agreed, the old nodes can start again.
  *   <li>The new nodes start blank, and copy their groups' states. Like any blank replica, each votes only once it has caught up.
  * </ol>
@@ -68,44 +66,11 @@ record LayoutChange(Epochs epochs, Watch watch, int sets, Newcomers where) {
     }
 
     private void move(int replica) {
-        ClusterConfig config = epochs.config();
-        List<Member> moving = replicas(replica);
-        List<Member> staying = config.voters().stream()
-                .filter(member -> !moving.contains(member))
-                .toList();
-        Topology next = NextEpoch.move(config.topology(), replica, sets);
-        epochs.begin(next, where, config.changes().doing(command()), List.of(), () -> {
-            epochs.awaitAll("the other replicas to be ready", staying, NodeStatus::isReady);
-            stop(moving.stream().map(config::holderOf).distinct().toList());
-            awaitLevel(staying);
-        });
+        epochs.begin(
+                NextEpoch.move(epochs.topology(), replica, sets),
+                where,
+                epochs.config().changes().doing(command()));
         epochs.carryOut();
-    }
-
-    private void stop(List<Member> nodes) {
-        watch.progress()
-                .accept("stopping " + Watch.some(nodes.stream().map(Member::id).toList()));
-        watch.await("these nodes to stop", () -> {
-            List<Member> running = epochs.admin().status(nodes).stream()
-                    .filter(node -> !node.isDown())
-                    .map(NodeStatus::member)
-                    .toList();
-            running.forEach(node -> AdminClient.succeeds(() -> epochs.admin().shutDown(node.node())));
-            return running.stream().map(Member::id).toList();
-        });
-    }
-
-    /** Until one of each group's replicas leads, and the others have all that it had then. */
-    private void awaitLevel(List<Member> staying) {
-        Topology topology = epochs.topology();
-        Map<Integer, Long> heights = new HashMap<>();
-        epochs.awaitAll("the other replicas to go on without them", staying, replica -> {
-            int group = topology.groupOf(replica.member().node());
-            if (replica.isLeader() && replica.isReady()) {
-                heights.putIfAbsent(group, replica.height());
-            }
-            return replica.isReady() && replica.height() >= heights.getOrDefault(group, Long.MAX_VALUE);
-        });
     }
 
     private boolean areReady(int replica) {

@@ -48,7 +48,7 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         return cluster.node(member.node());
     }
 
-    /** The same folder, as a replica that this node holds under that configuration uses it. */
+    /** The same folder, as this node or one of its replicas uses it under that configuration. */
     public NodeFolder replica(ClusterConfig latest, int seat) {
         return new NodeFolder(path, latest, latest.member(seat));
     }

@@ -170,7 +170,7 @@ public final class Rotation {
         try (var admin = new AdminClient(folder)) {
             watch.await(
                     "every node to " + aim,
-                    () -> admin.status().stream()
+                    () -> admin.status(folder.config().processes()).stream()
                             .map(this::requireSameNodes)
                             .filter(status -> !status.hasTaken(
                                     folder.node(status.member().node()).keysFingerprint()))
@@ -209,7 +209,7 @@ public final class Rotation {
     /** A node that missed a step would be locked out, so all must be known here, and up. */
     private List<NodeStatus> status() {
         try (var admin = new AdminClient(folder)) {
-            List<NodeStatus> all = admin.status();
+            List<NodeStatus> all = admin.status(folder.config().processes());
             for (NodeStatus node : all) {
                 if (node.isDown()) {
                     throw new ClusterException("a rotation needs every node, and "

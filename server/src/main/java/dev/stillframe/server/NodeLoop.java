@@ -1,7 +1,5 @@
 package dev.stillframe.server;
 
-import java.util.List;
-import dev.stillframe.server.routes.NodeControls;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.DataFolder;
@@ -37,6 +35,7 @@ import dev.stillframe.server.net.Transport;
 import dev.stillframe.server.routes.Access;
 import dev.stillframe.server.routes.AdminRoutes;
 import dev.stillframe.server.routes.Health;
+import dev.stillframe.server.routes.NodeControls;
 import dev.stillframe.server.routes.ReplicaGuard;
 import dev.stillframe.server.routes.ReplicaRoutes;
 import dev.stillframe.server.routes.Reports;
@@ -45,6 +44,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -157,19 +157,28 @@ final class NodeLoop {
 
         Executor aside = threads("reports", 1);
         var access = new Access(config, Identity.fingerprintOf(folder));
-        var controls = new NodeControls(() -> folder.replica(membership.config(), self.node()), links::announce, options.allowFaults() ? this::inject : null, this::stop);
-Function<HostedReplica, Shared> routesOf = life -> {
+        var controls = new NodeControls(
+                () -> folder.replica(membership.config(), self.node()),
+                links::announce,
+                options.allowFaults() ? this::inject : null,
+                this::stop);
+        Function<HostedReplica, Shared> routesOf = life -> {
             ReplicaGuard guard = use -> Halt.onFailure(() -> life.run(use));
             boolean isOwn = life.seat() == self.node();
-Predicate<Replica> isReady = isOwn ? _ -> replicas.isReady() : Replica::isReady;
-            Path path =
-                    folder.replica(membership.config(), life.seat()).data();
+            Predicate<Replica> isReady = isOwn ? _ -> replicas.isReady() : Replica::isReady;
+            Path path = folder.replica(membership.config(), life.seat()).data();
             var reports = new Reports(
-                    membership::config, life.name(), path, guard, isReady, isOwn ? held.values() : List.of(), isOwn ? this::gauges : Map::of, this::calls, aside, loop);
-            var admin = new AdminRoutes(
+                    membership::config,
+                    life.name(),
+                    path,
                     guard,
-                    life.settings().hasGroup(),
-                    reports, controls);
+                    isReady,
+                    isOwn ? held.values() : List.of(),
+                    isOwn ? this::gauges : Map::of,
+                    this::calls,
+                    aside,
+                    loop);
+            var admin = new AdminRoutes(guard, life.settings().hasGroup(), reports, controls);
             return new Shared(config.limits(), replica::likelyCatalog, access, loop, guard, reports, admin, health);
         };
         health.beat();

@@ -85,7 +85,13 @@ final class Statuses {
     /** A reader with no vote has no height, and is as far as the frame that it gives reads. */
     private static Place placeOf(Node node, Protocols protocols) {
         if (protocols.voter == null) {
-            return new Place(node.topology().isShared(node.settings().self()) ? "shared" : "reader", 0, Topology.NO_NODE, 0, protocols.frames.stable(), "");
+            return new Place(
+                    node.topology().isShared(node.settings().self()) ? "shared" : "reader",
+                    0,
+                    Topology.NO_NODE,
+                    0,
+                    protocols.frames.stable(),
+                    "");
         }
         Replication replication = protocols.voter.replication;
         AppliedBlock certified = replication.ledger.certified();

@@ -1,17 +1,17 @@
 package dev.stillframe.server.routes;
 
-import dev.stillframe.core.base.wire.MalformedException;
-import dev.stillframe.cluster.FirstData;
 import static dev.stillframe.server.routes.Heads.get;
 import static dev.stillframe.server.routes.Heads.parameter;
 import static dev.stillframe.server.routes.Heads.post;
 
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Faults;
+import dev.stillframe.cluster.FirstData;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.replica.Replica;
@@ -27,7 +27,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** The paths under {@code /v1/admin/}. {@link Routes} has checked the key. */
 public final class AdminRoutes {
@@ -39,7 +38,7 @@ public final class AdminRoutes {
     private final boolean hasGroup;
     private final NodeControls node;
 
-public AdminRoutes(ReplicaGuard replica, boolean hasGroup, Reports reports, NodeControls node) {
+    public AdminRoutes(ReplicaGuard replica, boolean hasGroup, Reports reports, NodeControls node) {
         this.replica = replica;
         this.reports = reports;
         this.hasGroup = hasGroup;
@@ -72,8 +71,8 @@ public AdminRoutes(ReplicaGuard replica, boolean hasGroup, Reports reports, Node
                 post(head, new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
             case "/v1/admin/founding" -> ofVoter(get(head, (_, done) -> replica.run(it -> done.accept(founding(it)))));
             case "/v1/admin/found" -> post(head, found(head));
-case "/v1/admin/shut-down" -> post(head, Route.withSmallBody((_, done) -> shutDown(done)));
-case "/v1/admin/force-election" ->
+            case "/v1/admin/shut-down" -> post(head, Route.withSmallBody((_, done) -> shutDown(done)));
+            case "/v1/admin/force-election" ->
                 ofVoter(post(head, Route.withSmallBody((_, done) -> forceElection(done))));
             case "/v1/admin/faults" -> post(head, Route.withSmallBody((body, done) -> done.accept(inject(body))));
             default -> throw Routes.notFound(path);
@@ -103,25 +102,30 @@ case "/v1/admin/force-election" ->
     }
 
     private Route found(HttpRequest head) {
-int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
-int total = (int) parameter(head, "total", 1, Integer.MAX_VALUE);
-int offset = (int) parameter(head, "offset", 0, total);
-return new Route(FirstData.PART_BYTES, "1 MiB", (part, done) -> reports.aside.reply(() -> {
-try {
-new FirstData(node.folder().get(), group).take(offset, part, total);
-return Reply.OK;
-} catch (ClusterException | MalformedException e) {
-return Reply.failure(Code.BAD_REQUEST, ClusterException.reason(e));
-}
-}, done));
-}
+        int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
+        int total = (int) parameter(head, "total", 1, Integer.MAX_VALUE);
+        int offset = (int) parameter(head, "offset", 0, total);
+        return new Route(
+                FirstData.PART_BYTES,
+                "1 MiB",
+                (part, done) -> reports.aside.reply(
+                        () -> {
+                            try {
+                                new FirstData(node.folder().get(), group).take(offset, part, total);
+                                return Reply.OK;
+                            } catch (ClusterException | MalformedException e) {
+                                return Reply.failure(Code.BAD_REQUEST, ClusterException.reason(e));
+                            }
+                        },
+                        done));
+    }
 
-private void shutDown(Consumer<Reply> done) {
-done.accept(Reply.OK);
-node.stop().run();
-}
+    private void shutDown(Consumer<Reply> done) {
+        done.accept(Reply.OK);
+        node.stop().run();
+    }
 
-private Route equip(HttpRequest head) {
+    private Route equip(HttpRequest head) {
         int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
         return Route.withSmallBody((_, done) ->
                 replica.run(it -> it.equip(group, response -> done.accept(Reply.of(response)))));
@@ -222,7 +226,7 @@ private Route equip(HttpRequest head) {
 
     private Reply inject(byte[] body) {
         Consumer<Faults> faults = node.faults();
-if (faults == null) {
+        if (faults == null) {
             return Reply.failure(Code.NOT_FOUND, "this node was started without --allow-faults");
         }
         try {

@@ -1,45 +1,56 @@
 package dev.stillframe.server.routes;
 
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import java.util.Map;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
-import java.util.ArrayList;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.util.List;
-import java.util.HashMap;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Gathers the values of each metric into one family, however many replicas of a node give one. */
-record MetricFamilies(Map<String, GaugeSnapshot.Builder> gauges, Map<String, CounterSnapshot.Builder> counters, List<MetricSnapshot> others, Labels labels) {
-MetricFamilies() {
-this(new HashMap<>(), new HashMap<>(), new ArrayList<>(), Labels.EMPTY);
-}
+record MetricFamilies(
+        Map<String, GaugeSnapshot.Builder> gauges,
+        Map<String, CounterSnapshot.Builder> counters,
+        List<MetricSnapshot> others,
+        Labels labels) {
+    MetricFamilies() {
+        this(new HashMap<>(), new HashMap<>(), new ArrayList<>(), Labels.EMPTY);
+    }
 
-/** Adds to the same families, with one more label. */
-MetricFamilies with(String label, String value) {
-return new MetricFamilies(gauges, counters, others, labels.add(label, value));
-}
+    /** Adds to the same families, with one more label. */
+    MetricFamilies with(String label, String value) {
+        return new MetricFamilies(gauges, counters, others, labels.add(label, value));
+    }
 
-void gauge(String name, String help, double value) {
-gauges.computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(name).help(help))
-.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build());
-}
+    void gauge(String name, String help, double value) {
+        gauges.computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(name).help(help))
+                .dataPoint(GaugeDataPointSnapshot.builder()
+                        .labels(labels)
+                        .value(value)
+                        .build());
+    }
 
-void counter(String name, String help, double value) {
-counters.computeIfAbsent(name, _ -> CounterSnapshot.builder().name(name).help(help))
-.dataPoint(CounterDataPointSnapshot.builder().labels(labels).value(value).build());
-}
+    void counter(String name, String help, double value) {
+        counters.computeIfAbsent(name, _ -> CounterSnapshot.builder().name(name).help(help))
+                .dataPoint(CounterDataPointSnapshot.builder()
+                        .labels(labels)
+                        .value(value)
+                        .build());
+    }
 
-void add(MetricSnapshot whole) {
-others.add(whole);
-}
+    void add(MetricSnapshot whole) {
+        others.add(whole);
+    }
 
-MetricSnapshots build() {
-var all = new ArrayList<>(others);
-gauges.values().forEach(family -> all.add(family.build()));
-counters.values().forEach(family -> all.add(family.build()));
-return new MetricSnapshots(all);
-}
+    MetricSnapshots build() {
+        var all = new ArrayList<>(others);
+        gauges.values().forEach(family -> all.add(family.build()));
+        counters.values().forEach(family -> all.add(family.build()));
+        return new MetricSnapshots(all);
+    }
 }

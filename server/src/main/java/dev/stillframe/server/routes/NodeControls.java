@@ -1,14 +1,19 @@
 package dev.stillframe.server.routes;
 
 import dev.stillframe.cluster.Faults;
-import org.jspecify.annotations.Nullable;
 import dev.stillframe.cluster.NodeFolder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What an operator can do to the whole process.
  *
  * @param faults null unless the node allows them
  * @param stop begins a planned stop
  */
-public record NodeControls(Supplier<NodeFolder> folder, Consumer<byte[]> rosters, @Nullable Consumer<Faults> faults, Runnable stop) {}
+public record NodeControls(
+        Supplier<NodeFolder> folder,
+        Consumer<byte[]> rosters,
+        @Nullable Consumer<Faults> faults,
+        Runnable stop) {}

@@ -1,7 +1,7 @@
 package dev.stillframe.server.routes;
 
-import java.io.File;
 import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -59,9 +59,11 @@ public record ProcessUsage(
 
     /** A file that is deleted meanwhile has the length 0. */
     private static long bytesIn(File file) {
-File[] inside = file.listFiles();
-return inside == null ? file.length() : Stream.of(inside).mapToLong(ProcessUsage::bytesIn).sum();
-}
+        File[] inside = file.listFiles();
+        return inside == null
+                ? file.length()
+                : Stream.of(inside).mapToLong(ProcessUsage::bytesIn).sum();
+    }
 
     private static long bytesOf(String field, List<String> status) {
         return status.stream()

@@ -1,23 +1,18 @@
 package dev.stillframe.server.routes;
 
-import java.util.List;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.server.http.Reply;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.InfoSnapshot;
 import io.prometheus.metrics.model.snapshots.InfoSnapshot.InfoDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.PrometheusNaming;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -26,24 +21,25 @@ import java.util.function.Predicate;
 final class PrometheusText {
     private final MetricFamilies metrics;
 
-private PrometheusText(MetricFamilies metrics) {
-this.metrics = metrics;
-}
+    private PrometheusText(MetricFamilies metrics) {
+        this.metrics = metrics;
+    }
 
     /**
- * @param replicas those that the node holds, whose metrics get the label {@code replica}
- * @param shown picks the services and shards that it may name
- */
-static Reply render(Reading reading, List<Reading> replicas, Predicate<String> shown, ProcessUsage usage) throws IOException {
-var text = new PrometheusText(new MetricFamilies());
-text.addNode(reading);
-text.add(reading, shown);
-text.add(usage);
-ServiceMetrics.addErrors(text.metrics, reading.calls(), shown);
-reading.calls().times().forEach(times -> text.metrics.add(times.collect()));
-for (Reading replica : replicas) {
-new PrometheusText(text.metrics.with("replica", replica.id())).add(replica, shown);
-}
+     * @param replicas those that the node holds, whose metrics get the label {@code replica}
+     * @param shown picks the services and shards that it may name
+     */
+    static Reply render(Reading reading, List<Reading> replicas, Predicate<String> shown, ProcessUsage usage)
+            throws IOException {
+        var text = new PrometheusText(new MetricFamilies());
+        text.addNode(reading);
+        text.add(reading, shown);
+        text.add(usage);
+        ServiceMetrics.addErrors(text.metrics, reading.calls(), shown);
+        reading.calls().times().forEach(times -> text.metrics.add(times.collect()));
+        for (Reading replica : replicas) {
+            new PrometheusText(text.metrics.with("replica", replica.id())).add(replica, shown);
+        }
         var writer = PrometheusTextFormatWriter.create();
         var bytes = new ByteArrayOutputStream();
         writer.write(bytes, text.metrics.build());
@@ -51,7 +47,7 @@ new PrometheusText(text.metrics.with("replica", replica.id())).add(replica, show
     }
 
     private void addNode(Reading reading) {
-gauge(
+        gauge(
                 "stillframe_reader",
                 "1 if the node is a reader",
                 reading.footing().reader() ? 1 : 0);
@@ -69,17 +65,17 @@ gauge(
                 "stillframe_groups",
                 "the groups that the cluster has",
                 reading.footing().topology().groupCount());
-}
+    }
 
-private void add(Reading reading, Predicate<String> shown) {
-ServiceMetrics.add(metrics, reading, shown);
+    private void add(Reading reading, Predicate<String> shown) {
+        ServiceMetrics.add(metrics, reading, shown);
         Status status = reading.status();
         gauge("stillframe_ready", "1 if the node can serve calls by itself", status.ready() ? 1 : 0);
         gauge(
                 "stillframe_leader",
                 "1 if the node leads its group",
                 status.role().equals("leader") ? 1 : 0);
-        
+
         gauge("stillframe_term", "the Raft term", (double) status.term());
         gauge("stillframe_height", "the newest certified height", (double) status.height());
         gauge("stillframe_lag_seconds", "how far that height is behind the cluster clock", status.lagMs() / 1e3);
@@ -88,7 +84,8 @@ ServiceMetrics.add(metrics, reading, shown);
                 "warnings in the node's status",
                 status.warnings().size());
         status.gauges().forEach((name, value) -> gauge("stillframe_" + name, name.replace('_', ' '), (double) value));
-        reading.counters().forEach((it, count) -> metrics.counter("stillframe_" + it.label(), it.meaning(), (double) count));
+        reading.counters()
+                .forEach((it, count) -> metrics.counter("stillframe_" + it.label(), it.meaning(), (double) count));
         counts("stillframe_failures", "calls that failed", "code", reading.failures(), Code::label);
         counts(
                 "stillframe_overloads",
@@ -110,8 +107,6 @@ ServiceMetrics.add(metrics, reading, shown);
     private void gauge(String name, String help, double value) {
         metrics.gauge(PrometheusNaming.sanitizeMetricName(name), help, value);
     }
-
-    
 
     private <K> void counts(String name, String help, String label, Map<K, Long> counts, Function<K, String> labelOf) {
         counts.forEach((key, count) -> metrics.with(label, labelOf.apply(key)).counter(name, help, (double) count));

@@ -1,13 +1,10 @@
 package dev.stillframe.server.routes;
 
-import dev.stillframe.core.replica.HostedReplica;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Collection;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.KeyReport;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.replica.HostedReplica;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.survey.Vitals;
@@ -15,6 +12,9 @@ import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.lane.CallStats;
 import dev.stillframe.server.site.Site;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
@@ -33,7 +33,7 @@ public final class Reports {
     private final Path data;
     private final ReplicaGuard replica;
     private final Predicate<Replica> isReady;
-private final Collection<HostedReplica> held;
+    private final Collection<HostedReplica> held;
     private final Supplier<Map<String, Long>> gauges;
     private final Supplier<CallStats.Totals> calls;
     final Aside aside;
@@ -44,7 +44,8 @@ private final Collection<HostedReplica> held;
             String id,
             Path data,
             ReplicaGuard replica,
-            Predicate<Replica> isReady, Collection<HostedReplica> held,
+            Predicate<Replica> isReady,
+            Collection<HostedReplica> held,
             Supplier<Map<String, Long>> gauges,
             Supplier<CallStats.Totals> calls,
             Executor worker,
@@ -53,7 +54,8 @@ private final Collection<HostedReplica> held;
         this.id = id;
         this.data = data;
         this.replica = replica;
-        this.isReady = isReady; this.held = held;
+        this.isReady = isReady;
+        this.held = held;
         this.gauges = gauges;
         this.calls = calls;
         this.aside = new Aside(worker, loop);
@@ -64,7 +66,8 @@ private final Collection<HostedReplica> held;
         if (!aside.admits(done)) {
             return;
         }
-        read(reading -> aside.reply(() -> StatusJson.render(reading, isHeld() ? null : ProcessUsage.measure(data)), done));
+        read(reading ->
+                aside.reply(() -> StatusJson.render(reading, isHeld() ? null : ProcessUsage.measure(data)), done));
     }
 
     void metrics(ClientKey caller, Consumer<Reply> done) {
@@ -74,9 +77,11 @@ private final Collection<HostedReplica> held;
         replica.run(it -> {
             Predicate<String> shown = Access.namesOpenTo(caller, it.catalog());
             List<Reading> replicas = new ArrayList<>();
-CallStats.Totals totals = calls.get();
-held.forEach(life -> life.run(each -> replicas.add(Reading.of(life.name(), each, each.isReady(), Map.of(), totals))));
-read(reading -> aside.reply(() -> PrometheusText.render(reading, replicas, shown, ProcessUsage.measure(data)), done));
+            CallStats.Totals totals = calls.get();
+            held.forEach(life ->
+                    life.run(each -> replicas.add(Reading.of(life.name(), each, each.isReady(), Map.of(), totals))));
+            read(reading -> aside.reply(
+                    () -> PrometheusText.render(reading, replicas, shown, ProcessUsage.measure(data)), done));
         });
     }
 
@@ -131,10 +136,11 @@ read(reading -> aside.reply(() -> PrometheusText.render(reading, replicas, shown
     }
 
     private boolean isHeld() {
-return config.get().processes().stream().noneMatch(process -> process.id().equals(id));
-}
+        return config.get().processes().stream()
+                .noneMatch(process -> process.id().equals(id));
+    }
 
-private void read(Consumer<Reading> use) {
+    private void read(Consumer<Reading> use) {
         replica.run(it -> use.accept(Reading.of(id, it, isReady.test(it), gauges.get(), calls.get())));
     }
 }

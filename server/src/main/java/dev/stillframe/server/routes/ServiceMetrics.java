@@ -1,16 +1,8 @@
 package dev.stillframe.server.routes;
 
-import dev.stillframe.server.lane.CallStats;
 import dev.stillframe.core.replica.ShardFigures;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import java.util.List;
+import dev.stillframe.server.lane.CallStats;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 
 /** The metrics that say which service is hot, large or failing. No other metric names a service. */
 final class ServiceMetrics {
@@ -18,27 +10,32 @@ final class ServiceMetrics {
 
     /** Only those of the services and shards whose names are {@code shown}. */
     static void add(MetricFamilies metrics, Reading reading, Predicate<String> shown) {
-reading.status().serviceCalls().forEach((service, count) -> {
-if (shown.test(service)) {
-metrics.with("service", service).counter("stillframe_service_calls", "calls run here", (double) count);
-}
-});
-for (ShardFigures shard : reading.shards()) {
-if (shown.test(shard.shard())) {
-MetricFamilies own = metrics.with("service", shard.service()).with("shard", shard.shard());
-own.counter("stillframe_service_updates", "calls and messages that this node logged, as the shard's leader", (double) shard.updates());
-own.gauge("stillframe_service_rows", "about how many rows a shard has", (double) shard.rows());
-own.gauge("stillframe_service_bytes", "about the heap that they take", (double) shard.bytes());
-}
-}
-}
+        reading.status().serviceCalls().forEach((service, count) -> {
+            if (shown.test(service)) {
+                metrics.with("service", service).counter("stillframe_service_calls", "calls run here", (double) count);
+            }
+        });
+        for (ShardFigures shard : reading.shards()) {
+            if (shown.test(shard.shard())) {
+                MetricFamilies own = metrics.with("service", shard.service()).with("shard", shard.shard());
+                own.counter(
+                        "stillframe_service_updates",
+                        "calls and messages that this node logged, as the shard's leader",
+                        (double) shard.updates());
+                own.gauge("stillframe_service_rows", "about how many rows a shard has", (double) shard.rows());
+                own.gauge("stillframe_service_bytes", "about the heap that they take", (double) shard.bytes());
+            }
+        }
+    }
 
-static void addErrors(MetricFamilies metrics, CallStats.Totals calls, Predicate<String> shown) {
-calls.errors().forEach((error, count) -> {
-if (shown.test(error.service())) {
-metrics.with("service", error.service()).with("code", error.code().label())
-.counter("stillframe_service_errors", "clients' calls to this node that failed", (double) count);
-}
-});
-}
+    static void addErrors(MetricFamilies metrics, CallStats.Totals calls, Predicate<String> shown) {
+        calls.errors().forEach((error, count) -> {
+            if (shown.test(error.service())) {
+                metrics.with("service", error.service())
+                        .with("code", error.code().label())
+                        .counter(
+                                "stillframe_service_errors", "clients' calls to this node that failed", (double) count);
+            }
+        });
+    }
 }

@@ -1,6 +1,5 @@
 package dev.stillframe.server.routes;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.cluster.Version;
@@ -14,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The body of {@code /v1/admin/status}. */
 final class StatusJson {
@@ -22,7 +22,7 @@ final class StatusJson {
     private StatusJson() {}
 
     /** {@code usage} is null for a held replica, so that sums count its node's only once. */
-static Reply render(Reading reading, @Nullable ProcessUsage usage) throws IOException {
+    static Reply render(Reading reading, @Nullable ProcessUsage usage) throws IOException {
         Status status = reading.status();
         var bytes = new ByteArrayOutputStream();
         try (JsonGenerator out = JSON.createGenerator(bytes)) {
@@ -64,24 +64,26 @@ static Reply render(Reading reading, @Nullable ProcessUsage usage) throws IOExce
                     status.warnings().toArray(String[]::new),
                     0,
                     status.warnings().size());
-            if (usage != null) { write(out, usage); }
+            if (usage != null) {
+                write(out, usage);
+            }
             out.writeEndObject();
         }
         return Reply.json(bytes.toByteArray());
     }
 
     private static void write(JsonGenerator out, ProcessUsage usage) throws IOException {
-out.writeNumberField("cpu_us", usage.cpuMicros());
-            out.writeNumberField("rss_bytes", usage.rssBytes());
-            out.writeNumberField("rss_peak_bytes", usage.rssPeakBytes());
-            out.writeNumberField("heap_used_bytes", usage.heapUsedBytes());
-            out.writeNumberField("heap_live_bytes", usage.heapLiveBytes());
-            out.writeNumberField("disk_bytes", usage.diskBytes());
-            out.writeNumberField("open_descriptors", usage.openDescriptors());
-            out.writeNumberField("gc_pause_ms", usage.gcPauseMs());
-}
+        out.writeNumberField("cpu_us", usage.cpuMicros());
+        out.writeNumberField("rss_bytes", usage.rssBytes());
+        out.writeNumberField("rss_peak_bytes", usage.rssPeakBytes());
+        out.writeNumberField("heap_used_bytes", usage.heapUsedBytes());
+        out.writeNumberField("heap_live_bytes", usage.heapLiveBytes());
+        out.writeNumberField("disk_bytes", usage.diskBytes());
+        out.writeNumberField("open_descriptors", usage.openDescriptors());
+        out.writeNumberField("gc_pause_ms", usage.gcPauseMs());
+    }
 
-private static <K> void write(JsonGenerator out, String name, Map<K, ?> values, Function<K, String> label)
+    private static <K> void write(JsonGenerator out, String name, Map<K, ?> values, Function<K, String> label)
             throws IOException {
         out.writeObjectFieldStart(name);
         for (Map.Entry<K, ?> entry : values.entrySet()) {

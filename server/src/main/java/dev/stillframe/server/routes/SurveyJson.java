@@ -44,7 +44,12 @@ final class SurveyJson {
                     .filter(member -> config.topology().isApart(member.node()))
                     .toList();
             writeNodes("readers", apart, config, answers, out);
-writeNodes("shared_nodes", config.topology().sharedNodes().stream().map(config::member).toList(), config, answers, out);
+            writeNodes(
+                    "shared_nodes",
+                    config.topology().sharedNodes().stream().map(config::member).toList(),
+                    config,
+                    answers,
+                    out);
         }));
     }
 
@@ -66,7 +71,7 @@ writeNodes("shared_nodes", config.topology().sharedNodes().stream().map(config::
         for (Member member : members) {
             out.writeStartObject();
             out.writeStringField("id", member.id());
-out.writeStringField("node", config.holderOf(member).id());
+            out.writeStringField("node", config.holderOf(member).id());
             out.writeBooleanField("reader", config.topology().isReader(member.node()));
             Vitals vitals = answers.get(member.node());
             if (vitals != null) {
