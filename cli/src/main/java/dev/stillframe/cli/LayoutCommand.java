@@ -1,8 +1,9 @@
 package dev.stillframe.cli;
 
-import dev.stillframe.cluster.Member;
+import static java.util.stream.Collectors.joining;
+
+import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.NodeLayout;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,12 +36,13 @@ final class LayoutCommand implements Runnable {
     public void run() {
         options.apply(growth -> {
             growth.changeLayout(layout, nodes, newcomers.where());
-            List<Member> shared = growth.config().topology().sharedNodes().stream()
-                    .map(growth.config()::member)
-                    .toList();
-            return shared.isEmpty()
-                    ? "Each replica is a node of its own."
-                    : "The replicas are on " + GrowthOptions.names(shared) + ".";
+            ClusterConfig config = growth.config();
+            return config.processes().stream()
+                    .map(node -> "\n  " + node.id() + " " + config.url(node))
+                    .collect(joining(
+                            "",
+                            "The replicas have moved. Give clients, load balancers and monitors the nodes' addresses:",
+                            ""));
         });
     }
 }

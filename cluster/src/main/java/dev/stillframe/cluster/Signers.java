@@ -179,7 +179,9 @@ public record Signers(
 
     /** A frame that is noted never moves. */
     private static Map<String, Long> with(Map<String, Long> frames, List<byte[]> keys, long frame) {
-        return union(keys.stream().collect(Collectors.toMap(Signers::nameOf, _ -> frame)), frames);
+        return union(
+                keys.stream().map(Signers::nameOf).distinct().collect(Collectors.toMap(name -> name, _ -> frame)),
+                frames);
     }
 
     private static String nameOf(byte[] key) {

@@ -26,7 +26,7 @@ final class PrometheusText {
     }
 
     /**
-     * @param replicas those that the node holds, whose metrics get the label {@code replica}
+     * @param replicas those that the node holds, whose metrics get a label with their name
      * @param shown picks the services and shards that it may name
      */
     static Reply render(Reading reading, List<Reading> replicas, Predicate<String> shown, ProcessUsage usage)
