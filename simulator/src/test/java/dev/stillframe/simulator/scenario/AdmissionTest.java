@@ -32,6 +32,7 @@ class AdmissionTest {
                 @Exposed public static void forget(Update cx, int key) { cx.delete(NOTES, key); }
                 @Exposed public static void report(Update cx, int key) { cx.put(NOTES, key, work(900_000)); }
                 @Exposed public static void glance(Update cx, int key) { cx.put(NOTES, key, work(100_000)); }
+                @Exposed public static void ponder(Update cx, int rounds) { cx.put(NOTES, 0, work(rounds)); }
                 @Exposed public static int count(Read cx) { return cx.scan(NOTES, null, null, 10_000).size(); }
                 @Exposed public static void copy(Update cx, int rounds) { cx.put(NOTES, -1, work(rounds) + cx.call(Orders::get, 0)); }
                 @Exposed public static void order(Update cx, int keys) { for (int key = 0; key < keys; key++) { cx.send(Depots::stock, key); } }
@@ -130,9 +131,9 @@ class AdmissionTest {
         assertThat(reports).map(report -> stage.await(report).code()).isSubsetOf("ok", "overloaded", "deadline");
     }
 
-    /** A verdict passes through a block, which a slow follower may take over 100 ms to reach. */
+    /** A reply passes through a block, which a slow follower may take long to reach. Every second job of that follower is a block. */
     @ParameterizedTest
-    @ValueSource(ints = {4_000, 6_000})
+    @ValueSource(ints = {4_000, 6_000, 20_000, 60_000})
     void theExcessOfAFloodWithShortDeadlinesIsOverloaded(int followerMicros) {
         Stage stage = new Stage(JAR, 1);
         int leader = stage.cluster.awaitLeader(0).node();
@@ -146,7 +147,9 @@ class AdmissionTest {
         }
 
         assertThat(reports).map(report -> stage.await(report).code()).containsOnly("ok", "overloaded");
-        assertThat(reports).filteredOn(report -> report.code().equals("ok")).hasSizeGreaterThan(400);
+        assertThat(reports)
+                .filteredOn(report -> report.code().equals("ok"))
+                .hasSizeGreaterThan(4_500_000 / (2 * followerMicros) * 95 / 100);
     }
 
     /** The pace of the first second says nothing of the costly ones at the end. */
@@ -162,6 +165,59 @@ class AdmissionTest {
                 .allMatch(Stage.Reply::hasCome)
                 .map(Stage.Reply::code)
                 .containsOnly("ok", "overloaded");
+    }
+
+    /** In the order of arrival, the first second would show nothing of what the second half costs. */
+    @Test
+    void costlyUpdatesBehindCheaperOnesOfTheSameMethodAreRefusedAtOnce() {
+        Stage stage = new Stage(JAR, 1);
+        List<Stage.Reply> replies = IntStream.range(0, 1_200)
+                .mapToObj(key -> stage.startUpdate(0, "notes.ponder", key < 600 ? 200_000 : 900_000, null))
+                .toList();
+
+        assertThat(replies).map(reply -> stage.await(reply).code()).containsOnly("ok", "overloaded");
+        assertThat(replies).allMatch(reply -> reply.tookMicros() < (reply.code().equals("ok") ? 3_000_000 : 600_000));
+    }
+
+    @Test
+    void aFloodOfOneMethodKeepsOutNoOtherAndWhatItLetsInIsPrompt() {
+        Stage stage = new Stage(JAR, 1);
+        List<Stage.Reply> reports = new ArrayList<>();
+        List<Stage.Reply> puts = new ArrayList<>();
+        for (int key = 0; key < 2_500; key++) {
+            reports.add(stage.startUpdate(key % 3, "notes.report", key, null));
+            if (key % 10 == 0) {
+                puts.add(stage.startUpdate(key % 3, "notes.put", key, null));
+            }
+            stage.runFor(2);
+        }
+
+        assertThat(puts).allMatch(put -> stage.await(put).code().equals("ok") && put.tookMicros() < 200_000);
+        assertThat(reports.subList(2_000, 2_500))
+                .allMatch(report -> stage.await(report).tookMicros() < 150_000)
+                .filteredOn(report -> report.code().equals("ok"))
+                .hasSizeGreaterThan(180);
+    }
+
+    /** Its sender has not heard the refusal, and sends copies until long after the overload. */
+    @Test
+    void aCopyOfAnUpdateThatWasTurnedAwayIsRefusedToo() {
+        Stage stage = new Stage(JAR, 2);
+        int home = stage.cluster.awaitLeader(0).replica().status().services().get("notes");
+        int door = 3 * (1 - home) + (stage.cluster.awaitLeader(1 - home).node() + 1) % 3;
+        stage.update(door, "notes.forget", 0).result();
+        stage.cluster
+                .network()
+                .add(LinkFault.lag(stage.cluster.nodes(node -> node / 3 == home), Set.of(door), 2_500_000));
+        List<Stage.Reply> reports = IntStream.range(0, 500)
+                .mapToObj(key -> stage.startUpdateWithin(10_000, door, "notes.report", key))
+                .toList();
+
+        assertThat(reports).map(report -> stage.await(report).code()).containsOnly("ok", "overloaded");
+        stage.runFor(1_000);
+        assertThat(reports)
+                .filteredOn(report -> report.code().equals("ok"))
+                .hasSize(stage.read(3 * home, "notes.count", "{}").result().asInt());
     }
 
     /** Blocks begin to take 150 ms once the burst is let in. Each start puts the measurements of the pace at other times. */

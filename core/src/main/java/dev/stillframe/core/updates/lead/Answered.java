@@ -4,7 +4,7 @@ import dev.stillframe.core.updates.block.Identity;
 import java.util.TreeMap;
 
 /**
- * The attempts that a leader has answered from a block, until they expire. Their receipts have the replies, so it keeps only
+ * The attempts that a leader has answered, until they expire. Their replies are in their receipts, or all alike, so it keeps only
  * their numbers, in arrays that the collector need not look into.
  */
 final class Answered {

@@ -240,6 +240,14 @@ public final class BlockBuilder {
                 || run.addedBytes() >= FULL_ADDED_BYTES;
     }
 
+    /** Grows by about one with the work that fills a block, by whichever measure. Only differences mean anything. */
+    public double fullness() {
+        return (double) (node.host().monotonicMicros() - fullAt) / FULL_MICROS
+                + (double) updates / FULL_UPDATES
+                + (double) (run.shownBytes() + keptBytes + run.addedBytes()) / FULL_BYTES
+                + (double) steps / FULL_STEPS;
+    }
+
     /** The resharding under way, if any. It is for updates, which come after all that can change it. */
     @Nullable
     public Reshard reshard() {

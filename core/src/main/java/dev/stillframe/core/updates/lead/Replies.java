@@ -60,6 +60,10 @@ public final class Replies {
     private final SequencedMap<Identity.Attempt, Taken> taken = new LinkedHashMap<>();
 
     private final Answered answered = new Answered();
+
+    /** By their refusal. An overloaded leader has more of these than of all others. */
+    private final Map<Failure, Answered> turnedAway = new LinkedHashMap<>();
+
     private final PriorityQueue<Held> held = new PriorityQueue<>(BY_STAMP);
     private final PriorityQueue<Held> barriers = new PriorityQueue<>(BY_STAMP);
     private long forgottenUpTo;
@@ -90,6 +94,11 @@ public final class Replies {
     /** Returns whether a command needs a job, which it does not if an earlier copy has one or has had its reply. */
     public boolean take(Ticket ticket) {
         Taken known = taken.get(ticket.attempt());
+        Failure refusal = known == null ? earlierRefusalOf(ticket.attempt()) : null;
+        if (refusal != null) {
+            node.outbox().send(ticket.route(), new Settled(ticket.attempt(), term, 0, refusal));
+            return false;
+        }
         boolean hasReceipt = known == null && answered.contains(ticket.attempt());
         if (known == null && !hasReceipt && ticket.attempt().expires() <= forgottenUpTo) {
             node.outbox().send(ticket.route(), new Settled(ticket.attempt(), term, 0, expired()));
@@ -123,6 +132,24 @@ public final class Replies {
         reply(takenFor(ticket), 0, failure, null, Topology.NO_GROUP);
     }
 
+    /** The same for an update that has not begun, with a refusal that many share. A later copy gets it too, and so cannot run. */
+    public void turnAway(Ticket ticket, Failure failure) {
+        refuse(ticket, failure);
+        if (isOutlivedByReceipt(ticket)
+                && turnedAway.computeIfAbsent(failure, _ -> new Answered()).add(ticket.attempt())) {
+            taken.remove(ticket.attempt());
+        }
+    }
+
+    private @Nullable Failure earlierRefusalOf(Identity.Attempt attempt) {
+        for (Map.Entry<Failure, Answered> refused : turnedAway.entrySet()) {
+            if (refused.getValue().contains(attempt)) {
+                return refused.getKey();
+            }
+        }
+        return null;
+    }
+
     /** Refuses an update whose shard is not here, and names the group to ask next. */
     public void sendOn(Ticket ticket, int group) {
         var failure = new Failure(Code.UNAVAILABLE, "the shard has moved to " + Topology.groupName(group));
@@ -145,6 +172,11 @@ public final class Replies {
     /** The commands that have had no reply yet. */
     public int waitingCount() {
         return waitingCount;
+    }
+
+    /** Those of them that are not in the log either. */
+    public int unfinishedCount() {
+        return waitingCount - heldCount();
     }
 
     public long heldBytes() {
@@ -172,6 +204,7 @@ public final class Replies {
     /** Forgets commands as a block forgets their receipts. */
     public void expire(long upTo) {
         forgottenUpTo = Math.max(forgottenUpTo, answered.forget(upTo));
+        turnedAway.values().forEach(refused -> forgottenUpTo = Math.max(forgottenUpTo, refused.forget(upTo)));
         while (!taken.isEmpty() && mayForget(taken.firstEntry(), upTo)) {
             forgottenUpTo =
                     Math.max(forgottenUpTo, taken.pollFirstEntry().getKey().expires());

@@ -5,15 +5,23 @@ import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.Job;
-import java.util.HashSet;
-import java.util.Set;
+import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.Ticket;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /**
- * Chooses the clients' updates that a leader refuses, so that the rest are served in time. Those that wait for their turn
- * and those that wait for something else are bounded apart, so that neither kind keeps the other out.
+ * The one place where a leader refuses clients' updates because it has too many, so that the rest are served in time.
  *
- * <p>What an update costs is known only once it has run, so the leader's pace is a guess. It may therefore refuse only an update
- * that is new, and only after a last chance to prove cheaper than those ahead of it.
+ * <p>A leader that has been behind for a moment holds one <em>trial</em> after another, in which it runs a sample of what waits. By the
+ * end of its first whole trial, an update has begun, is promised a turn, or is refused. A method that has had too many then gets a
+ * <em>quota</em>: only a little of its work may wait, and the rest is refused as it arrives. A promise is broken only if the leader
+ * slows down after making it.
+ *
+ * <p>An update that has not begun, and cannot have run before, is refused without a block. For the replica's thread.
  */
 final class Admission {
     static final Failure TOO_MANY = Overload.UPDATE_QUEUE.failure("the leader has more updates than it can run");
@@ -21,163 +29,182 @@ final class Admission {
     private static final Failure TOO_MANY_WAIT = Overload.WAITING_CALLS.failure(
             "too many updates already wait for a slow group, a busy row or a paused shard");
 
-    /** When its last block had no room for this many, a saturated leader refuses updates, which would only grow late. */
-    private static final int MOST_LEFT_OVER = 1_000;
+    /** Being behind for less is only a hiccup, and keeping up for less is only a pause. */
+    private static final long MOMENT_MICROS = 100_000;
 
-    /** So it does when they would fill this many blocks like the last. Costly ones do that long before they are so many. */
-    private static final int MOST_BLOCKS_BEHIND = 32;
+    private static final long TRIAL_MICROS = 200_000;
 
-    /** A shorter backlog is only a burst. */
-    private static final long OVERRUN_MICROS = 300_000;
-
-    /** The time over which the leader's pace is measured. */
-    private static final long PACE_MICROS = 200_000;
-
-    /** For how long an update is new. That is three measurements, and leaves time to refuse it within a second. */
-    private static final long NEW_MICROS = 650_000;
-
-    /** How long the updates that would be late go first. Thousands of cheap ones take no longer. */
-    private static final long LAST_CHANCE_MICROS = 100_000;
-
-    /** How long an update may be expected to wait for its first turn. */
-    private static final long EXPECTED_QUEUE_MICROS = 2_000_000;
+    /** How long an update may be expected to wait for its turn. */
+    private static final long EXPECTED_WAIT_MICROS = 1_800_000;
 
     /** How long it may wait if that proves wrong, which is therefore how long an overload can outlast its cause. */
-    private static final long LONGEST_QUEUE_MICROS = 2_700_000;
+    private static final long LONGEST_WAIT_MICROS = 2_700_000;
 
-    /** What a verdict may take beyond its sender's margin, behind the blocks that a busy group has yet to reproduce. */
-    private static final long VERDICT_MICROS = 200_000;
+    /** The least that is allowed for a reply's way through a block, beyond its sender's margin. */
+    private static final long REPLY_MICROS = 200_000;
 
-    /** One long run says little about the next few. */
-    private static final int LEAST_JUDGED_BY_PACE = 32;
+    /** A quota is the work of two full blocks, so that the leader never lacks any and nobody waits long. */
+    private static final double QUOTA_MICROS = 60_000;
 
-    /** Each holds a client's connection, and a node may have only 2,048. */
+    private static final int LEAST_QUOTA = 3;
+
+    /** A line this long is too many as well, however cheap they are, since each holds a client's connection. */
+    private static final int MOST_QUOTA = 3_000;
+
+    /** Of the updates that have begun and wait for something else. They are bounded apart, so that they keep out no others. */
     private static final int MOST_WAITING_LONG = 512;
 
     /** A settlement makes a refusal certain and runs no method, so this many a second get in while updates do not. */
     private static final int SETTLEMENTS_PER_SECOND = 2_000;
 
+    /** How many of one method's updates may wait unpromised, and how many do. */
+    private static final class Quota {
+        double microsEach;
+        int waiting;
+
+        /** They have been admitted, and have yet to reach the waiting room. */
+        int coming;
+
+        boolean hasRefused = true;
+    }
+
+    private final LeaderContext leading;
     private final Node node;
     private final Ration settlements;
     private final JobQueue updates;
+    private final WaitingRoom room;
+    private final Map<MethodLine.Method, Quota> quotas = new LinkedHashMap<>();
 
-    /** Since when each block has left too many updates over, or 0. */
-    private long overrunSince;
+    /** Since when the leader has been behind, or 0. */
+    private long behindSince;
 
-    /** Since when {@link #started} counts, or 0 unless each block since has left jobs over. */
-    private long pacedSince;
-
-    /** It belongs to whoever has the jobs. */
-    private int started;
-
-    /** The updates that are having their last chance, since {@link #pacedSince}. */
-    private final Set<CallJob> late = new HashSet<>();
-
-    /** The next cut refuses those that are left. It is offered to many, which does not show that the leader has caught up. */
-    private boolean refusing;
-
-    /** When the queue was last judged. What has arrived since is new, however long a block has taken. */
-    private long judgedAt;
-
+    private long lastBehindAt;
+    private long trialBegunAt;
     private long reviewedAt;
+    private int leftOver;
 
-    Admission(Node node, JobQueue updates) {
-        this.node = node;
+    Admission(LeaderContext leading, JobQueue updates) {
+        this.leading = leading;
+        this.node = leading.node();
         this.updates = updates;
+        this.room = new WaitingRoom(new SplittableRandom(node.now()));
         this.settlements = new Ration(SETTLEMENTS_PER_SECOND, 1_000_000, node.now());
     }
 
-    /** Whether an update that arrives now is one too many. */
-    boolean isShutTo(Request update) {
-        return isShut() && !(update.settles() && settlements.take(1, node.now()));
-    }
-
-    private boolean isShut() {
-        return overrunSince != 0 && (node.load().isSaturated() || node.now() - overrunSince >= OVERRUN_MICROS);
-    }
-
-    /** Hears that an update has its first turn. */
-    void noteStart() {
-        started++;
-    }
-
-    /** After each cut, which was offered to {@code attempted} jobs and had no room for {@code leftOver} that could run. */
-    void review(int attempted, int leftOver) {
-        boolean overrun = leftOver >= MOST_LEFT_OVER || (attempted > 0 && leftOver > attempted * MOST_BLOCKS_BEHIND);
-        if (overrun || !refusing || leftOver == 0) {
-            overrunSince = !overrun ? 0 : overrunSince != 0 ? overrunSince : node.now();
-        }
-        refusing = false;
-        if (leftOver > 0) {
-            shedOverdue();
-        }
-        reviewedAt = node.now();
-        if (leftOver == 0) {
-            pacedSince = 0;
-            late.clear();
-        } else if (pacedSince == 0 || node.now() - pacedSince >= (late.isEmpty() ? PACE_MICROS : LAST_CHANCE_MICROS)) {
-            if (!late.isEmpty()) {
-                refuseLate();
-            } else if (pacedSince != 0) {
-                judge((node.now() - pacedSince) / Math.max(1, started));
+    /** Whether an update that has just arrived may wait for a turn. If not, it has been refused. A cut may be running. */
+    boolean admits(Ticket ticket, Request update) {
+        Quota quota = quotas.isEmpty() ? null : quotas.get(MethodLine.Method.of(update));
+        boolean overQuota = quota != null && quota.waiting + quota.coming >= sizeOf(quota);
+        // Consensus comes first, and cannot wait for a trial.
+        boolean swamped = (leftOver >= MOST_QUOTA && node.load().isSaturated())
+                || leading.replies().unfinishedCount() >= Proposer.MOST_COMMANDS - MOST_QUOTA;
+        if ((overQuota || swamped)
+                && !leading.replies().mayHaveRun(ticket)
+                && !(update.settles() && settlements.take(1, node.now()))) {
+            leading.replies().turnAway(ticket, TOO_MANY);
+            if (quota != null) {
+                quota.hasRefused = true;
             }
-            updates.bringForward(Admission::isShed);
-            pacedSince = node.now();
-            started = 0;
+            return false;
         }
+        if (quota != null) {
+            quota.coming++;
+        }
+        return true;
+    }
+
+    /** Between cuts, as are the methods below. */
+    void add(CallJob call) {
+        Quota quota = quotas.isEmpty() ? null : quotas.get(call.method());
+        if (quota != null) {
+            quota.coming = Math.max(0, quota.coming - 1);
+            quota.waiting++;
+        }
+        room.add(call);
+        updates.addTurnOf(room);
+    }
+
+    void forEachWaiting(Consumer<Job> action) {
+        room.forEach(action);
+    }
+
+    /** After each cut, which had no room for so many jobs that could run. */
+    void review(boolean full, int jobsLeftOver) {
+        long now = node.now();
+        leftOver = jobsLeftOver;
+        if (leftOver > 0 || (room.isTrying() && full)) {
+            behindSince = behindSince == 0 ? now : behindSince;
+            lastBehindAt = now;
+        } else if (!room.isTrying() || now - lastBehindAt >= MOMENT_MICROS) {
+            behindSince = 0;
+            room.stopTrying();
+            quotas.clear();
+        }
+        if (leftOver > 0) {
+            refuseOverdue(now + Math.min(now - reviewedAt, TRIAL_MICROS));
+        }
+        if (room.isTrying()
+                ? now - trialBegunAt >= TRIAL_MICROS
+                : behindSince != 0 && now - behindSince >= MOMENT_MICROS) {
+            holdNextTrial();
+        }
+        quotas.forEach((method, quota) -> quota.waiting = room.unpromised(method));
+        reviewedAt = now;
         if (updates.size() > MOST_WAITING_LONG) {
             shedWaiting();
         }
     }
 
-    /** Their answers must not wait for a judgement, or behind those that have their last chance. */
-    private void shedOverdue() {
+    private int sizeOf(Quota quota) {
+        return Math.clamp((long) (QUOTA_MICROS / quota.microsEach / quotas.size()), LEAST_QUOTA, MOST_QUOTA);
+    }
+
+    private void holdNextTrial() {
         long now = node.now();
-        long nextReviewAt = now + Math.min(now - reviewedAt, PACE_MICROS);
-        boolean any = false;
-        for (Job job : updates.jobs()) {
-            if (job instanceof CallJob call
-                    && call.awaitsFirstTurn()
-                    && (latestTurnAt(call) <= now || nextReviewAt - call.arrivedAt() > LONGEST_QUEUE_MICROS)) {
+        long replyMicros = replyMicros();
+        quotas.values().removeIf(quota -> !quota.hasRefused);
+        room.endTrial(
+                now - trialBegunAt,
+                call -> Math.min(call.arrivedAt() + EXPECTED_WAIT_MICROS, latestTurnAt(call, replyMicros)) - now,
+                (method, microsEach, waiting, refused) -> {
+                    if (!refused.isEmpty() || waiting >= MOST_QUOTA || quotas.containsKey(method)) {
+                        quotas.computeIfAbsent(method, _ -> new Quota()).microsEach = microsEach;
+                    }
+                    refuse(refused);
+                });
+        quotas.values().forEach(quota -> quota.hasRefused = false);
+        room.beginTrial();
+        trialBegunAt = now;
+    }
+
+    private void refuseOverdue(long nextReviewAt) {
+        long replyMicros = replyMicros();
+        refuse(room.take(call -> latestTurnAt(call, replyMicros) <= node.now()
+                || nextReviewAt - call.arrivedAt() > LONGEST_WAIT_MICROS));
+    }
+
+    /** How long a block that is cut now may take to be certified, going by those that are on their way. */
+    private long replyMicros() {
+        long uncertifiedMicros =
+                node.clock().now() - leading.ledger().certified().stamp();
+        return 2 * Math.min(uncertifiedMicros, node.now() - behindSince);
+    }
+
+    /** After this, its reply might not reach its sender in time. */
+    private static long latestTurnAt(CallJob call, long replyMicros) {
+        long quarter = Math.max(0, call.deadlineAt() - call.arrivedAt()) / 4;
+        return call.deadlineAt() - Math.clamp(replyMicros, Math.min(quarter, REPLY_MICROS), 3 * quarter);
+    }
+
+    /** They have left the waiting room. One that may have run before needs a turn all the same, to look for its receipt. */
+    private void refuse(List<CallJob> calls) {
+        updates.removeTurns(calls.size());
+        for (CallJob call : calls) {
+            if (!call.turnAway(TOO_MANY)) {
                 call.shed(TOO_MANY);
-                any = true;
+                updates.putFirst(List.of(call));
             }
         }
-        if (any) {
-            updates.bringForward(Admission::isShed);
-        }
-    }
-
-    private void judge(long microsEach) {
-        long newSince = Math.min(judgedAt, node.now() - NEW_MICROS);
-        judgedAt = node.now();
-        long ahead = 0;
-        for (Job job : updates.jobs()) {
-            if (job instanceof CallJob call && call.awaitsFirstTurn()) {
-                long turnAt = node.now() + LAST_CHANCE_MICROS + ahead * microsEach;
-                if (call.arrivedAt() >= newSince
-                        && ahead >= LEAST_JUDGED_BY_PACE
-                        && turnAt > Math.min(call.arrivedAt() + EXPECTED_QUEUE_MICROS, latestTurnAt(call))) {
-                    late.add(call);
-                } else {
-                    ahead++;
-                }
-            }
-        }
-        // They overtake none that has begun, since a claim binds only the updates behind it.
-        updates.bringForward(late::contains, job -> job instanceof CallJob call && call.awaitsFirstTurn());
-    }
-
-    /** After this, neither its answer nor its refusal might reach its sender in time. */
-    private static long latestTurnAt(CallJob call) {
-        return call.deadlineAt() - Math.clamp((call.deadlineAt() - call.arrivedAt()) / 4, 0, VERDICT_MICROS);
-    }
-
-    private void refuseLate() {
-        late.removeIf(call -> !call.awaitsFirstTurn());
-        late.forEach(call -> call.shed(TOO_MANY));
-        refusing = !late.isEmpty();
-        late.clear();
     }
 
     private void shedWaiting() {
@@ -188,11 +215,7 @@ final class Admission {
             }
         }
         if (waiting > MOST_WAITING_LONG) {
-            updates.bringForward(Admission::isShed);
+            updates.bringForward(job -> job instanceof CallJob call && call.isShed());
         }
-    }
-
-    private static boolean isShed(Job job) {
-        return job instanceof CallJob call && call.isShed();
     }
 }

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 final class CallJob implements Job {
     private final LeaderContext leading;
     private final Node node;
-    private final Admission admission;
+
     private final Bars bars;
     private final Ticket ticket;
     private final long arrivedAt;
@@ -66,16 +66,19 @@ final class CallJob implements Job {
     /** When it had its first turn, or 0. */
     private long startedAt;
 
+    /** What it was taken to cost when it was promised a turn. */
+    private double expectedMicros;
+
     /** Whether it was still waiting at a turn long after the first. */
     private boolean waitedLong;
 
     /** Its refusal, unless it turns out to have a receipt. */
     private @Nullable Failure shed;
 
-    CallJob(LeaderContext leading, Admission admission, Bars bars, Ticket ticket, Command.Call call) {
+    CallJob(LeaderContext leading, Bars bars, Ticket ticket, Command.Call call) {
         this.leading = leading;
         this.node = leading.node();
-        this.admission = admission;
+
         this.bars = bars;
         this.ticket = ticket;
         this.arrivedAt = node.now();
@@ -111,8 +114,27 @@ final class CallJob implements Job {
         return waitedLong && shed == null;
     }
 
-    boolean awaitsFirstTurn() {
-        return startedAt == 0 && shed == null;
+    MethodLine.Method method() {
+        return MethodLine.Method.of(request);
+    }
+
+    double expectedMicros() {
+        return expectedMicros;
+    }
+
+    void expect(double micros) {
+        expectedMicros = micros;
+    }
+
+    /** Refuses it before its first turn, on the replica's thread. Returns false if only its receipt can tell whether it has run. */
+    boolean turnAway(Failure refusal) {
+        if (startedAt != 0) {
+            throw new IllegalStateException("an update that may be in a block cannot be refused without one");
+        }
+        if (!mayHaveRun) {
+            leading.replies().turnAway(ticket, refusal);
+        }
+        return !mayHaveRun;
     }
 
     long arrivedAt() {
@@ -133,10 +155,7 @@ final class CallJob implements Job {
 
     @Override
     public boolean attempt(BlockBuilder cut) {
-        if (awaitsFirstTurn()) {
-            startedAt = node.now();
-            admission.noteStart();
-        }
+        startedAt = startedAt == 0 ? node.now() : startedAt;
         try {
             boolean over = advance(cut);
             waitedLong = !over && node.now() - startedAt >= node.limits().micros(Limit.HOLD_MS);

@@ -25,17 +25,17 @@ import dev.stillframe.core.updates.submit.Command;
 final class CommandJobs {
     private final LeaderContext leading;
     private final Node node;
-    private final Admission admission;
+
     private final Bars bars;
     private final Mail mail;
     private final Mover mover;
     private final Resharder resharder;
     private final Rereads rereads;
 
-    CommandJobs(LeaderContext leading, Admission admission, Bars bars, Mail mail, Mover mover, Resharder resharder) {
+    CommandJobs(LeaderContext leading, Bars bars, Mail mail, Mover mover, Resharder resharder) {
         this.leading = leading;
         this.node = leading.node();
-        this.admission = admission;
+
         this.bars = bars;
         this.mail = mail;
         this.mover = mover;
@@ -45,7 +45,7 @@ final class CommandJobs {
 
     Job of(Ticket ticket) {
         return switch (ticket.forward().command()) {
-            case Command.Call call -> new CallJob(leading, admission, bars, ticket, call);
+            case Command.Call call -> new CallJob(leading, bars, ticket, call);
             case Command.Recall recall -> new RecallJob(node, bars, ticket, recall.request(), recall.layout());
             case Command.Install install ->
                 new DeployJob(leading, rereads, ticket, install.release(), install.erased(), install.jar());

@@ -11,6 +11,14 @@ import java.util.function.Predicate;
 
 /** A leader's jobs of one kind, oldest first. It belongs to whoever the {@link WorkerHandoff} says. */
 final class JobQueue {
+    /** The place of a client's update that has not begun. Which update gets it is decided only when its time has come. */
+    private record Turn(WaitingRoom room) implements Job {
+        @Override
+        public boolean attempt(BlockBuilder cut) {
+            throw new IllegalStateException("a turn was not given to any update");
+        }
+    }
+
     private final Consumer<Job> ended;
     private final ArrayDeque<Job> unattempted = new ArrayDeque<>();
     private final List<Job> waiting = new ArrayList<>();
@@ -33,6 +41,26 @@ final class JobQueue {
         size++;
     }
 
+    /** There must always be as many turns as that room has updates. */
+    void addTurnOf(WaitingRoom room) {
+        add(new Turn(room));
+    }
+
+    /** Takes away the last ones, between cuts. */
+    void removeTurns(int count) {
+        List<Job> others = new ArrayList<>();
+        for (int left = count; left > 0; ) {
+            Job last = unattempted.removeLast();
+            if (last instanceof Turn) {
+                left--;
+            } else {
+                others.add(last);
+            }
+        }
+        unattempted.addAll(others.reversed());
+        size = unattempted.size();
+    }
+
     /** The replica's thread may ask at any time. */
     int size() {
         return size;
@@ -50,17 +78,20 @@ final class JobQueue {
     /** The other jobs wait. */
     void attempt(BlockBuilder cut, Predicate<Job> which) {
         while (!unattempted.isEmpty() && !cut.isFull()) {
+            WaitingRoom room = unattempted.element() instanceof Turn turn ? turn.room() : null;
+            if (room != null) {
+                unattempted.remove();
+                unattempted.addFirst(room.draw(cut));
+            }
             metStalled |= unattempted.element().isStalled();
             boolean done =
                     which.test(unattempted.element()) && unattempted.element().attempt(cut);
+            if (room != null) {
+                room.charge(cut);
+            }
             Job job = unattempted.remove();
             (done ? over : job.hasMovedOnIn(cut) ? movedOn : waiting).add(job);
         }
-    }
-
-    /** How many jobs the present cut has been offered to, apart from those that are stalled. */
-    int attempted() {
-        return over.size() + countUnstalled(waiting) + movedOn.size();
     }
 
     boolean hasUnattempted() {
@@ -91,14 +122,6 @@ final class JobQueue {
         putFirst(take(unattempted, which));
     }
 
-    /** The same, but only as far as the first job that {@code yields}. */
-    void bringForward(Predicate<Job> which, Predicate<Job> yields) {
-        List<Job> before = unattempted.stream().takeWhile(yields.negate()).toList();
-        before.forEach(_ -> unattempted.removeFirst());
-        bringForward(which);
-        putFirst(before);
-    }
-
     private static int countUnstalled(Collection<Job> jobs) {
         int count = 0;
         for (Job job : jobs) {
@@ -113,7 +136,8 @@ final class JobQueue {
         return taken;
     }
 
-    private void putFirst(List<Job> jobs) {
+    /** Between cuts. */
+    void putFirst(List<Job> jobs) {
         jobs.reversed().forEach(unattempted::addFirst);
         size = unattempted.size();
     }

@@ -115,6 +115,10 @@ final class Pipeline {
         return cuts.size();
     }
 
+    int hashedCount() {
+        return cuts.size() - unhashed.size();
+    }
+
     boolean hasRoom() {
         return !spoilt && cuts.size() < Panel.MOST_UNDECIDED && bytes < MOST_BYTES;
     }

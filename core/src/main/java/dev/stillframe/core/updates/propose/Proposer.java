@@ -61,6 +61,7 @@ import dev.stillframe.core.updates.submit.Forward;
 import dev.stillframe.core.updates.submit.Submissions;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -74,7 +75,7 @@ import java.util.stream.Stream;
  */
 public final class Proposer {
     /** Only these count, since there may be any number of inboxes, and a command may be what frees them. */
-    private static final int MOST_COMMANDS = 20_000;
+    static final int MOST_COMMANDS = 20_000;
 
     /** A block that has deleted this many delivered messages begins on no other channel's. */
     private static final int MOST_PRUNED = 20_000;
@@ -83,10 +84,10 @@ public final class Proposer {
     private static final int MOST_UNCERTIFIED = 24;
 
     /**
-     * A crowd's blocks that may await their reproduction. A follower runs them one by one, so if it needs over a tick for
+     * A busy leader's blocks that may await their reproduction. A follower runs them one by one, so if it needs over a tick for
      * each, more would only queue, and every group's replies with them.
      */
-    private static final int MOST_UNLOGGED_IN_A_CROWD = 3;
+    private static final int MOST_UNLOGGED_WHEN_BUSY = 3;
 
     private final Node node;
     private final Ledger ledger;
@@ -112,6 +113,7 @@ public final class Proposer {
 
     private boolean sweeping;
     private boolean leftOver;
+    private boolean lastWasFull;
     private long lastStamp;
     private boolean abdicated;
     private long offeredTick;
@@ -144,7 +146,7 @@ public final class Proposer {
         this.raft = parts.raft();
         this.horizon = horizon;
         this.crowding = new Crowding(node, horizon);
-        this.admission = new Admission(node, updates);
+
         this.bars = new Bars(node);
         this.worker = parts.worker();
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
@@ -170,6 +172,7 @@ public final class Proposer {
                 new Fences(parts.catalogs(), node.limits()),
                 new Rerouting(node, parts.catalogs(), parts.submissions()),
                 new Replies(node, parts.leaders(), raft.term()));
+        this.admission = new Admission(leading, updates);
         this.pipeline = new Pipeline(leading, raft, events);
         this.mail =
                 new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(UntilStopped.ofMail(leading, job))));
@@ -178,7 +181,7 @@ public final class Proposer {
                 KeyInheritance::bytesForEveryHeir);
         this.mover = new Mover(node, ledger, parts.leaders(), steps, seals, leading.courier()::rearranged);
         this.resharder = new Resharder(node, ledger, parts.catalogs(), parts.leaders(), steps);
-        this.commandJobs = new CommandJobs(leading, admission, bars, mail, mover, resharder);
+        this.commandJobs = new CommandJobs(leading, bars, mail, mover, resharder);
         this.rejoiner = new Rejoiner(
                 node,
                 ledger,
@@ -206,7 +209,7 @@ public final class Proposer {
         Ticket ticket =
                 new Ticket(forward, route, node.now() + Math.clamp(forward.allowedMicros(), 0, Integer.MAX_VALUE));
         long bytes = forward.command() instanceof Command.Call call ? call.bytes() : 0;
-        if (replies().waitingCount() - replies().heldCount() >= MOST_COMMANDS
+        if (replies().unfinishedCount() >= MOST_COMMANDS
                 || !leading.backlog().hasRoom(0, bytes)
                 || !leading.replies().take(ticket)) {
             // When full it says nothing, as it cannot refuse before it has looked for a receipt. The sender tries
@@ -220,10 +223,7 @@ public final class Proposer {
             }
             return;
         }
-        if (forward.command() instanceof Command.Call update
-                && admission.isShutTo(update.request())
-                && !leading.replies().mayHaveRun(ticket)) {
-            leading.replies().refuse(ticket, Admission.TOO_MANY);
+        if (forward.command() instanceof Command.Call update && !admission.admits(ticket, update.request())) {
             return;
         }
         if (forward.command() instanceof Command.Call) {
@@ -449,7 +449,7 @@ public final class Proposer {
     private boolean canPropose() {
         return raft.acceptsProposals()
                 && pipeline.hasRoom()
-                && (pipeline.size() < MOST_UNLOGGED_IN_A_CROWD || !horizon.isCrowded())
+                && (pipeline.hashedCount() < MOST_UNLOGGED_WHEN_BUSY || !(horizon.isCrowded() || lastWasFull))
                 && ledger.tip().height() == raft.lastIndex()
                 && !ledger.hasPassedCertified()
                 && pipeline.tip().height() - ledger.certified().height() < MOST_UNCERTIFIED;
@@ -461,7 +461,11 @@ public final class Proposer {
 
     private void add(Job job) {
         news = true;
-        (job.runsServiceCode() ? updates : chores).add(job);
+        if (job instanceof CallJob call) {
+            admission.add(call);
+        } else {
+            (job.runsServiceCode() ? updates : chores).add(job);
+        }
     }
 
     private void ended(Job job) {
@@ -566,9 +570,10 @@ public final class Proposer {
 
     private void conclude(BlockBuilder cut, Map<Channel, Long> pruned) {
         chores.settle(cut);
-        int attempted = updates.attempted();
+
         leftOver = updates.hasUnattempted();
-        admission.review(attempted, updates.settle(cut));
+        lastWasFull = !cut.isClosed() && cut.isFull();
+        admission.review(lastWasFull, updates.settle(cut));
         Runnable pruneLater = () -> pruned.forEach((channel, upTo) -> prunes.merge(channel, upTo, Math::max));
         if (!cut.makesBlock()) {
             pruneLater.run();
@@ -578,14 +583,17 @@ public final class Proposer {
             cut.whenDiscarded(pruneLater);
         }
         // A try may yet begin at the last block of the log, if those behind it are discarded.
-        long oldestFrame = ledger.tip().stamp();
-        long heldBytes = 0;
-        for (Job job : updates.jobs()) {
-            heldBytes += job.heldBytes();
-            oldestFrame = Math.min(oldestFrame, job.frame());
-        }
-        leading.backlog().recount(heldBytes);
-        leading.recentWrites().forgetUpTo(oldestFrame);
+        var frames = new LongSummaryStatistics();
+        var heldBytes = new LongSummaryStatistics();
+        frames.accept(ledger.tip().stamp());
+        Consumer<Job> count = job -> {
+            heldBytes.accept(job.heldBytes());
+            frames.accept(job.frame());
+        };
+        updates.jobs().forEach(count);
+        admission.forEachWaiting(count);
+        leading.backlog().recount(heldBytes.getSum());
+        leading.recentWrites().forgetUpTo(frames.getMin());
         cut.ran();
         pipeline.add(cut, horizon.isCrowded());
     }
