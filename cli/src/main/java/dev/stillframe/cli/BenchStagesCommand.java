@@ -1,5 +1,6 @@
 package dev.stillframe.cli;
 
+import dev.stillframe.bench.stages.FeedStages;
 import dev.stillframe.bench.stages.BlockStages;
 import dev.stillframe.bench.stages.PageStages;
 import dev.stillframe.bench.workload.Workload;
@@ -44,6 +45,9 @@ final class BenchStagesCommand implements Callable<Integer> {
     @Nullable
     Path cluster;
 
+    @Option(names = "--feed", description = "Instead, time how fast a reader applies changed rows.")
+    boolean feed;
+
     @Override
     public Integer call() throws IOException, InvalidApplication, InterruptedException {
         WorkloadOptions.requireWithin("--scale", scale, 0.001, 100);
@@ -57,6 +61,10 @@ final class BenchStagesCommand implements Callable<Integer> {
         Installation home = Installation.current();
         Workload workload = WorkloadFile.read(file == null ? home.home().resolve("peak.toml") : file);
 
+        if (feed) {
+            FeedStages.run(home.application("quillmarket"), workload.scaled(scale), spread, seconds, out);
+            return 0;
+        }
         PageStages.run(home.application("quillmarket"), workload.scaled(scale), spread, seconds, out);
         SocketStages.run(seconds, out);
         return 0;

@@ -1,5 +1,6 @@
 package dev.stillframe.bench.stages;
 
+import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -58,6 +59,10 @@ final class FilledMarket {
 
     final Catalog catalog;
     final Store store;
+
+    /** By group, about a million rows in all, from every table. */
+    final Map<Integer, List<Entry>> someRows = new TreeMap<>();
+
     private final Market market;
 
     FilledMarket(byte[] jar, Market market) throws InvalidApplication {
@@ -127,6 +132,9 @@ final class FilledMarket {
                 store.piece(id, requireNonNull(requireNonNull(held.table(id)).unfilledFrom()));
         for (Entry row : rows) {
             piece.row(row.key(), row.key().length, row.value(), 0, row.value().length);
+        }
+        for (int row = 0; row < rows.size(); row += 1 + market.data().products() / 200_000) {
+            someRows.computeIfAbsent(shard.group(), _ -> new ArrayList<>()).add(rows.get(row));
         }
         rows.clear();
         if (!held.fill(piece.finish(nextKey), FRAME, List.of())) {
