@@ -6,6 +6,14 @@ import java.util.List;
 final class FeedBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
+                    new PlantedBug("Feed: relays are chosen without regard to bytes", "reads/feed/RelayPlan.java", "bytes += blockBytes;", ""),
+                    "FeedRelayTest",
+                    "aHeavyGroupIsPassedOnToFewerReadersUntilItIsLightAgain"),
+            new ScriptedBug(
+                    new PlantedBug("Feed: a reader is slow to ask a second source", "reads/feed/Feed.java", "? HASTE_MICROS :", "? PATIENCE_MICROS :"),
+                    "FeedRelayTest",
+                    "aSealedBlockThatHasNotComeIsSoonAskedOfASecondSource"),
+            new ScriptedBug(
                     new PlantedBug(
                             "Feed: a relay serves while it fills", "reads/feed/FeedRelay.java", "filling || ", ""),
                     "FeedRelayTest",

@@ -32,6 +32,8 @@ class FeedRelayTest {
                     for (int key = 0; key < 1000; key++) { cx.put(NOTES, 1000 * thousand + key, "x".repeat(500)); }
                 }
 
+                @Exposed public static void essay(Update cx, int key) { cx.put(NOTES, key % 8, key + "x".repeat(15_000)); }
+
                 @Exposed public static void note(Update cx, int key) { cx.put(NOTES, key, "x"); }
 
                 @Exposed public static int length(Read cx, int key) { return cx.get(NOTES, key).orElse("").length(); }
@@ -101,6 +103,33 @@ class FeedRelayTest {
     }
 
     @Test
+    void aSealedBlockThatHasNotComeIsSoonAskedOfASecondSource() {
+        longestStallMs(5_000);
+        stage.cluster.network().add(LinkFault.lag(Set.of(RELAY), Set.of(READER), 200_000));
+
+        longestStallMs(35);
+
+        assertThat(directSubscriptions()).isGreaterThan(GROUPS);
+    }
+
+    @Test
+    void aHeavyGroupIsPassedOnToFewerReadersUntilItIsLightAgain() {
+        longestStallMs(3_000);
+        for (int step = 0; step < 600; step++) {
+            stage.startUpdate(WRITER, "notes.essay", step, null);
+            stage.runFor(10);
+        }
+
+        assertThat(relayedSubscriptions()).isEqualTo(2 * GROUPS - 1);
+        assertThat(directSubscriptions()).isEqualTo(GROUPS + 1);
+        assertThat(stage.read(READER, "notes.length", 0).outcome()).isEqualTo("15003");
+
+        stage.runFor(15_000);
+        assertThat(gauge(relay, "feed_relayed")).isEqualTo(2 * GROUPS);
+        assertThat(count(reader, Counter.FEED_RESTARTS)).isZero();
+    }
+
+    @Test
     void aBulkLoadGoesAroundTheRelay() {
         longestStallMs(5_000);
         long before = count(relay, Counter.FEED_BYTES_SENT);
@@ -161,6 +190,12 @@ class FeedRelayTest {
             longest = Math.max(longest, gauge(reader, "feed_lag_ms"));
         }
         return longest;
+    }
+
+    private long relayedSubscriptions() {
+        return stage.cluster.machines().stream()
+                .mapToLong(machine -> gauge(machine, "feed_relayed"))
+                .sum();
     }
 
     private long directSubscriptions() {

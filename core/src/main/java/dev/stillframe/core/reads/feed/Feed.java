@@ -24,6 +24,12 @@ final class Feed {
     /** How long a source may trail its group's seal, or be silent under load, before another replica is tried. */
     private static final long PATIENCE_MICROS = 40_000;
 
+    /** A block that reads want, and that is known to be sealed, is asked of a second source after only this long. */
+    private static final long HASTE_MICROS = 10_000;
+
+    /** That wakes a follower, so it happens this seldom. A source that is always a little late then costs next to nothing. */
+    private static final long HASTE_GAP_MICROS = 2_000_000;
+
     /** An idle group still seals four times a second. */
     private static final long IDLE_PATIENCE_MICROS = 600_000;
 
@@ -47,6 +53,7 @@ final class Feed {
     boolean queued;
 
     private final Node node;
+    private final RelayPlan plan;
     private final Sources sources;
     private final ArrayDeque<Blocks.Block> unapplied = new ArrayDeque<>();
     private long unappliedBytes;
@@ -63,6 +70,7 @@ final class Feed {
     private long trailingSince = NEVER;
     private long stuckSince = NEVER;
     private boolean sourceDown;
+    private long hastyAt;
     private long renewAt;
     private long resendAt;
 
@@ -70,11 +78,17 @@ final class Feed {
         this.node = node;
         this.group = group;
         this.rows = store.group(group);
-        this.sources = new Sources(node, group);
+        this.plan = new RelayPlan(group);
+        this.sources = new Sources(node, group, plan);
         this.filler = new Filler(node, store, this);
         this.heardAt = node.now();
         this.renewAt = node.now() + RENEW_MICROS;
         sources.tell(new Subscribe(Subscribe.Kind.START, Subscribe.NO_HEIGHT));
+    }
+
+    /** The reader that is to pass this group's blocks on to this node and its circle, which may be this one. */
+    int relay() {
+        return plan.relayOf(node.topology(), node.self());
     }
 
     /** The replica that is likeliest to have what has been received. */
@@ -206,9 +220,10 @@ final class Feed {
             trailingSince = Math.min(trailingSince, node.now());
         }
         long silenceMicros = Math.clamp(3 * usualGapMicros, PATIENCE_MICROS, IDLE_PATIENCE_MICROS);
-        long overdueAt =
-                Math.min(heardAt + silenceMicros, trailingSince == NEVER ? NEVER : trailingSince + PATIENCE_MICROS);
+        long lackMicros = node.now() >= hastyAt ? HASTE_MICROS : PATIENCE_MICROS;
+        long overdueAt = Math.min(heardAt + silenceMicros, trailingSince == NEVER ? NEVER : trailingSince + lackMicros);
         boolean overdue = sourceDown || node.now() >= overdueAt;
+        hastyAt = overdue ? node.now() + HASTE_GAP_MICROS : hastyAt;
         return Math.min(Math.min(renewAt, overdue ? NEVER : overdueAt), sources.turn(overdue, height()));
     }
 
@@ -237,6 +252,7 @@ final class Feed {
             received = header;
             digest = header.digest();
             unapplied.add(block);
+            plan.add(header.stamp(), block.bytes());
             unappliedBytes += block.bytes();
             if (outlet != null) {
                 outlet.add(block);

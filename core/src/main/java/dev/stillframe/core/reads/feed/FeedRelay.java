@@ -1,6 +1,5 @@
 package dev.stillframe.core.reads.feed;
 
-import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +10,6 @@ import java.util.List;
  * since a frame waits for its last group anyway.
  */
 final class FeedRelay {
-    private static final int GROUPS_PER_RELAY = 12;
-
     /** How long blocks wait for a late group's. It is well within a subscriber's patience. */
     private static final long HOLD_MICROS = 10_000;
 
@@ -30,21 +27,13 @@ final class FeedRelay {
         this.node = node;
     }
 
-    /** The reader from which the others take a group's blocks, or {@link Topology#NO_NODE} if there is nothing to merge. */
-    static int of(Topology topology, int group) {
-        List<Integer> readers = topology.readers();
-        return readers.size() < 2 || topology.groupCount() < 2
-                ? Topology.NO_NODE
-                : readers.get(group / GROUPS_PER_RELAY % readers.size());
-    }
-
     /**
-     * Opens or closes a feed's outlet, as the topology has it. A voter's own group has its {@link FeedServer}.
+     * Opens or closes a feed's outlet, as its {@link RelayPlan} has it. A voter's own group has its {@link FeedServer}.
      *
      * @param filling whether this node is new and copying its rows, so that its long turns would hold up every reader's frames
      */
     void review(Feed feed, boolean filling) {
-        if (filling || of(node.topology(), feed.group) != node.self() || feed.group == node.group()) {
+        if (filling || feed.relay() != node.self() || feed.group == node.group()) {
             close(feed);
         } else if (feed.outlet == null) {
             feed.outlet = new Outlet(node, feed);

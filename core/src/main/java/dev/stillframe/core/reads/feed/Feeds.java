@@ -59,6 +59,7 @@ public final class Feeds {
     private long plannedAt;
     private long planAt;
     private long watchAt;
+    private long watchedAt;
     private long hashAt;
     private long missingBytes;
     private boolean beingRead;
@@ -143,7 +144,8 @@ public final class Feeds {
         if (heard && (beingRead || !warm)) {
             watchAt = Math.min(watchAt, node.now() + WATCH_MICROS);
         }
-        if (node.timers().isDue(watchAt)) {
+        // Any turn may bring a seal whose block has not come.
+        if (node.timers().isDue(watchAt) || (beingRead && node.now() >= watchedAt + WATCH_MICROS)) {
             watch();
         }
         if (missingBytes > 0) {
@@ -237,6 +239,7 @@ public final class Feeds {
     }
 
     private void watch() {
+        watchedAt = node.now();
         watchAt = Long.MAX_VALUE;
         for (Feed feed : followed) {
             if (node.topology().hasGroup(feed.group)) {

@@ -23,6 +23,7 @@ final class Sources {
 
     private final Node node;
     private final int group;
+    private final RelayPlan plan;
     private int source;
     private int rival = NONE;
     private int rivalsTried;
@@ -35,7 +36,8 @@ final class Sources {
     private long rivalUntil;
     private long returnAt;
 
-    Sources(Node node, int group) {
+    Sources(Node node, int group, RelayPlan plan) {
+        this.plan = plan;
         this.node = node;
         this.group = group;
         this.source = home();
@@ -160,7 +162,7 @@ final class Sources {
     }
 
     private int home() {
-        int relay = node.settings().isReader() && group != node.group() ? FeedRelay.of(node.topology(), group) : NONE;
+        int relay = node.settings().isReader() && group != node.group() ? plan.relayOf(node.topology(), node.self()) : NONE;
         return relay == NONE || relay == node.self() ? homeReplica() : relay;
     }
 
