@@ -1,7 +1,7 @@
 package dev.stillframe.cli;
 
-import dev.stillframe.bench.stages.FeedStages;
 import dev.stillframe.bench.stages.BlockStages;
+import dev.stillframe.bench.stages.FeedStages;
 import dev.stillframe.bench.stages.PageStages;
 import dev.stillframe.bench.workload.Workload;
 import dev.stillframe.bench.workload.WorkloadFile;

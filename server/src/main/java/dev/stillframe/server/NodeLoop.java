@@ -205,6 +205,7 @@ final class NodeLoop {
                                 lane),
                         replica::tryToParse,
                         thread -> stalls.add(thread, turnNanos)));
+        replica.rehearsal().playWith(lanes.player(self, access.ownKey()));
         var keys = new KeyWatcher(folder.clusterFile(), access::replaceKeys);
         var ownKeys = new NodeKeys.Watcher(folder, nodeKeys, later -> loop.execute(() -> rotate(later)));
         heap = new HeapTarget(laneCount + held.size() / 2);
@@ -427,7 +428,12 @@ final class NodeLoop {
 
     private void listenIfDue() {
         if (!listening
-                && Opening.isDue(replicas.isReady(), replica.clockMicros() > 0, alone, turnNanos - startedNanos)) {
+                && Opening.isDue(
+                        replicas.isReady(),
+                        replica.clockMicros() > 0,
+                        alone,
+                        replica.rehearsal().isUnderWay(),
+                        turnNanos - startedNanos)) {
             listening = true;
             var _ = lanes.listen().whenComplete((_, failure) -> {
                 if (failure != null) {

@@ -14,6 +14,9 @@ final class Opening {
     private static final long ALONE_NANOS = 2_000_000_000L;
     private static final long LONGEST_NANOS = 6_000_000_000L;
 
+    /** Under the half minute after which probes commonly give a container up. */
+    private static final long REHEARSING_NANOS = 25_000_000_000L;
+
     private Opening() {}
 
     /** Fails now if the port could not be opened later. */
@@ -28,8 +31,12 @@ final class Opening {
     /**
      * @param inTouch whether it has heard a running peer, and so is catching up
      * @param alone whether it is the only replica of its group, or has failed to reach another
+     * @param rehearses whether it is a reader that will be ready once it has its rows and has rehearsed, in a busy cluster
      */
-    static boolean isDue(boolean ready, boolean inTouch, boolean alone, long waitedNanos) {
+    static boolean isDue(boolean ready, boolean inTouch, boolean alone, boolean rehearses, long waitedNanos) {
+        if (rehearses) {
+            return waitedNanos >= REHEARSING_NANOS;
+        }
         return ready || (inTouch ? waitedNanos >= LONGEST_NANOS : alone || waitedNanos >= ALONE_NANOS);
     }
 }

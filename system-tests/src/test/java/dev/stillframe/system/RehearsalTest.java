@@ -45,8 +45,19 @@ class RehearsalTest {
                 restart(cluster, restarted);
             }
 
-            assertThat(count(cluster, restarted, "reads_rehearsed")).isGreaterThan(100);
-            assertThat(count(cluster, restarted, "reads")).isZero();
+            eventually(
+                    "it has closed its own connections",
+                    () -> cluster.admin()
+                                    .status(restarted)
+                                    .json()
+                                    .at("/gauges/http_connections")
+                                    .asLong()
+                            < 10);
+            long rehearsed = count(cluster, restarted, "reads_rehearsed");
+            assertThat(rehearsed).isGreaterThan(100);
+            assertThat(count(cluster, restarted, "reads"))
+                    .as("each was answered, and the last few may have gone unheard")
+                    .isBetween(rehearsed, rehearsed + 24);
         }
     }
 

@@ -59,7 +59,8 @@ public final class FeedStages {
         for (long end = stamp + WINDOW_MICROS; stamp < end; ) {
             second();
         }
-        double[] nanos = IntStream.range(0, seconds).mapToDouble(_ -> second()).sorted().toArray();
+        double[] nanos =
+                IntStream.range(0, seconds).mapToDouble(_ -> second()).sorted().toArray();
         out.printf(
                 Locale.ROOT,
                 "The store takes %,d MiB: %,d for hash indexes, and %,d for old versions.%n"
@@ -79,7 +80,8 @@ public final class FeedStages {
         long rows = 0;
         for (int round = 0; round < ROUNDS_PER_SECOND; round++) {
             stamp += 1_000_000 / ROUNDS_PER_SECOND;
-            List<Block> blocks = filled.someRows.keySet().stream().map(this::draw).toList();
+            List<Block> blocks =
+                    filled.someRows.keySet().stream().map(this::draw).toList();
             long began = THREADS.getCurrentThreadCpuTime();
             blocks.forEach(this::apply);
             nanos += THREADS.getCurrentThreadCpuTime() - began;

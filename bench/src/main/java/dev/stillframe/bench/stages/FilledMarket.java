@@ -1,6 +1,5 @@
 package dev.stillframe.bench.stages;
 
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -34,6 +33,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A store with all of Quillmarket's first rows. Its own {@code fill} updates make them, nearly in the order of their keys. */

@@ -21,6 +21,7 @@ import dev.stillframe.core.reads.export.Exports;
 import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.reads.read.Lane;
 import dev.stillframe.core.reads.read.LaneThread;
+import dev.stillframe.core.reads.read.Rehearsal;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -404,6 +405,10 @@ public final class Replica {
     /** Gives out tables' rows and changes. */
     public Exports exports() {
         return protocols.exports;
+    }
+
+    public Rehearsal rehearsal() {
+        return protocols.reads.rehearsal();
     }
 
     public Survey survey() {

@@ -1,6 +1,7 @@
 package dev.stillframe.server.http;
 
 import io.netty.channel.Channel;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.BitSet;
 import java.util.Collections;
@@ -40,6 +41,13 @@ public final class HttpListener {
         if (!closed) {
             socket = servers.getFirst().transport().accept(address, this::place);
         }
+    }
+
+    /** Also takes connections at a free port of loopback, until the caller closes that. For the same thread. */
+    public Channel listenAside() {
+        return servers.getFirst()
+                .transport()
+                .accept(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), this::place);
     }
 
     /** Any thread may call this. */

@@ -1,13 +1,19 @@
 package dev.stillframe.server.lane;
 
+import dev.stillframe.cluster.Member;
+import dev.stillframe.core.reads.read.Rehearsal;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.updates.submit.Parsed;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.HttpListener;
 import dev.stillframe.server.http.Route;
 import dev.stillframe.server.net.Tls;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -35,26 +41,55 @@ public final class Lanes {
             Function<Request, @Nullable Parsed> parser,
             Consumer<Thread> stuck) {}
 
+    private final Setup setup;
     private final List<HttpLane> lanes;
     private final CallStats stats = new CallStats();
     private final LanesInUse inUse;
     private final HttpListener listener;
 
     public Lanes(int count, InetSocketAddress address, HttpBudget budget, Setup setup) {
-        inUse = new LanesInUse(count, System.nanoTime());
+        this.setup = setup;
+        inUse = new LanesInUse(count, Compilers.ofThisProcess(), System.nanoTime());
         lanes = IntStream.range(0, count)
                 .mapToObj(number -> new HttpLane("lane-" + number, setup, budget, inUse, stats))
                 .toList();
         listener = new HttpListener(address, lanes.stream().map(HttpLane::http).toList(), inUse::count, budget);
         lanes.forEach(lane -> lane.start(false));
         for (String name : List.of("slow-lane", "update-lane")) {
-            new HttpLane(name, setup, budget, new LanesInUse(1, System.nanoTime()), stats).start(true);
+            new HttpLane(name, setup, budget, new LanesInUse(1, Compilers.ofThisProcess(), System.nanoTime()), stats)
+                    .start(true);
         }
     }
 
     /** The future fails if the port cannot be opened. */
     public CompletableFuture<Void> listen() {
         return CompletableFuture.runAsync(listener::listen, lanes.getFirst());
+    }
+
+    /** Plays a rehearsal on a thread and a port of its own, as a client of {@code self} that has this key. */
+    public Rehearsal.Player player(Member self, String key) {
+        return (reads, done) -> {
+            var _ = CompletableFuture.supplyAsync(listener::listenAside, lanes.getFirst())
+                    .thenAcceptAsync(
+                            port -> rehearse(reads, self, key, port),
+                            new ThreadPerTaskExecutor(new DefaultThreadFactory("rehearsal", true)))
+                    .whenComplete((_, _) -> {
+                        done.run();
+                        setup.wakeReplica().run();
+                    });
+        };
+    }
+
+    private void rehearse(List<Request> reads, Member self, String key, Channel port) {
+        try {
+            new RehearsalClient(reads, key, () -> setup.replica().counters().increment(Counter.READS_REHEARSED))
+                    .run(
+                            (InetSocketAddress) port.localAddress(),
+                            channel -> setup.tls().dial(channel, self),
+                            System.nanoTime() + Rehearsal.LONGEST_MICROS * 1000);
+        } finally {
+            var _ = port.close();
+        }
     }
 
     /** Refuses new connections, and closes each of the others after its next reply. */

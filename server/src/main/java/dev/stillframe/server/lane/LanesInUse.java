@@ -18,18 +18,29 @@ final class LanesInUse {
 
     private static final double FULL = 0.97;
 
+    /** Of one lane. Less work than this gives the compilers too little to do for their rest to mean anything. */
+    private static final double LOADED = 0.25;
+
     private final int lanes;
+    private final Compilers compilers;
     private volatile int count;
+
+    /**
+     * Cold code counts its calls and branches in memory that all lanes share, so several lanes serve hardly more than one,
+     * and take the compilers' cores. Half of the lanes therefore stay out until the compilers have once rested under load.
+     */
+    private boolean cold = true;
+
     private long reviewedNanos;
     private long neededNanos;
     private long busyNanos;
     private long fullSinceNanos;
     private long lastFullNanos;
 
-    /** All are in use at first, since cold code is slow. */
-    LanesInUse(int lanes, long nowNanos) {
+    LanesInUse(int lanes, Compilers compilers, long nowNanos) {
         this.lanes = lanes;
-        this.count = lanes;
+        this.compilers = compilers;
+        this.count = 1;
         this.reviewedNanos = nowNanos;
         this.neededNanos = nowNanos;
         this.fullSinceNanos = nowNanos;
@@ -46,6 +57,10 @@ final class LanesInUse {
             callIn(spanNanos, nowNanos);
         }
         if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
+            if (cold && busyNanos < LOADED * (nowNanos - reviewedNanos)) {
+                compilers.watchFrom(nowNanos);
+            }
+            cold = cold && !compilers.haveRested(nowNanos);
             int needed = (int) Math.ceil(busyNanos / TARGET_BUSY / (nowNanos - reviewedNanos));
             if (needed >= count || nowNanos - neededNanos >= KEPT_NANOS) {
                 use(needed, nowNanos);
@@ -71,7 +86,7 @@ final class LanesInUse {
     }
 
     private void use(long needed, long nowNanos) {
-        count = Math.clamp(needed, 1, lanes);
+        count = Math.clamp(needed, 1, cold ? Math.ceilDiv(lanes, 2) : lanes);
         neededNanos = nowNanos;
     }
 }

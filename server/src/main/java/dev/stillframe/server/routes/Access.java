@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -29,6 +30,10 @@ public final class Access {
     private static final ClientKey ANONYMOUS =
             new ClientKey(Request.ANONYMOUS, new byte[0], false, false, false, List.of());
 
+    /** The key with which the node rehearses. It never leaves the process, and is for reads only. */
+    private final String ownKey = UUID.randomUUID() + "-" + UUID.randomUUID();
+
+    private final ClientKey own = new ClientKey("rehearsal", ClientKey.hash(ownKey), false, false, true, List.of());
     private final String cluster;
     private final boolean keyless;
     private final OriginGuard origins = new OriginGuard();
@@ -72,6 +77,10 @@ public final class Access {
         }
     }
 
+    public String ownKey() {
+        return ownKey;
+    }
+
     String cluster() {
         return cluster;
     }
@@ -109,6 +118,9 @@ public final class Access {
             if (MessageDigest.isEqual(hash, key.sha256())) {
                 return key;
             }
+        }
+        if (MessageDigest.isEqual(hash, own.sha256())) {
+            return own;
         }
         throw unidentified("this cluster has no such key");
     }

@@ -8,8 +8,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LanesInUseTest {
-    private final LanesInUse inUse = new LanesInUse(32, 0);
     private long nowNanos;
+    private long compilingUntilMillis;
+    private final LanesInUse inUse =
+            new LanesInUse(32, new Compilers(() -> Math.min(nowNanos / 1_000_000, compilingUntilMillis), 0), 0);
 
     /** Spreads this many cores' work over the lanes in use. */
     private void work(double cores, int millis) {
@@ -51,6 +53,28 @@ class LanesInUseTest {
             assertThat(inUse.count()).isOne();
             work(0.6, 200);
         }
+    }
+
+    @Test
+    void halfOfTheLanesStayOutUntilTheCompilersRest() {
+        compilingUntilMillis = 5_000;
+        work(100, 5_000);
+        assertThat(inUse.count()).isEqualTo(16);
+
+        work(100, 1_200);
+        assertThat(inUse.count()).isEqualTo(32);
+    }
+
+    @Test
+    void compilersThatRestWithNoLoadHaveWarmedNothingAndThoseThatNeverRestAreNotWaitedFor() {
+        work(0, 60_000);
+        compilingUntilMillis = Long.MAX_VALUE;
+
+        work(100, 5_000);
+        assertThat(inUse.count()).isEqualTo(16);
+
+        work(100, 12_000);
+        assertThat(inUse.count()).isEqualTo(32);
     }
 
     @Test

@@ -6,11 +6,19 @@ import java.util.List;
 final class FeedBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
-                    new PlantedBug("Feed: relays are chosen without regard to bytes", "reads/feed/RelayPlan.java", "bytes += blockBytes;", ""),
+                    new PlantedBug(
+                            "Feed: relays are chosen without regard to bytes",
+                            "reads/feed/RelayPlan.java",
+                            "bytes += blockBytes;",
+                            ""),
                     "FeedRelayTest",
                     "aHeavyGroupIsPassedOnToFewerReadersUntilItIsLightAgain"),
             new ScriptedBug(
-                    new PlantedBug("Feed: a reader is slow to ask a second source", "reads/feed/Feed.java", "? HASTE_MICROS :", "? PATIENCE_MICROS :"),
+                    new PlantedBug(
+                            "Feed: a reader is slow to ask a second source",
+                            "reads/feed/Feed.java",
+                            "? HASTE_MICROS :",
+                            "? PATIENCE_MICROS :"),
                     "FeedRelayTest",
                     "aSealedBlockThatHasNotComeIsSoonAskedOfASecondSource"),
             new ScriptedBug(

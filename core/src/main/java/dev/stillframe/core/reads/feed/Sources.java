@@ -162,7 +162,8 @@ final class Sources {
     }
 
     private int home() {
-        int relay = node.settings().isReader() && group != node.group() ? plan.relayOf(node.topology(), node.self()) : NONE;
+        int relay =
+                node.settings().isReader() && group != node.group() ? plan.relayOf(node.topology(), node.self()) : NONE;
         return relay == NONE || relay == node.self() ? homeReplica() : relay;
     }
 

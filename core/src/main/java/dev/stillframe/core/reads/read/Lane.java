@@ -58,6 +58,7 @@ public final class Lane {
     private long turnEndsAt;
     private long now;
     private int answers;
+    private int refusals;
 
     Lane(Reads reads, Intake intake, Function<Lane, LaneThread> threads) {
         this.reads = reads;
@@ -209,10 +210,17 @@ public final class Lane {
 
     void learn(Request request, Outcome.Replied replied) {
         if (replied.response() instanceof Answer && !slow && ++answers % RecentReads.ONE_IN == 0) {
-            toReplica(() -> reads.rehearsal.answered(request));
+            toReplica(() -> reads.rehearsal.sample(request));
         }
         if (replied.response() instanceof Answer && !node.settings().isReader()) {
             homeReads.learn(request, replied.onlyGroup() == node.group());
+        }
+    }
+
+    /** Hears of a read that a ready reader would have answered. */
+    void turnedAway(Request request) {
+        if (!slow && ++refusals % RecentReads.ONE_REFUSAL_IN == 0) {
+            toReplica(() -> reads.rehearsal.sample(request));
         }
     }
 

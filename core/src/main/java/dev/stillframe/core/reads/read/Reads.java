@@ -114,7 +114,7 @@ public final class Reads {
         this.errands = new Mailbox(() -> wake.run());
         this.assignments = new Assignments(node);
         this.watchdog = new Watchdog(node, stalls);
-        this.rehearsal = new Rehearsal(node, assignments);
+        this.rehearsal = new Rehearsal(node);
         this.targets = new RelayTargets(node);
         this.relays = new Relays(node, targets);
         this.server = new RelayServer(

@@ -1,26 +1,27 @@
 package dev.stillframe.core.reads.read;
 
 import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Code that the JIT has not compiled is tens of times slower. So a reader that joins a busy cluster first runs reads that
- * its peers have answered, and throws the answers away, before it says that it is ready. In a quiet cluster no peer has
+ * its peers have been sent, and throws the answers away, before it says that it is ready. In a quiet cluster no peer has
  * any, and it is ready at once. For the replica's thread.
  */
 public final class Rehearsal {
-    /** Several times what makes the JVM give a method to its optimising compiler. */
-    static final int READS = 50_000;
+    public static final long LONGEST_MICROS = 10_000_000;
 
-    static final long LONGEST_MICROS = 10_000_000;
-
-    /** Few, so that the compiler gets a core. */
-    private static final int AT_ONCE = 8;
+    /** The host's part, since only it has the sockets through which clients' reads will come. */
+    @FunctionalInterface
+    public interface Player {
+        /** Sends these to the node again and again. It may call {@code done} on any thread, and must then ask for a turn. */
+        void play(List<Request> reads, Runnable done);
+    }
 
     private static final long ASK_MICROS = 300_000;
-    private static final int READERS_ASKED = 2;
+    private static final int ASKED_AT_ONCE = 2;
 
     private enum Stage {
         ASKING,
@@ -31,20 +32,23 @@ public final class Rehearsal {
     }
 
     private final Node node;
-    private final Assignments assignments;
     private final RecentReads recent = new RecentReads();
     private Stage stage = Stage.ASKING;
     private List<Request> reads = List.of();
     private int asks;
-    private int begun;
-    private int open;
+    private @Nullable Player player;
+    private volatile boolean played;
 
     /** Of the next question, and later of the end. */
     private long dueAt;
 
-    Rehearsal(Node node, Assignments assignments) {
+    Rehearsal(Node node) {
         this.node = node;
-        this.assignments = assignments;
+    }
+
+    /** Without this, as in a simulation, there is nothing to warm. */
+    public void playWith(Player given) {
+        player = given;
     }
 
     /** Whether it must not be given clients' reads yet. */
@@ -69,13 +73,13 @@ public final class Rehearsal {
         switch (stage) {
             case ASKING -> ask(hasRows);
             case WAITING -> {
-                if (hasRows) {
-                    stage = Stage.RUNNING;
-                    dueAt = node.now() + LONGEST_MICROS;
-                    run();
+                if (player == null) {
+                    stage = Stage.OVER;
+                } else if (hasRows) {
+                    begin(player);
                 }
             }
-            case RUNNING -> run();
+            case RUNNING -> stage = played || node.timers().isDue(dueAt) ? Stage.OVER : stage;
             case OVER -> {}
         }
     }
@@ -85,8 +89,10 @@ public final class Rehearsal {
         return stage != Stage.OVER && node.settings().isReader();
     }
 
-    void answered(Request read) {
-        recent.offer(read, node.now());
+    void sample(Request read) {
+        if (!isUnderWay()) {
+            recent.offer(read, node.now());
+        }
     }
 
     /** The first question leaves with the node's first words, so an answer comes before its rows have. */
@@ -100,10 +106,10 @@ public final class Rehearsal {
         }
         dueAt = node.now() + ASK_MICROS;
         asks++;
-        for (int i = 0; i < READERS_ASKED; i++) {
-            ask(node.topology().readers(), asks * READERS_ASKED + i);
+        for (int i = 0; i < ASKED_AT_ONCE; i++) {
+            ask(node.topology().readers(), asks * ASKED_AT_ONCE + i);
+            ask(node.topology().processes(), asks * ASKED_AT_ONCE + i); // With every reader down, clients try any node.
         }
-        ask(node.topology().nodeNumbers(), asks); // With every reader down, any node serves reads.
     }
 
     private void ask(List<Integer> nodes, int turn) {
@@ -113,18 +119,10 @@ public final class Rehearsal {
         }
     }
 
-    private void run() {
-        if (begun >= READS || node.timers().isDue(dueAt)) {
-            stage = Stage.OVER;
-            reads = List.of();
-            return;
-        }
-        for (int room = AT_ONCE - open; room > 0; room--) {
-            Request read = reads.get(begun++ % reads.size());
-            open++;
-            node.counters().increment(Counter.READS_REHEARSED);
-            long deadlineAt = node.now() + read.allowedMicros(node.limits());
-            var _ = assignments.assign(new Work.Read(read), Task.Sender.PEER, deadlineAt, _ -> open--);
-        }
+    private void begin(Player with) {
+        stage = Stage.RUNNING;
+        dueAt = node.now() + LONGEST_MICROS;
+        with.play(reads, () -> played = true);
+        reads = List.of();
     }
 }
