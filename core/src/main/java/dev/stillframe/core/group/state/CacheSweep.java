@@ -7,9 +7,6 @@ import org.jspecify.annotations.Nullable;
  * node goes only after all below it have gone, so a page that is held or unwritten keeps its whole path.
  */
 final class CacheSweep {
-    /** A page's object and its place, which its parent keeps whether or not it is loaded. */
-    private static final int HANDLE_BYTES = 128;
-
     private static final int OLDEST = 63;
 
     /** The bytes that can be evicted, by the sweeps since they or anything below them was used. */
@@ -30,7 +27,7 @@ final class CacheSweep {
     static long bytesOf(Pageable page) {
         long bytes = page.contentBytes();
         for (Pageable part : page.loadedParts()) {
-            bytes += part == null ? 0 : HANDLE_BYTES;
+            bytes += part == null ? 0 : part.handleBytes();
         }
         return bytes;
     }

@@ -102,8 +102,8 @@ public final class Draft implements WritableRows {
 
     static Subtree without(Subtree root, byte[] key) {
         Subtree next = delete(root, key);
-        while (next instanceof Inner inner && inner.children().length == 1) {
-            next = inner.children()[0];
+        while (next instanceof Inner inner && inner.count() == 1) {
+            next = inner.child(0);
         }
         return next;
     }
@@ -140,7 +140,7 @@ public final class Draft implements WritableRows {
             return node.asLeaf().with(key, inline, blob);
         }
         int index = inner.indexFor(key);
-        Subtree child = put(inner.children()[index], key, inline, blob);
+        Subtree child = put(inner.child(index), key, inline, blob);
         return child.isOverfull() ? inner.withSplitChild(index, child.split(key)) : inner.withChild(index, child);
     }
 
@@ -151,33 +151,32 @@ public final class Draft implements WritableRows {
             return leaf.count() == 0 ? Leaf.EMPTY : leaf;
         }
         int index = inner.indexFor(key);
-        Subtree[] children = inner.children();
-        Subtree child = delete(children[index], key);
-        if (child == children[index]) {
+        Subtree before = inner.child(index);
+        Subtree child = delete(before, key);
+        if (child == before) {
             return inner;
         }
         if (child != Leaf.EMPTY) {
             return withShrunkChild(inner, index, child);
         }
-        if (children.length == 1) {
+        if (inner.count() == 1) {
             return Leaf.EMPTY;
         }
-        return index == 0 ? inner.withOneForTwo(0, children[1]) : inner.withOneForTwo(index - 1, children[index - 1]);
+        return index == 0 ? inner.withOneForTwo(0, inner.child(1)) : inner.withOneForTwo(index - 1, inner.child(index - 1));
     }
 
     private static Inner withShrunkChild(Inner inner, int index, Subtree child) {
-        Subtree[] children = inner.children();
         // Whether a node was copied depends on when commits fell. The shape must not, so only a lost child counts.
         boolean shrunk = !(child instanceof Inner below)
-                || below.children().length < ((Inner) children[index]).children().length;
+                || below.count() < ((Inner) inner.child(index)).count();
         if (shrunk && child.fill() < SPARSE_PERCENT) {
             int room = MERGED_PERCENT - child.fill();
-            if (index > 0 && children[index - 1].fill() < room) {
+            if (index > 0 && inner.child(index - 1).fill() < room) {
                 return inner.withOneForTwo(
-                        index - 1, children[index - 1].merge(Page.key(inner.page(), index - 1), child));
+                        index - 1, inner.child(index - 1).merge(Page.key(inner.page(), index - 1), child));
             }
-            if (index + 1 < children.length && children[index + 1].fill() < room) {
-                return inner.withOneForTwo(index, child.merge(Page.key(inner.page(), index), children[index + 1]));
+            if (index + 1 < inner.count() && inner.child(index + 1).fill() < room) {
+                return inner.withOneForTwo(index, child.merge(Page.key(inner.page(), index), inner.child(index + 1)));
             }
         }
         return inner.withChild(index, child);

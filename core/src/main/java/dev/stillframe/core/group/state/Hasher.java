@@ -88,8 +88,10 @@ final class Hasher {
     /** Returns the subtree's bytes. */
     private long writePreimage(Inner inner) {
         long bytes = inner.ownBytes();
-        for (Subtree child : inner.children()) {
-            bytes += hash(child).bytes();
+        Subtree[] slots = inner.slots();
+        for (int i = 0; i < slots.length; i++) {
+            Subtree slot = slots[i];
+            bytes += slot instanceof StoredChildren stored ? stored.bytesOf(i) : hash(slot).bytes();
         }
         gather(inner);
         if (keepsPreimages && inner.sharesPage) {
@@ -102,8 +104,14 @@ final class Hasher {
 
     private void gather(Inner inner) {
         Page.writeKeys(inner.page(), preimage.truncate(0).u8(Subtree.INNER));
-        for (Subtree child : inner.children()) {
-            child.writeHash(preimage);
+        Subtree[] slots = inner.slots();
+        for (int i = 0; i < slots.length; i++) {
+            Subtree slot = slots[i];
+            if (slot instanceof StoredChildren stored) {
+                stored.writeHashOf(i, preimage);
+            } else {
+                slot.writeHash(preimage);
+            }
         }
     }
 
@@ -112,8 +120,8 @@ final class Hasher {
         long bytes = inner.unchangedBytes;
         for (int rest = inner.changed; rest != 0; rest &= rest - 1) {
             int index = Integer.numberOfTrailingZeros(rest);
-            Subtree child = hash(inner.children()[index]);
-            child.copyHash(older, older.length - (inner.children().length - index) * Sha256.BYTES);
+            Subtree child = hash(inner.child(index));
+            child.copyHash(older, older.length - (inner.count() - index) * Sha256.BYTES);
             bytes += child.bytes();
         }
         allocatedBytes += inner.allocatedBytes();

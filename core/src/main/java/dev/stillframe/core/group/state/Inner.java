@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.state;
 
+import java.util.Objects;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -22,6 +23,9 @@ final class Inner extends Subtree {
      * child. It passes from each version to the next, so old snapshots do not pay for it.
      */
     byte @Nullable [] preimage;
+
+    /** Whether it may have {@link StoredChildren} from the record of an older version. */
+    private boolean sharesRecord;
 
     /** A bit for each child that differs from the last version's. */
     int changed;
@@ -48,9 +52,48 @@ final class Inner extends Subtree {
         return new Inner(Page.ofKeys(split.separator()), new Subtree[] {split.left(), split.right()});
     }
 
+    int count() {
+        return slots().length;
+    }
+
+    Subtree child(int index) {
+        return childIn(slots(), index);
+    }
+
     Subtree[] children() {
+        Subtree[] slots = slots();
+        for (int i = 0; i < slots.length; i++) {
+            var _ = childIn(slots, i);
+        }
+        return slots;
+    }
+
+    /** Each child, or {@link StoredChildren} in its place. */
+    Subtree[] slots() {
         Subtree[] loaded = acquired(children);
-        return loaded != null ? loaded : ((Inner) load()).children();
+        return loaded != null ? loaded : ((Inner) load()).slots();
+    }
+
+    /** Whether it is loaded, and lacks an object for some child. */
+    boolean hasStoredChildren() {
+        for (Pageable part : loadedParts()) {
+            if (part instanceof StoredChildren) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Takes those children from its own new record, since the old one keeps older files open. */
+    void renew(StoredChildren written) {
+        @Nullable Pageable[] slots = loadedParts();
+        synchronized (slots) {
+            for (int i = 0; i < slots.length; i++) {
+                if (slots[i] instanceof StoredChildren) {
+                    slots[i] = released(written);
+                }
+            }
+        }
     }
 
     /** Null if this node is not loaded. */
@@ -58,7 +101,7 @@ final class Inner extends Subtree {
     Subtree loadedChildFor(byte[] key) {
         byte[] separators = loadedPage();
         Subtree[] loaded = acquired(children);
-        return separators == null || loaded == null ? null : loaded[Page.countUpTo(separators, key)];
+        return separators == null || loaded == null ? null : childIn(loaded, Page.countUpTo(separators, key));
     }
 
     int indexFor(byte[] key) {
@@ -66,12 +109,12 @@ final class Inner extends Subtree {
     }
 
     Subtree childFor(byte[] key) {
-        return children()[indexFor(key)];
+        return child(indexFor(key));
     }
 
     /** The heap that the node takes without its children. */
     long ownBytes() {
-        return OVERHEAD_BYTES + page().length + 16 + 4L * children().length;
+        return OVERHEAD_BYTES + page().length + 16 + 4L * count();
     }
 
     long allocatedBytes() {
@@ -83,15 +126,15 @@ final class Inner extends Subtree {
         Inner owned = isHashed() ? nextVersion() : this;
         if ((owned.changed & (1 << index)) == 0) {
             owned.changed |= 1 << index;
-            owned.unchangedBytes -= children()[index].bytes();
+            owned.unchangedBytes -= child(index).bytes();
         }
-        owned.children()[index] = child;
+        owned.slots()[index] = child;
         return owned;
     }
 
     Inner withSplitChild(int index, Split split) {
-        Subtree[] next = Arrays.copyOf(children(), children().length + 1);
-        System.arraycopy(children(), index, next, index + 1, children().length - index);
+        Subtree[] next = Arrays.copyOf(children(), count() + 1);
+        System.arraycopy(children(), index, next, index + 1, count() - index);
         next[index] = split.left();
         next[index + 1] = split.right();
         return new Inner(Page.with(page(), index, index, split.separator(), Page.NO_VALUE), next);
@@ -99,7 +142,7 @@ final class Inner extends Subtree {
 
     /** A node in which {@code child} stands for both the child at {@code index} and the one after it. */
     Inner withOneForTwo(int index, Subtree child) {
-        Subtree[] next = Arrays.copyOf(children(), children().length - 1);
+        Subtree[] next = Arrays.copyOf(children(), count() - 1);
         System.arraycopy(children(), index + 1, next, index, next.length - index);
         next[index] = child;
         return new Inner(Page.without(page(), index), next);
@@ -112,10 +155,15 @@ final class Inner extends Subtree {
         return loaded == null ? NO_PARTS : loaded;
     }
 
+    /** It does not keep the objects that it makes for this. */
     @Override
     @Nullable
     Pageable[] parts() {
-        return children();
+        Subtree[] all = slots().clone();
+        for (int i = 0; i < all.length; i++) {
+            all[i] = acquired(all[i]) instanceof StoredChildren stored ? stored.child(i) : all[i];
+        }
+        return all;
     }
 
     @Override
@@ -143,12 +191,12 @@ final class Inner extends Subtree {
 
     @Override
     boolean isOverfull() {
-        return children().length > MAX_CHILDREN;
+        return count() > MAX_CHILDREN;
     }
 
     @Override
     int fill() {
-        return 100 * children().length / MAX_CHILDREN;
+        return 100 * count() / MAX_CHILDREN;
     }
 
     @Override
@@ -163,9 +211,23 @@ final class Inner extends Subtree {
         List<Entry> rows = Page.rows(page());
         rows.add(new Entry(separator, Page.NO_VALUE));
         rows.addAll(Page.rows(right.page()));
-        Subtree[] merged = Arrays.copyOf(children(), children().length + others.length);
-        System.arraycopy(others, 0, merged, children().length, others.length);
+        Subtree[] merged = Arrays.copyOf(children(), count() + others.length);
+        System.arraycopy(others, 0, merged, count(), others.length);
         return new Inner(Page.of(rows), merged);
+    }
+
+    private static Subtree childIn(Subtree[] slots, int index) {
+        Subtree child = slots[index];
+        return acquired(child) instanceof StoredChildren ? makeChild(slots, index) : child;
+    }
+
+    private static Subtree makeChild(Subtree[] slots, int index) {
+        synchronized (slots) {
+            if (slots[index] instanceof StoredChildren stored) {
+                slots[index] = Objects.requireNonNull(released(stored.child(index)));
+            }
+            return slots[index];
+        }
     }
 
     private static VarHandle findPreimage() {
@@ -177,7 +239,9 @@ final class Inner extends Subtree {
     }
 
     private Inner nextVersion() {
-        Inner next = new Inner(page(), children().clone(), true);
+        // A node that is copied before it is written may be copied for ever, and so would never be renewed.
+        Inner next = new Inner(page(), (place() == null && sharesRecord ? children() : slots()).clone(), true);
+        next.sharesRecord = place() != null;
         next.unchangedBytes = bytes();
         // Two threads may edit versions that share this node, and only one of them may have the array.
         next.preimage = (byte[]) PREIMAGE.getAndSet(this, (byte[]) null);

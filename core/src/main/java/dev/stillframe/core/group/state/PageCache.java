@@ -17,6 +17,9 @@ public final class PageCache {
     static final PageCache NONE = new PageCache(() -> Long.MAX_VALUE, ResidentKeys.NONE, () -> false);
 
     /** A sweep frees this fraction of the budget, so it visits so many pages for each that has been loaded. */
+    private static final int FREED_FRACTION = 4;
+
+    /** This fraction is added between two sweeps even if they free nothing, and may be added while one runs. */
     private static final int STEPS = 8;
 
     private static final int SAVE_AT_FRACTION = 5;
@@ -116,7 +119,7 @@ public final class PageCache {
 
     /** Whether a state is partly on disk only since nobody has read it yet. */
     public synchronized boolean hasRoomForAllOf(Snapshot state) {
-        return !hasEvicted && state.bytes() < budgetBytes() / 3 * 2;
+        return !hasEvicted && state.bytes() < budgetBytes() / 5 * 3;
     }
 
     /** Loads about so many bytes of rows from a key on. Returns the key to go on from, which after the last is the first again. */
@@ -221,7 +224,7 @@ public final class PageCache {
         }
         recent.forEach(page -> page.counted = false);
         CacheSweep sweep = new CacheSweep(root);
-        long mostBytes = budgetBytes() - budgetBytes() / STEPS;
+        long mostBytes = budgetBytes() - budgetBytes() / FREED_FRACTION;
         boolean full = sweep.loadedBytes() > mostBytes;
         if (full) {
             hasPagesOnDisk = true;

@@ -1,5 +1,7 @@
 package dev.stillframe.core.group.state;
 
+import java.util.Arrays;
+import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
@@ -59,6 +61,19 @@ final class PageRecord {
         return node;
     }
 
+    static void skipReference(Decoder in) {
+        in.skip(1);
+        var _ = in.varint();
+        in.skip(Sha256.BYTES);
+        Place.skip(in);
+    }
+
+    /** The children in the record of an inner node that has just been written. */
+    static StoredChildren childrenIn(byte[] record, Place place) {
+        Decoder in = new Decoder(record);
+        return new StoredChildren(in, Page.readKeys(in).length + 1, place.span().files);
+    }
+
     /** A loaded copy of a page, which has that page's hash. */
     static Pageable read(Pageable wanted, Place place) {
         try {
@@ -103,9 +118,7 @@ final class PageRecord {
     private static Inner readInner(Decoder in, PageFile[] files) {
         byte[][] separators = Page.readKeys(in);
         Subtree[] children = new Subtree[separators.length + 1];
-        for (int i = 0; i < children.length; i++) {
-            children[i] = readReference(in, files);
-        }
+        Arrays.fill(children, new StoredChildren(in, children.length, files));
         return new Inner(Page.ofKeys(separators), children);
     }
 

@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.state;
 
+import java.util.Arrays;
 import dev.stillframe.core.base.wire.Encoder;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +22,15 @@ public final class PageWriter {
     /** Cleaning yields to updates: it moves so many bytes for each new one, which is enough to keep ahead of them. */
     private static final int MOVED_PER_NEW_BYTE = 3;
 
+    private record Written(Pageable node, Place place, @Nullable StoredChildren children) {
+        void publish() {
+            node.moveTo(place);
+            if (children != null) {
+                ((Inner) node).renew(children);
+            }
+        }
+    }
+
     private final PageFiles files;
     private final long height;
     private final long goal;
@@ -29,8 +39,7 @@ public final class PageWriter {
     private final Encoder buffer = new Encoder();
 
     // Pages in the buffer. They learn their places only once they can be read there, since they may then be evicted.
-    private final List<Pageable> buffered = new ArrayList<>();
-    private final List<Place> bufferedPlaces = new ArrayList<>();
+    private final List<Written> buffered = new ArrayList<>();
 
     private Subtree root = Leaf.EMPTY;
     private @Nullable Place rootPlace;
@@ -124,8 +133,7 @@ public final class PageWriter {
         movedBytes += old == null ? 0 : place.length();
         // Every replica in the process shares the empty leaf.
         if (marksPages && node != Leaf.EMPTY) {
-            buffered.add(node);
-            bufferedPlaces.add(place);
+            buffered.add(new Written(node, place, node instanceof Inner inner && inner.hasStoredChildren() ? lastChildren(place) : null));
         }
         if (buffer.size() >= BUFFER_BYTES) {
             flush();
@@ -143,6 +151,10 @@ public final class PageWriter {
         }
         long oldest = place.span().oldestNumber();
         return oldest >= files.firstNumber() && (oldest >= goal || !cleaning);
+    }
+
+    private StoredChildren lastChildren(Place place) {
+        return PageRecord.childrenIn(Arrays.copyOfRange(buffer.buffer(), buffer.size() - place.length(), buffer.size()), place);
     }
 
     private boolean mayMoveMore() {
@@ -183,10 +195,7 @@ public final class PageWriter {
             files.append(buffer.buffer(), buffer.size());
             buffer.truncate(0);
         }
-        for (int i = 0; i < buffered.size(); i++) {
-            buffered.get(i).moveTo(bufferedPlaces.get(i));
-        }
+        buffered.forEach(Written::publish);
         buffered.clear();
-        bufferedPlaces.clear();
     }
 }

@@ -58,6 +58,11 @@ abstract sealed class Pageable permits Subtree, Blob {
     /** About the heap that its contents take now, without its parts. */
     abstract long contentBytes();
 
+    /** About the heap of its object and its place, which its parent keeps whether or not it is loaded. */
+    int handleBytes() {
+        return 128;
+    }
+
     /** Takes a copy's contents if it has none, and else gives the copy its own, so that both have the same parts. */
     abstract void share(Pageable copy);
 

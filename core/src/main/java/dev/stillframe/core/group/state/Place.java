@@ -11,6 +11,8 @@ import dev.stillframe.core.base.wire.Encoder;
  * @param height the tree had this node at that height, if not before
  */
 record Place(FileSpan span, int offset, int length, long storedBytes, long height) {
+    private static final int NUMBERS = 6;
+
     /** @param files in order, and with all that the place may name */
     static Place read(Decoder in, PageFile[] files) {
         long newest = in.varint();
@@ -18,6 +20,12 @@ record Place(FileSpan span, int offset, int length, long storedBytes, long heigh
         int offset = in.below(Integer.MAX_VALUE);
         int length = in.below(Integer.MAX_VALUE);
         return new Place(span, offset, length, length + in.varint(), in.varint());
+    }
+
+    static void skip(Decoder in) {
+        for (int i = 0; i < NUMBERS; i++) {
+            var _ = in.varint();
+        }
     }
 
     void write(Encoder out) {

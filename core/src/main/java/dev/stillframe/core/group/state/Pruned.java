@@ -12,24 +12,4 @@ final class Pruned extends Subtree {
         super(Page.EMPTY);
         setHash(hash, bytes);
     }
-
-    @Override
-    boolean isOverfull() {
-        return false;
-    }
-
-    @Override
-    int fill() {
-        return 0;
-    }
-
-    @Override
-    Split split(byte[] key) {
-        throw new IllegalStateException("a proof cannot be edited");
-    }
-
-    @Override
-    Subtree merge(byte[] separator, Subtree right) {
-        throw new IllegalStateException("a proof cannot be edited");
-    }
 }

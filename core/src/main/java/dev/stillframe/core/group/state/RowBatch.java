@@ -97,7 +97,7 @@ public final class RowBatch {
     private static int touch(Subtree node) {
         byte[] page = node.page();
         int last = page.length - 1;
-        int sum = node instanceof Inner inner ? inner.children().length : 0;
+        int sum = node instanceof Inner inner ? inner.count() : 0;
         for (int line = 1; line <= Leaf.MAX_PAGE_BYTES / CACHE_LINE_BYTES; line++) {
             sum += page[Math.min(last, line * CACHE_LINE_BYTES)];
         }

@@ -18,7 +18,7 @@ final class RowEstimate {
             int first = inner.indexFor(from);
             long rows = 0;
             for (int i = first; i <= last; i++) {
-                rows += i == first || i == last ? of(inner.children()[i], from, to) : ofWhole(inner.children()[i]);
+                rows += i == first || i == last ? of(inner.child(i), from, to) : ofWhole(inner.child(i));
             }
             return rows;
         } catch (PageMiss _) {
@@ -36,7 +36,7 @@ final class RowEstimate {
             int first = inner.indexFor(from);
             long bytes = 0;
             for (int i = first; i <= last; i++) {
-                Subtree child = inner.children()[i];
+                Subtree child = inner.child(i);
                 bytes += i == first || i == last ? bytesOf(child, from, to) : child.bytes();
             }
             return bytes;
@@ -49,7 +49,7 @@ final class RowEstimate {
         try {
             Subtree node = subtree;
             while (node instanceof Inner inner) {
-                node = inner.children()[0];
+                node = inner.child(0);
             }
             return subtree.bytes() * node.asLeaf().count() / node.bytes();
         } catch (PageMiss _) {

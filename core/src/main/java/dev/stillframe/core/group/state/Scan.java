@@ -85,7 +85,7 @@ final class Scan {
         if (node instanceof Inner inner) {
             int first = inner.indexFor(from);
             for (int i = 0; i <= last - first && !stopped; i++) {
-                visit(inner.children()[backward ? last - i : first + i], values, each);
+                visit(inner.child(backward ? last - i : first + i), values, each);
             }
         } else {
             Leaf leaf = node.asLeaf();

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A node of the tree, with all below it. Until it is hashed it belongs to one draft, which may change it. From then on its
  * contents never change, and any number of snapshots and threads share it.
  */
-abstract sealed class Subtree extends Pageable permits Leaf, Inner, Pruned {
+abstract sealed class Subtree extends Pageable permits Leaf, Inner, Pruned, StoredChildren {
     // The tags that start a node in hashes, chunks and proofs.
     static final int LEAF = 1;
     static final int INNER = 2;
@@ -32,16 +32,24 @@ abstract sealed class Subtree extends Pageable permits Leaf, Inner, Pruned {
     }
 
     /** Whether the node must be split. */
-    abstract boolean isOverfull();
+    boolean isOverfull() {
+ throw notEditable();
+ }
 
     /** How full the node is, in percent. */
-    abstract int fill();
+    int fill() {
+ throw notEditable();
+ }
 
     /** Splits a node that a put of {@code key} has made overfull. */
-    abstract Split split(byte[] key);
+    Split split(byte[] key) {
+ throw notEditable();
+ }
 
     /** One node with the contents of this and of its right sibling. */
-    abstract Subtree merge(byte[] separator, Subtree right);
+    Subtree merge(byte[] separator, Subtree right) {
+ throw notEditable();
+ }
 
     final byte[] page() {
         byte[] loaded = loadedPage();
@@ -116,4 +124,8 @@ abstract sealed class Subtree extends Pageable permits Leaf, Inner, Pruned {
         int sharedWithFirst = Page.sharedBytes(Page.key(page, 0), key);
         return Page.sharedBytes(key, Page.key(page, written + 1)) < sharedWithFirst ? written + 1 : half;
     }
+
+    private static IllegalStateException notEditable() {
+ return new IllegalStateException("only a leaf or an inner node can be edited");
+ }
 }

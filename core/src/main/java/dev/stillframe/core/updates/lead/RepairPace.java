@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * keeps the log meanwhile, and the source all that is overwritten. A third of the memory for that may be used at once. A
  * second third is handed out ever more slowly, since nobody knows how long the copy will take. The last is for the blocks
  * that are under way, and for a steady trickle of small updates. That never stops, so a copy that outlasts it begins again.
+ *
+ * <p>Updates wait in the same way for the leader's own checkpoint, if that falls behind.
  */
 public final class RepairPace {
     /** By then half of the second third has been handed out. It is longer for a state that takes long to copy. */
@@ -52,6 +54,9 @@ public final class RepairPace {
     /** Why updates are refused now, if they are. The service worker reads it. */
     private volatile @Nullable String cause;
 
+    /** Whether changed pages are filling the heap, since the checkpoint that is being saved cannot keep up. */
+    private volatile boolean saveBehind;
+
     public RepairPace(Node node, Ledger ledger, Raft raft) {
         this.node = node;
         this.ledger = ledger;
@@ -59,6 +64,7 @@ public final class RepairPace {
     }
 
     public void turn() {
+        saveBehind = ledger.newestState().isSaveBehind();
         Laggard laggard = raft.laggard();
         if (laggard != null && laggard.sinceMicros() != sinceMicros) {
             sinceMicros = laggard.sinceMicros();
@@ -77,6 +83,9 @@ public final class RepairPace {
     }
 
     void check(Execution execution) throws Refusal {
+        if (saveBehind) {
+            throw Overload.DISK.refusal("rows are being changed faster than this group's leader can write them to its disk");
+        }
         String known = cause;
         if (known == null) {
             return;
