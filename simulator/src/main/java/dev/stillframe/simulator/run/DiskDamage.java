@@ -21,8 +21,13 @@ final class DiskDamage {
         CORRUPT
     }
 
+    /** A replica has acted within this time on a damaged page that it has read. */
+    private static final long NOTICE_MICROS = 1_000_000;
+
     private final SimulatedCluster cluster;
+    private final Health health;
     private final Dice dice;
+    private final Set<Machine> rotting = new HashSet<>();
     private final Set<Machine> damaged = new HashSet<>();
     private final Set<Machine> miscompiled = new HashSet<>();
     private final Map<Machine, MemoryDisk> backups = new HashMap<>();
@@ -30,9 +35,12 @@ final class DiskDamage {
 
     DiskDamage(SimulatedCluster cluster, Health health, Dice dice) {
         this.cluster = cluster;
+        this.health = health;
         this.dice = dice;
         health.onJoin(machine -> {
-            damaged.remove(machine);
+            if (!rotting.contains(machine)) {
+                damaged.remove(machine);
+            }
             miscompiled.remove(machine);
         });
     }
@@ -64,6 +72,9 @@ final class DiskDamage {
                 || (kind == Kind.ROLLED_BACK && !backups.containsKey(machine))) {
             return;
         }
+        if (kind == Kind.CORRUPT && dice.chance(0.5) && rot(machine)) {
+            return;
+        }
         machine.cutPower();
         List<Machine> folders = machine.housemates();
         (folders.size() == 1 || dice.chance(0.5) ? folders : List.of(dice.pick(folders)))
@@ -71,11 +82,35 @@ final class DiskDamage {
         damaged.addAll(replicas);
     }
 
+    /** Damages some pages for a while, under a replica that goes on running. Returns false if it has none. */
+    private boolean rot(Machine machine) {
+        RottenPages pages = rotting.contains(machine)
+                ? null
+                : RottenPages.on(machine.drive().disk(), dice);
+        if (pages == null) {
+            return false;
+        }
+        cluster.trace().note(() -> machine.name() + " has part of " + pages.name() + " damaged");
+        rotting.add(machine);
+        damaged.add(machine);
+        health.expectRepairOf(machine);
+        long micros = dice.duration(500, 3_000);
+        cluster.timeline().after(micros, () -> pages.undo(machine.drive().disk()));
+        cluster.timeline().after(micros + NOTICE_MICROS, () -> {
+            rotting.remove(machine);
+            if (health.hasJoined(machine) && !miscompiled.contains(machine)) {
+                damaged.remove(machine);
+            }
+        });
+        return true;
+    }
+
     private void damage(Machine machine, Kind kind) {
         MemoryDisk backup = backups.get(machine);
         cluster.trace().note(() -> machine.name() + " has its disk " + kind);
         if (kind == Kind.CORRUPT) {
             machine.drive().disk().corrupt(dice.random());
+            health.expectRepairOf(machine);
         } else {
             machine.drive().insert(kind == Kind.ROLLED_BACK && backup != null ? backup.copy() : new MemoryDisk());
         }

@@ -29,6 +29,7 @@ final class Health implements Observer {
     private final SimulatedCluster cluster;
     private final Set<Machine> joined = new HashSet<>();
     private final Set<Machine> everJoined = new HashSet<>();
+    private final Set<Machine> mayRepair = new HashSet<>();
     private final Spells<Calm> calms;
     private final Spells<String> freezes;
     private final PartialPartitions partitions;
@@ -64,6 +65,15 @@ final class Health implements Observer {
     void expectNothingOf(int group) {
         joiningGroup = group;
         reassess();
+    }
+
+    /** A replica with a damaged page may stop serving at any time, with no fault to mark the moment. */
+    void expectRepairOf(Machine machine) {
+        mayRepair.add(machine);
+    }
+
+    boolean hasJoined(Machine machine) {
+        return joined.contains(machine);
     }
 
     boolean hasEverJoined(Machine machine) {
@@ -120,12 +130,17 @@ final class Health implements Observer {
         return all;
     }
 
+    private static boolean isRecovering(Machine machine) {
+        return machine.replica().status().role().equals("recovering");
+    }
+
     private void pollJoins() {
         for (Machine machine : cluster.machines()) {
-            if (machine.isUp()
-                    && !machine.runsWrongCode()
-                    && !joined.contains(machine)
-                    && !machine.replica().status().role().equals("recovering")) {
+            if (mayRepair.contains(machine) && joined.contains(machine) && isRecovering(machine)) {
+                joined.remove(machine);
+                reassess();
+            }
+            if (machine.isUp() && !machine.runsWrongCode() && !joined.contains(machine) && !isRecovering(machine)) {
                 joined.add(machine);
                 everJoined.add(machine);
                 onJoin.accept(machine);

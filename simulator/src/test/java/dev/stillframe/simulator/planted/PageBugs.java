@@ -23,8 +23,8 @@ final class PageBugs {
                             "group/state/PageFiles.java",
                             "disk.syncFolder();",
                             ""),
-                    FILES,
-                    "aPagedTreeEqualsOneInMemoryThroughCleaningAndCrashes"),
+                    "dev.stillframe.core.group.checkpoint.CheckpointsTest",
+                    "aCrashAtAnyStepLeavesTheOldCheckpointOrTheNew"),
             new ScriptedBug(
                     new PlantedBug(
                             "Pages: files are deleted before the checkpoint is durable",

@@ -162,13 +162,14 @@ public final class Draft implements WritableRows {
         if (inner.count() == 1) {
             return Leaf.EMPTY;
         }
-        return index == 0 ? inner.withOneForTwo(0, inner.child(1)) : inner.withOneForTwo(index - 1, inner.child(index - 1));
+        return index == 0
+                ? inner.withOneForTwo(0, inner.child(1))
+                : inner.withOneForTwo(index - 1, inner.child(index - 1));
     }
 
     private static Inner withShrunkChild(Inner inner, int index, Subtree child) {
         // Whether a node was copied depends on when commits fell. The shape must not, so only a lost child counts.
-        boolean shrunk = !(child instanceof Inner below)
-                || below.count() < ((Inner) inner.child(index)).count();
+        boolean shrunk = !(child instanceof Inner below) || below.count() < ((Inner) inner.child(index)).count();
         if (shrunk && child.fill() < SPARSE_PERCENT) {
             int room = MERGED_PERCENT - child.fill();
             if (index > 0 && inner.child(index - 1).fill() < room) {

@@ -91,7 +91,9 @@ final class Hasher {
         Subtree[] slots = inner.slots();
         for (int i = 0; i < slots.length; i++) {
             Subtree slot = slots[i];
-            bytes += slot instanceof StoredChildren stored ? stored.bytesOf(i) : hash(slot).bytes();
+            bytes += slot instanceof StoredChildren stored
+                    ? stored.bytesOf(i)
+                    : hash(slot).bytes();
         }
         gather(inner);
         if (keepsPreimages && inner.sharesPage) {

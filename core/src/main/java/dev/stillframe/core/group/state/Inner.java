@@ -1,10 +1,10 @@
 package dev.stillframe.core.group.state;
 
-import java.util.Objects;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Children, and a page of the separators between them. Child {@code i} holds the keys below separator {@code i}. */

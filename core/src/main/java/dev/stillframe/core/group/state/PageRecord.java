@@ -1,11 +1,11 @@
 package dev.stillframe.core.group.state;
 
-import java.util.Arrays;
-import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.base.wire.Sha256;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 

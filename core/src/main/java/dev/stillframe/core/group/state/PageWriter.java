@@ -1,9 +1,9 @@
 package dev.stillframe.core.group.state;
 
-import java.util.Arrays;
 import dev.stillframe.core.base.wire.Encoder;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,8 @@ public final class PageWriter {
     /** Cleaning yields to updates: it moves so many bytes for each new one, which is enough to keep ahead of them. */
     private static final int MOVED_PER_NEW_BYTE = 3;
 
-    private record Written(Pageable node, Place place, @Nullable StoredChildren children) {
+    private record Written(
+            Pageable node, Place place, @Nullable StoredChildren children) {
         void publish() {
             node.moveTo(place);
             if (children != null) {
@@ -133,7 +134,10 @@ public final class PageWriter {
         movedBytes += old == null ? 0 : place.length();
         // Every replica in the process shares the empty leaf.
         if (marksPages && node != Leaf.EMPTY) {
-            buffered.add(new Written(node, place, node instanceof Inner inner && inner.hasStoredChildren() ? lastChildren(place) : null));
+            buffered.add(new Written(
+                    node,
+                    place,
+                    node instanceof Inner inner && inner.hasStoredChildren() ? lastChildren(place) : null));
         }
         if (buffer.size() >= BUFFER_BYTES) {
             flush();
@@ -154,7 +158,8 @@ public final class PageWriter {
     }
 
     private StoredChildren lastChildren(Place place) {
-        return PageRecord.childrenIn(Arrays.copyOfRange(buffer.buffer(), buffer.size() - place.length(), buffer.size()), place);
+        return PageRecord.childrenIn(
+                Arrays.copyOfRange(buffer.buffer(), buffer.size() - place.length(), buffer.size()), place);
     }
 
     private boolean mayMoveMore() {

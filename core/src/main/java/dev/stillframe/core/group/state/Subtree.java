@@ -33,23 +33,23 @@ abstract sealed class Subtree extends Pageable permits Leaf, Inner, Pruned, Stor
 
     /** Whether the node must be split. */
     boolean isOverfull() {
- throw notEditable();
- }
+        throw notEditable();
+    }
 
     /** How full the node is, in percent. */
     int fill() {
- throw notEditable();
- }
+        throw notEditable();
+    }
 
     /** Splits a node that a put of {@code key} has made overfull. */
     Split split(byte[] key) {
- throw notEditable();
- }
+        throw notEditable();
+    }
 
     /** One node with the contents of this and of its right sibling. */
     Subtree merge(byte[] separator, Subtree right) {
- throw notEditable();
- }
+        throw notEditable();
+    }
 
     final byte[] page() {
         byte[] loaded = loadedPage();
@@ -126,6 +126,6 @@ abstract sealed class Subtree extends Pageable permits Leaf, Inner, Pruned, Stor
     }
 
     private static IllegalStateException notEditable() {
- return new IllegalStateException("only a leaf or an inner node can be edited");
- }
+        return new IllegalStateException("only a leaf or an inner node can be edited");
+    }
 }

@@ -84,7 +84,8 @@ public final class RepairPace {
 
     void check(Execution execution) throws Refusal {
         if (saveBehind) {
-            throw Overload.DISK.refusal("rows are being changed faster than this group's leader can write them to its disk");
+            throw Overload.DISK.refusal(
+                    "rows are being changed faster than this group's leader can write them to its disk");
         }
         String known = cause;
         if (known == null) {
