@@ -1,6 +1,8 @@
 const FIRST_PENALTY_MS = 1_000;
 const MAX_PENALTY_MS = 16_000;
 const MOST_WEIGHT = 256;
+const FIRST_STAND_INS = 3;
+const DOUBLING_MS = 5_000;
 
 export interface Node {
   /** With no final slash. */
@@ -20,6 +22,9 @@ export interface Listed {
 /**
  * Takes the readers in turn, or the other nodes if no reader will do, and passes over those that have lately failed.
  * When such a node's time is up, one call tries it, while the others keep away until that call has succeeded.
+ *
+ * Only the first few other nodes stand in for the readers, and more only if those stay away. All of them beginning to
+ * take calls at once would starve the readers.
  */
 export class Nodes {
   readonly #given: readonly string[];
@@ -29,6 +34,8 @@ export class Nodes {
   #readers: Node[] = [];
   #others: Node[] = [];
   #turn: number;
+  /** When the first other node was needed, since a reader last served. */
+  #standingInSince: number | undefined;
   #cluster: string | undefined;
 
   constructor(given: readonly string[], first: number, clockMs: () => number) {
@@ -65,8 +72,8 @@ export class Nodes {
   pickAfter(last: Node | undefined, stalled: readonly Node[]): Node {
     const othersFirst = stalled.length > 0 && this.#readers.some((reader) => reader === last);
     return (
-      this.#next(othersFirst ? this.#others : this.#readers, stalled) ??
-      this.#next(othersFirst ? this.#readers : this.#others, stalled) ??
+      (othersFirst ? this.#nextOther(stalled) : this.#next(this.#readers, stalled)) ??
+      (othersFirst ? this.#next(this.#readers, stalled) : this.#nextOther(stalled)) ??
       this.pick()
     );
   }
@@ -75,7 +82,7 @@ export class Nodes {
   pick(): Node {
     const node =
       this.#next(this.#readers) ??
-      this.#next(this.#others) ??
+      this.#nextOther([]) ??
       [...this.#known.values()].reduce((best, each) => (each.avoidedUntil < best.avoidedUntil ? each : best));
     this.#avoid(node, node.penaltyMs);
     return node;
@@ -83,11 +90,16 @@ export class Nodes {
 
   /** Another node that is not being avoided, if there is one. Other nodes would only pass a read on to the readers. */
   pickBeside(busy: Node): Node | undefined {
-    return this.#next(this.#readers.every((reader) => reader === busy) ? this.#others : this.#readers, [busy]);
+    return this.#readers.every((reader) => reader === busy)
+      ? this.#nextOther([busy])
+      : this.#next(this.#readers, [busy]);
   }
 
   served(node: Node): void {
     node.penaltyMs = 0;
+    if (this.#standingInSince !== undefined && this.#readers.includes(node)) {
+      this.#standingInSince = undefined;
+    }
   }
 
   /** After a quick refusal, trying the node again costs little, so its penalty does not grow. */
@@ -95,20 +107,34 @@ export class Nodes {
     this.#avoid(node, FIRST_PENALTY_MS);
   }
 
-  /** A busy reader stays in use, since the other nodes would only pass their reads on to it. */
+  /** A busy reader stays in use, since the other nodes would only pass their reads on to it. So does a busy stand-in. */
   overloaded(node: Node): void {
-    this.#avoid(node, this.#readers.includes(node) ? 0 : FIRST_PENALTY_MS);
+    if (this.#readers.length > 0) {
+      this.served(node);
+    } else {
+      this.refused(node);
+    }
   }
 
   silent(node: Node): void {
     this.#avoid(node, Math.max(node.penaltyMs, FIRST_PENALTY_MS));
   }
 
+  #nextOther(passedOver: readonly Node[]): Node | undefined {
+    if (this.#readers.length === 0) {
+      return this.#next(this.#others, passedOver);
+    }
+    const now = this.#clockMs();
+    this.#standingInSince ??= now;
+    const count = FIRST_STAND_INS * 2 ** Math.floor((now - this.#standingInSince) / DOUBLING_MS);
+    return this.#next(this.#others.filter((node) => mayTry(node, passedOver, now)).slice(0, count));
+  }
+
   #next(line: readonly Node[], passedOver: readonly Node[] = []): Node | undefined {
     const now = this.#clockMs();
     for (let skipped = 0; skipped < line.length; skipped++) {
       const node = line[(this.#turn + skipped) % line.length];
-      if (node && !passedOver.includes(node) && (node.penaltyMs === 0 || node.avoidedUntil <= now)) {
+      if (node && mayTry(node, passedOver, now)) {
         this.#turn += skipped + 1;
         this.#avoid(node, Math.min(2 * node.penaltyMs, MAX_PENALTY_MS));
         return node;
@@ -121,4 +147,8 @@ export class Nodes {
     node.penaltyMs = penaltyMs;
     node.avoidedUntil = this.#clockMs() + penaltyMs;
   }
+}
+
+function mayTry(node: Node, passedOver: readonly Node[], now: number): boolean {
+  return !passedOver.includes(node) && (node.penaltyMs === 0 || node.avoidedUntil <= now);
 }

@@ -58,3 +58,15 @@ test("readers take all calls by weight while any is well", () => {
   nodes.refused(nodes.pick());
   assert.deepEqual([...picks(3)].sort(), ["a", "b", "c"]);
 });
+
+test("only a few nodes stand in for the readers, until those stay away", () => {
+  const { clock, nodes, picks } = threeNodes();
+  nodes.learn([{ url: "d" }, { url: "e" }, { url: "x", reader: true }]);
+  const reader = nodes.pick();
+  nodes.refused(reader);
+  nodes.overloaded(nodes.pick());
+  assert.deepEqual(new Set(picks(12)), new Set("abc"));
+  clock.nowMs += 5_000;
+  nodes.refused(reader);
+  assert.deepEqual(new Set(picks(12)), new Set("abcde"));
+});

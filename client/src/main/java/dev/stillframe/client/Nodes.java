@@ -15,11 +15,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes the readers in turn, or the other nodes if no reader will do, and passes over those that have lately failed. When
  * such a node's time is up, one call tries it, while the others keep away until that call has succeeded.
+ *
+ * <p>Only the first few other nodes stand in for the readers, and more only if those stay away. Each that begins to take calls must
+ * shake hands and compile their code, and all of them doing that at once would starve the readers, and keep them away.
  */
 final class Nodes {
     private static final long FIRST_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(16);
     private static final int MOST_WEIGHT = 256;
+    private static final long FIRST_STAND_INS = 3;
+    private static final long DOUBLING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** A node as the cluster lists it. */
     record Listed(URI url, boolean reader, int weight) {}
@@ -46,6 +51,10 @@ final class Nodes {
 
     private List<Node> others = List.of();
     private long turn;
+
+    /** When the first other node was needed, since a reader last served. */
+    private @Nullable Long standingInSince;
+
     private @Nullable String cluster;
 
     Nodes(List<URI> given, int first, LongSupplier nanoClock) {
@@ -90,15 +99,15 @@ final class Nodes {
      */
     synchronized Node pickAfter(@Nullable Node last, List<Node> stalled) {
         boolean othersFirst = !stalled.isEmpty() && readers.contains(last);
-        Node node = next(othersFirst ? others : readers, stalled);
-        node = node != null ? node : next(othersFirst ? readers : others, stalled);
+        Node node = othersFirst ? nextOther(stalled) : next(readers, stalled);
+        node = node != null ? node : othersFirst ? next(readers, stalled) : nextOther(stalled);
         return node != null ? node : pick();
     }
 
     /** If every node is being avoided, picks the one whose time is up soonest. */
     synchronized Node pick() {
         Node node = next(readers, List.of());
-        node = node != null ? node : next(others, List.of());
+        node = node != null ? node : nextOther(List.of());
         if (node == null) {
             long now = nanoClock.getAsLong();
             node = known.values().stream()
@@ -111,11 +120,14 @@ final class Nodes {
 
     /** Another node that is not being avoided, if there is one. Other nodes would only pass a read on to the readers. */
     synchronized @Nullable Node pickBeside(Node busy) {
-        return next(readers.stream().allMatch(busy::equals) ? others : readers, List.of(busy));
+        return readers.stream().allMatch(busy::equals) ? nextOther(List.of(busy)) : next(readers, List.of(busy));
     }
 
     synchronized void served(Node node) {
         node.penaltyNanos = 0;
+        if (standingInSince != null && readers.contains(node)) {
+            standingInSince = null;
+        }
     }
 
     /** After a quick refusal, trying the node again costs little, so its penalty does not grow. */
@@ -123,9 +135,9 @@ final class Nodes {
         avoid(node, FIRST_PENALTY_NANOS);
     }
 
-    /** A busy reader stays in use, since the other nodes would only pass their reads on to it. */
+    /** A busy reader stays in use, since the other nodes would only pass their reads on to it. So does a busy stand-in. */
     synchronized void overloaded(Node node) {
-        if (readers.contains(node)) {
+        if (!readers.isEmpty()) {
             served(node);
         } else {
             refused(node);
@@ -141,11 +153,30 @@ final class Nodes {
         avoid(node, Math.max(node.penaltyNanos, FIRST_PENALTY_NANOS));
     }
 
+    private @Nullable Node nextOther(List<Node> passedOver) {
+        if (readers.isEmpty()) {
+            return next(others, passedOver);
+        }
+        long now = nanoClock.getAsLong();
+        long since = standingInSince == null ? now : standingInSince;
+        standingInSince = since;
+        return next(
+                others.stream()
+                        .filter(node -> mayTry(node, passedOver, now))
+                        .limit(FIRST_STAND_INS << Math.min((now - since) / DOUBLING_NANOS, 16))
+                        .toList(),
+                passedOver);
+    }
+
+    private static boolean mayTry(Node node, List<Node> passedOver, long now) {
+        return !passedOver.contains(node) && (node.penaltyNanos == 0 || node.avoidedUntil - now <= 0);
+    }
+
     private @Nullable Node next(List<Node> line, List<Node> passedOver) {
         long now = nanoClock.getAsLong();
         for (int skipped = 0; skipped < line.size(); skipped++) {
             Node node = line.get((int) ((turn + skipped) % line.size()));
-            if (!passedOver.contains(node) && (node.penaltyNanos == 0 || node.avoidedUntil - now <= 0)) {
+            if (mayTry(node, passedOver, now)) {
                 turn += skipped + 1;
                 avoid(node, Math.min(2 * node.penaltyNanos, MAX_PENALTY_NANOS));
                 return node;

@@ -57,6 +57,22 @@ class NodesTest {
     }
 
     @Test
+    void onlyAFewNodesStandInForTheReadersUntilThoseStayAway() {
+        nodes.learn(List.of(listed("d", 0), listed("e", 0), listed("x", 1)));
+        Nodes.Node reader = nodes.pick();
+        nodes.refused(reader);
+        nodes.overloaded(nodes.pick());
+        assertThat(picks(12).split("")).containsOnly("a", "b", "c");
+
+        nodes.silent(nodes.pick());
+        assertThat(picks(12)).contains("d").doesNotContain("e");
+
+        nowMs += 5_000;
+        nodes.refused(reader);
+        assertThat(picks(20)).contains("d", "e");
+    }
+
+    @Test
     void aRefusingNodeIsTriedEverySecond() {
         Nodes.Node a = nodes.pick();
         for (int i = 0; i < 3; i++) {

@@ -48,6 +48,11 @@ public final class Fleet {
     private static final int LEAST_CONNECTIONS_PER_NODE = 8;
     private static final long SWEEP_MILLIS = 50;
 
+    /** As in the clients, only the first few other nodes stand in for the readers, and twice as many after each such time. */
+    private static final int FIRST_STAND_INS = 3;
+
+    private static final long DOUBLING_NANOS = 5_000_000_000L;
+
     private final EventLoop loop;
     private final int connections;
     private final @Nullable SslContext tls;
@@ -59,6 +64,7 @@ public final class Fleet {
     private final List<ConnectionPool> preferred;
     private final SplittableRandom random = new SplittableRandom();
     private byte[] body = new byte[1 << 16];
+    private long preferredAt = System.nanoTime();
     private boolean closed;
 
     public Fleet(EventLoop loop, int threads, Target target) {
@@ -110,7 +116,15 @@ public final class Fleet {
     private int pick(long now) {
         int server = draw(this::lessBusyOfTwo, now);
         boolean allShunned = nodes.get(server).standing().isShunned() && shunnedPreferred() == preferred.size();
-        return allShunned ? draw(() -> random.nextInt(nodes.size()), now) : server;
+        if (!allShunned) {
+            preferredAt = now;
+            return server;
+        }
+        int[] standIns = IntStream.range(0, nodes.size())
+                .filter(other -> !nodes.get(other).standing().isShunned())
+                .limit((long) FIRST_STAND_INS << Math.min((now - preferredAt) / DOUBLING_NANOS, 16))
+                .toArray();
+        return standIns.length == 0 ? server : draw(() -> standIns[random.nextInt(standIns.length)], now);
     }
 
     private int lessBusyOfTwo() {
