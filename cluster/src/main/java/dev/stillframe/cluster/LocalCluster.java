@@ -205,7 +205,7 @@ public final class LocalCluster implements AutoCloseable {
         long deadline = System.nanoTime() + patience.toNanos();
         for (int node : processes.keySet()) {
             while (isRunning(node)
-                    && folder.config().topology().hasNode(node)
+                    && folder.config().topology().processes().contains(node)
                     && !admin.isReady(node)
                     && !admin.status(node).cannotLoadAnApplication()) {
                 requireNoUnplannedExit();
@@ -250,7 +250,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public boolean exitedUnplanned(int node) {
-        return folder.config().topology().hasNode(node) && process(node).exitedUnplanned();
+        return folder.config().topology().processes().contains(node) && process(node).exitedUnplanned();
     }
 
     /** An account of each node that has exited by itself, and has not been started again. */
