@@ -1,5 +1,6 @@
 package dev.stillframe.simulator;
 
+import dev.stillframe.core.base.cluster.NodeSets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.core.across.backup.Founding;
@@ -93,9 +94,8 @@ public final class SimulatedCluster {
         Topology before = topology;
         topology = next;
         trace.note(() -> "the cluster file says " + next);
-        return seat(
-                next.nodeNumbers().stream()
-                        .filter(node -> !before.hasNode(node))
+        List<Integer> moved = NodeSets.moved(before, next);
+return seat(next.nodeNumbers().stream().filter(node -> !before.hasNode(node) || moved.contains(node))
                         .toList(),
                 group -> !before.hasGroup(group));
     }
