@@ -38,7 +38,7 @@ final class Trace {
             }
             spread(restarted ? new Reading(0, 0) : last, reading, second);
         }
-        if (answeredMs - askedMs < PROMPT_MS && reading.height() > 0) {
+        if (answeredMs - askedMs < PROMPT_MS && (reading.height() > 0 || reading.ready())) {
             sightings.add(new Usage.Sighting(answeredMs, reading.height(), reading.term(), reading.ready()));
         }
         peakMemoryBytes = Math.max(peakMemoryBytes, reading.peakMemoryBytes());

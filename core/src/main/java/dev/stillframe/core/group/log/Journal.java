@@ -14,7 +14,7 @@ import java.util.SequencedMap;
  * its log's folder has a durable {@link JournalMark}.
  *
  * <p>Its files are segments, with a slice for each round. The slice's previous index counts the rounds before it, its terms count
- * those that no log needs any more, and its payloads are {@link Placed} batches. Only the log's worker touches this.
+ * those that no log needs any more, and its payloads are {@link Placed} batches. During a round only the log's worker touches this.
  */
 final class Journal {
     private final Segments files;
@@ -52,7 +52,11 @@ final class Journal {
         relying.putIfAbsent(log, rounds);
     }
 
-    void sync() throws IOException {
+    void forget(Disk replica) {
+relying.keySet().removeIf(log -> log.disk().equals(replica));
+}
+
+void sync() throws IOException {
         if (round.isEmpty()) {
             return;
         }

@@ -91,7 +91,21 @@ class JournalTest {
         assertThat(node.replicas).allMatch(each -> each.isWhole() && !each.isBlank());
     }
 
-    @Test
+    @Test void theFolderOfAReplicaThatHasLeftIsNotTouchedAgain() throws IOException {
+var node = new Machine(1, 4);
+node.segmentBytes = 64 << 10;
+node.start();
+node.work(20);
+Held leaving = node.replicas.removeLast();
+
+node.writer.forget(leaving.opened, () -> node.closed = leaving.disk);
+node.work(2_000);
+
+assertThat(node.closed).isNotNull();
+assertThat(Segment.list(node.own)).hasSizeLessThanOrEqualTo(2);
+}
+
+@Test
     void twelveLogsTakeLittleMoreThanOneSyncARoundAndTheJournalStaysShort() throws IOException {
         var node = new Machine(1, 12);
         node.segmentBytes = 64 << 10;
@@ -113,7 +127,7 @@ class JournalTest {
     private static final class Held {
         final MemoryDisk disk = new MemoryDisk();
         final List<byte[]> confirmed = new ArrayList<>();
-        Log log;
+        Log log; Disk opened;
 
         boolean isBlank() {
             return log.vote().blank();
@@ -140,11 +154,11 @@ class JournalTest {
         long segmentBytes = 600;
         long stepsLeft = Long.MAX_VALUE;
         long syncs;
-        LogWriter writer;
+        LogWriter writer; Disk closed;
 
         Machine(int seed, int count) throws IOException {
             random = new SplittableRandom(seed);
-            replicas = Stream.generate(Held::new).limit(count).toList();
+            replicas = new ArrayList<>(Stream.generate(Held::new).limit(count).toList());
             for (Held each : replicas) {
                 Log.format(each.disk, 0, 0);
             }
@@ -159,7 +173,7 @@ class JournalTest {
         }
 
         void open(Held replica) throws IOException {
-            replica.log = Log.open(fused(replica.disk), writer, 0, 0, segmentBytes, random.nextLong(), false);
+            replica.opened = fused(replica.disk); replica.log = Log.open(replica.opened, writer, 0, 0, segmentBytes, random.nextLong(), false);
             replica.confirm();
         }
 
@@ -191,7 +205,8 @@ class JournalTest {
 
                 @Override
                 protected void beforeChange() throws IOException {
-                    if (stepsLeft-- <= 0) {
+                    assertThat(disk).isNotSameAs(closed);
+if (stepsLeft-- <= 0) {
                         throw new FusedDisk.Blown();
                     }
                 }
