@@ -14,7 +14,8 @@ final class LayoutOptions {
             names = "--layout",
             paramLabel = "LAYOUT",
             description =
-                    "shared: each node holds a replica of many groups. separate: each replica is a node. Default: shared," + " except for up to 36 replicas on loopback, and where no node would hold two.")
+                    "shared: each node holds a replica of many groups. separate: each replica is a node. Default: shared,"
+                            + " except for up to 36 replicas on loopback, and where no node would hold two.")
     @Nullable
     NodeLayout layout;
 

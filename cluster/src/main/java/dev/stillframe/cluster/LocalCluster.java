@@ -250,7 +250,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public boolean exitedUnplanned(int node) {
-        return folder.config().topology().processes().contains(node) && process(node).exitedUnplanned();
+        return folder.config().topology().processes().contains(node)
+                && process(node).exitedUnplanned();
     }
 
     /** An account of each node that has exited by itself, and has not been started again. */

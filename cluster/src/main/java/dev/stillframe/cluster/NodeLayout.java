@@ -11,8 +11,8 @@ public enum NodeLayout {
     /** Each node holds one replica of many groups. */
     SHARED;
 
-/** Twelve groups of three. Up to this size a cluster on loopback is for trying out, where it helps to kill one replica at a time. */
-private static final int MOST_SEPARATE_ON_LOOPBACK = 36;
+    /** Twelve groups of three. Up to this size a cluster on loopback is for trying out, where it helps to kill one replica at a time. */
+    private static final int MOST_SEPARATE_ON_LOOPBACK = 36;
 
     /**
      * How many shared nodes an operator's options ask for, or 0 for none. By default they are the fewest that load all hosts alike.
@@ -31,14 +31,16 @@ private static final int MOST_SEPARATE_ON_LOOPBACK = 36;
             return nodes;
         }
         int sets = usualSets(shape, (int) hosts.stream().distinct().count());
-return (layout == null ? sharesByDefault(shape, sets, hosts) : layout == SHARED) ? sets * shape.replicas() : 0;
-}
+        return (layout == null ? sharesByDefault(shape, sets, hosts) : layout == SHARED) ? sets * shape.replicas() : 0;
+    }
 
-/** Sharing gains nothing where each node would hold one replica. See journal/layouts.md. */
-private static boolean sharesByDefault(Topology shape, int sets, List<String> hosts) {
-boolean onLoopback = hosts.stream().map(Address::parse).map(Address::host).allMatch(Member::isLoopback);
-return sets < shape.groupCount() && (!onLoopback || shape.groupCount() * shape.replicas() > MOST_SEPARATE_ON_LOOPBACK);
-}
+    /** Sharing gains nothing where each node would hold one replica. See journal/layouts.md. */
+    private static boolean sharesByDefault(Topology shape, int sets, List<String> hosts) {
+        boolean onLoopback =
+                hosts.stream().map(Address::parse).map(Address::host).allMatch(Member::isLoopback);
+        return sets < shape.groupCount()
+                && (!onLoopback || shape.groupCount() * shape.replicas() > MOST_SEPARATE_ON_LOOPBACK);
+    }
 
     private static int usualSets(Topology shape, int hosts) {
         int sets = 1;

@@ -87,12 +87,15 @@ class SharedNodesTest {
     }
 
     @ParameterizedTest
-@CsvSource({"12, 3, 0, 0", "13, 3, 0, 3", "12, 7, 0, 7", "3, 3, 3, 3", "1, 3, 3, 0", "12, 7, 14, 14", "12, 7, 84, 0"})
-void byDefaultNodesAreSharedUnlessTheClusterIsSmallAndLocal(int groups, int replicas, int hosts, int nodes) {
-assertThat(NodeLayout.sharedNodes(null, null, new Topology(groups, replicas), hosts == 0 ? List.of("127.0.0.1") : hosts(hosts))).isEqualTo(nodes);
-}
+    @CsvSource({"12, 3, 0, 0", "13, 3, 0, 3", "12, 7, 0, 7", "3, 3, 3, 3", "1, 3, 3, 0", "12, 7, 14, 14", "12, 7, 84, 0"
+    })
+    void byDefaultNodesAreSharedUnlessTheClusterIsSmallAndLocal(int groups, int replicas, int hosts, int nodes) {
+        assertThat(NodeLayout.sharedNodes(
+                        null, null, new Topology(groups, replicas), hosts == 0 ? List.of("127.0.0.1") : hosts(hosts)))
+                .isEqualTo(nodes);
+    }
 
-@Test
+    @Test
     void aMoveIsNeverHeldBack() {
         ClusterConfig config = onHosts(2, 3, 3, 0);
         Roster moved = after(config, NextEpoch.move(config.topology(), 0, 1)).roster();

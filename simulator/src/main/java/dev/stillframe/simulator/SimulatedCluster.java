@@ -1,10 +1,10 @@
 package dev.stillframe.simulator;
 
-import dev.stillframe.core.base.cluster.NodeSets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
@@ -95,7 +95,9 @@ public final class SimulatedCluster {
         topology = next;
         trace.note(() -> "the cluster file says " + next);
         List<Integer> moved = NodeSets.moved(before, next);
-return seat(next.nodeNumbers().stream().filter(node -> !before.hasNode(node) || moved.contains(node))
+        return seat(
+                next.nodeNumbers().stream()
+                        .filter(node -> !before.hasNode(node) || moved.contains(node))
                         .toList(),
                 group -> !before.hasGroup(group));
     }

@@ -90,8 +90,8 @@ public record Summary(Report report, PrintWriter out) {
         }
         if (!costs.groups().isEmpty()) {
             String cores = costs.groups().entrySet().stream()
-// A group on shared nodes has no process of its own.
-.filter(group -> group.getValue().cpuCores() > 0)
+                    // A group on shared nodes has no process of its own.
+                    .filter(group -> group.getValue().cpuCores() > 0)
                     .map(group ->
                             "%s %.2f".formatted(group.getKey(), group.getValue().cpuCores()))
                     .collect(Collectors.joining(", "));

@@ -7,7 +7,13 @@ final class SharedNodeBugs {
     private static final String SCENARIO = "SharedNodesTest";
 
     static final List<ScriptedBug> ALL = List.of(
-bug("a reader's role is lost when its replicas move", "base/cluster/NextEpoch", "for (int reader : now.readers())", "for (int reader : List.<Integer>of())", SCENARIO, "replicasMoveThroughEveryLayoutAndPowerCutsLoseNoUpdate"),
+            bug(
+                    "a reader's role is lost when its replicas move",
+                    "base/cluster/NextEpoch",
+                    "for (int reader : now.readers())",
+                    "for (int reader : List.<Integer>of())",
+                    SCENARIO,
+                    "replicasMoveThroughEveryLayoutAndPowerCutsLoseNoUpdate"),
             bug(
                     "each group is led from another node",
                     "base/cluster/Topology",

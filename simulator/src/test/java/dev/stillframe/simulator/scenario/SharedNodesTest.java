@@ -1,11 +1,11 @@
 package dev.stillframe.simulator.scenario;
 
-import dev.stillframe.core.base.cluster.NodeSets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.Machine;
@@ -134,27 +134,31 @@ class SharedNodesTest {
         assertThat(stage.update(FIRST_NODE, "c.add", 0).outcome()).isEqualTo("1");
     }
 
-@Test void replicasMoveThroughEveryLayoutAndPowerCutsLoseNoUpdate() {
-cluster.begin(NextEpoch.setReader(TOPOLOGY, FIRST_NODE + 1, true));
-int sum = 0;
-for (int sets : List.of(0, 2, 1)) {
-for (int replica : new NodeSets(cluster.topology()).misplaced(sets)) {
-String expected = Integer.toString(++sum);
-SERVICES.forEach(service -> assertThat(stage.update(READER, service + ".add", 0).outcome()).isEqualTo(expected));
-TOPOLOGY.groupNumbers().forEach(group -> cluster.group(group).get(replica).kill());
-List<Machine> successors = cluster.begin(NextEpoch.move(cluster.topology(), replica, sets));
-cluster.machines().forEach(machine -> machine.hear(cluster.topology()));
-successors.forEach(Machine::start);
-// Each cut comes later in the successors' way to a vote.
-stage.runFor(5 * sum * sum);
-cluster.machines().forEach(Machine::cutPower);
-cluster.machines().forEach(Machine::start);
-cluster.awaitReady();
-SERVICES.forEach(service -> stage.awaitOutcome(READER, service + ".sum", 0, expected));
-}
-assertThat(cluster.topology().sharedNodes()).hasSize(3 * sets);
-assertThat(cluster.topology().readers()).hasSize(2);
-}
-assertThat(sum).isEqualTo(9);
-}
+    @Test
+    void replicasMoveThroughEveryLayoutAndPowerCutsLoseNoUpdate() {
+        cluster.begin(NextEpoch.setReader(TOPOLOGY, FIRST_NODE + 1, true));
+        int sum = 0;
+        for (int sets : List.of(0, 2, 1)) {
+            for (int replica : new NodeSets(cluster.topology()).misplaced(sets)) {
+                String expected = Integer.toString(++sum);
+                SERVICES.forEach(service -> assertThat(
+                                stage.update(READER, service + ".add", 0).outcome())
+                        .isEqualTo(expected));
+                TOPOLOGY.groupNumbers()
+                        .forEach(group -> cluster.group(group).get(replica).kill());
+                List<Machine> successors = cluster.begin(NextEpoch.move(cluster.topology(), replica, sets));
+                cluster.machines().forEach(machine -> machine.hear(cluster.topology()));
+                successors.forEach(Machine::start);
+                // Each cut comes later in the successors' way to a vote.
+                stage.runFor(5L * sum * sum);
+                cluster.machines().forEach(Machine::cutPower);
+                cluster.machines().forEach(Machine::start);
+                cluster.awaitReady();
+                SERVICES.forEach(service -> stage.awaitOutcome(READER, service + ".sum", 0, expected));
+            }
+            assertThat(cluster.topology().sharedNodes()).hasSize(3 * sets);
+            assertThat(cluster.topology().readers()).hasSize(2);
+        }
+        assertThat(sum).isEqualTo(9);
+    }
 }

@@ -53,10 +53,10 @@ final class Journal {
     }
 
     void forget(Disk replica) {
-relying.keySet().removeIf(log -> log.disk().equals(replica));
-}
+        relying.keySet().removeIf(log -> log.disk().equals(replica));
+    }
 
-void sync() throws IOException {
+    void sync() throws IOException {
         if (round.isEmpty()) {
             return;
         }

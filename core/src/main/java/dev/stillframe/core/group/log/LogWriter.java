@@ -31,7 +31,7 @@ public final class LogWriter {
     private final UnaryOperator<Runnable> watch;
     private List<LogWrite> gathered = new ArrayList<>();
     private final List<Runnable> afterRound = new ArrayList<>();
-private boolean writing;
+    private boolean writing;
 
     private LogWriter(Worker worker, @Nullable Journal journal) {
         this.worker = worker;
@@ -87,25 +87,25 @@ private boolean writing;
         writing = true;
         worker.submit(() -> write(round), written -> {
             writing = false;
-afterRound.forEach(Runnable::run);
-afterRound.clear();
+            afterRound.forEach(Runnable::run);
+            afterRound.clear();
             written.forEach(write -> write.done().run());
         });
     }
 
     /** For a replica that has left for good, and whose writes have ended. {@code done} runs once nothing will touch its folder. */
-public void forget(Disk replica, Runnable done) {
-if (writing) {
-afterRound.add(() -> forget(replica, done));
-return;
-}
-if (journal != null) {
-journal.forget(replica);
-}
-done.run();
-}
+    public void forget(Disk replica, Runnable done) {
+        if (writing) {
+            afterRound.add(() -> forget(replica, done));
+            return;
+        }
+        if (journal != null) {
+            journal.forget(replica);
+        }
+        done.run();
+    }
 
-void add(LogWrite write) {
+    void add(LogWrite write) {
         whole.gathered.add(write.followedBy(watch.apply(write.done())));
         if (journal == null) {
             whole.flush();

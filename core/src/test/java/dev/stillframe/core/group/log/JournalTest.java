@@ -91,21 +91,22 @@ class JournalTest {
         assertThat(node.replicas).allMatch(each -> each.isWhole() && !each.isBlank());
     }
 
-    @Test void theFolderOfAReplicaThatHasLeftIsNotTouchedAgain() throws IOException {
-var node = new Machine(1, 4);
-node.segmentBytes = 64 << 10;
-node.start();
-node.work(20);
-Held leaving = node.replicas.removeLast();
+    @Test
+    void theFolderOfAReplicaThatHasLeftIsNotTouchedAgain() throws IOException {
+        var node = new Machine(1, 4);
+        node.segmentBytes = 64 << 10;
+        node.start();
+        node.work(20);
+        Held leaving = node.replicas.removeLast();
 
-node.writer.forget(leaving.opened, () -> node.closed = leaving.disk);
-node.work(2_000);
+        node.writer.forget(leaving.opened, () -> node.closed = leaving.disk);
+        node.work(2_000);
 
-assertThat(node.closed).isNotNull();
-assertThat(Segment.list(node.own)).hasSizeLessThanOrEqualTo(2);
-}
+        assertThat(node.closed).isNotNull();
+        assertThat(Segment.list(node.own)).hasSizeLessThanOrEqualTo(2);
+    }
 
-@Test
+    @Test
     void twelveLogsTakeLittleMoreThanOneSyncARoundAndTheJournalStaysShort() throws IOException {
         var node = new Machine(1, 12);
         node.segmentBytes = 64 << 10;
@@ -127,7 +128,8 @@ assertThat(Segment.list(node.own)).hasSizeLessThanOrEqualTo(2);
     private static final class Held {
         final MemoryDisk disk = new MemoryDisk();
         final List<byte[]> confirmed = new ArrayList<>();
-        Log log; Disk opened;
+        Log log;
+        Disk opened;
 
         boolean isBlank() {
             return log.vote().blank();
@@ -154,7 +156,8 @@ assertThat(Segment.list(node.own)).hasSizeLessThanOrEqualTo(2);
         long segmentBytes = 600;
         long stepsLeft = Long.MAX_VALUE;
         long syncs;
-        LogWriter writer; Disk closed;
+        LogWriter writer;
+        Disk closed;
 
         Machine(int seed, int count) throws IOException {
             random = new SplittableRandom(seed);
@@ -173,7 +176,8 @@ assertThat(Segment.list(node.own)).hasSizeLessThanOrEqualTo(2);
         }
 
         void open(Held replica) throws IOException {
-            replica.opened = fused(replica.disk); replica.log = Log.open(replica.opened, writer, 0, 0, segmentBytes, random.nextLong(), false);
+            replica.opened = fused(replica.disk);
+            replica.log = Log.open(replica.opened, writer, 0, 0, segmentBytes, random.nextLong(), false);
             replica.confirm();
         }
 
@@ -206,7 +210,7 @@ assertThat(Segment.list(node.own)).hasSizeLessThanOrEqualTo(2);
                 @Override
                 protected void beforeChange() throws IOException {
                     assertThat(disk).isNotSameAs(closed);
-if (stepsLeft-- <= 0) {
+                    if (stepsLeft-- <= 0) {
                         throw new FusedDisk.Blown();
                     }
                 }
