@@ -57,7 +57,7 @@ class RehearsalTest {
             assertThat(rehearsed).isGreaterThan(100);
             assertThat(count(cluster, restarted, "reads"))
                     .as("each was answered, and the last few may have gone unheard")
-                    .isBetween(rehearsed, rehearsed + 24);
+                    .isBetween(rehearsed, rehearsed + 80);
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Some reads that a busy node has answered lately, for a {@link Rehearsal}. With none, it asks for them. */
 public record Samples(List<Request> reads) implements LinkMessage {
-    static final int MOST = 128;
+    static final int MOST = 512;
 
     public static Samples read(Decoder in) {
         List<Request> reads = new ArrayList<>();
