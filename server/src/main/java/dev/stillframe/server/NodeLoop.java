@@ -70,8 +70,6 @@ final class NodeLoop {
     private static final long SWEEP_NANOS = 1_000_000_000;
     private static final long ADOPTION_WAIT_NANOS = 100_000;
     private static final long LEAVING_SECONDS = 3;
-    /** How long bundles and writes may wait for the blocks that other groups are making on this thread. */
-    private static final long GATHER_NANOS = 2_000_000;
 
     private final Transport transport = new Transport();
     private final PolledLoop loop = transport.loop();
@@ -109,7 +107,6 @@ final class NodeLoop {
     private boolean restarting;
     private boolean removed;
     private long turnNanos;
-    private long flushNanos;
     /** With the roster that is being taken. */
     private ClusterConfig newest;
 
@@ -287,11 +284,6 @@ final class NodeLoop {
             replicas.own().run(_ -> {});
         }
         long idleMicros = replicas.round();
-        boolean hasServiceJob = hasServiceJob();
-        if (!hasServiceJob || turnNanos - flushNanos >= 0) {
-            replicas.flush();
-            flushNanos = turnNanos + GATHER_NANOS;
-        }
         httpBudget.resize(replica.memory().httpBytes());
         listenIfDue();
         sweepIfDue();
@@ -300,14 +292,13 @@ final class NodeLoop {
                 return false;
             }
             tasked = loop.run(0);
-        } else if (hasServiceJob) {
+        } else if (hasServiceJob()) {
             if (!runServiceJobs()) {
                 return false;
             }
             tasked = loop.run(0) || settings.hasGroup();
         } else {
             tasked = awaitEvents(stopping ? Math.min(idleMicros, STOPPING_WAIT_MICROS) : idleMicros);
-            flushNanos = System.nanoTime() + GATHER_NANOS;
         }
         return true;
     }

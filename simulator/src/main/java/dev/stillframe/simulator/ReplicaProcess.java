@@ -255,7 +255,6 @@ final class ReplicaProcess implements NodeHost {
         long nowMicros = cluster.timeline().nowMicros();
         blamed(() -> {
             long sleepMicros = Math.min(replicas.round(), LONGEST_SLEEP_MICROS);
-            replicas.flush();
             long restMicros = machine.processor().takeWork();
             // The replica's clock stood still for that part of its turn.
             replica.workedUnseen(restMicros);

@@ -85,7 +85,7 @@ final class BorrowedCode implements Catalogs.NewestRows {
         } else if (Arrays.equals(row.key(), deploymentKey)) {
             boolean equipped =
                     row.value() != null && !Deployment.of(row.value()).unconfirmed();
-            newsDueAt = equipped && row.stamp() > stamp ? node.now() + NEWS_MICROS : newsDueAt;
+            newsDueAt = equipped && isNearest(informant) && row.stamp() > stamp ? node.now() + NEWS_MICROS : newsDueAt;
             // A group that has just been added may lack the applications that the others run.
             if (equipped || deployment == null) {
                 learn(row.value(), row.stamp());
@@ -126,6 +126,11 @@ final class BorrowedCode implements Catalogs.NewestRows {
             deployment = row;
             stamp = atStamp;
         }
+    }
+
+    private boolean isNearest(int replica) {
+        List<Integer> held = node.topology().heldBy(node.self());
+        return held.isEmpty() || held.contains(replica);
     }
 
     private void ask(byte[] key) {

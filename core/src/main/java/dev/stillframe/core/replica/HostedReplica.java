@@ -68,6 +68,7 @@ public final class HostedReplica {
     /** The same, for an event after which the replica itself decides whether it needs a turn. */
     public void take(Consumer<Replica> event) {
         dueAt = 0;
+        owner.noteEvent();
         guard(event);
     }
 
@@ -90,6 +91,10 @@ public final class HostedReplica {
             });
         }
         return dueAt;
+    }
+
+    boolean hasServiceJobSince(long micros) {
+        return seatHost != null && seatHost.hasServiceJobSince(micros);
     }
 
     long startedAt() {

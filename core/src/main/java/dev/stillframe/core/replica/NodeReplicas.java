@@ -31,6 +31,9 @@ public final class NodeReplicas {
     /** Enough for a question and its answer among a node's seats. More would keep the sockets waiting. */
     private static final int MOST_PASSES = 4;
 
+    /** How long bundles and writes may wait for the blocks that other groups are making or reproducing. */
+    private static final long GATHER_MICROS = 1_000;
+
     private static final int JOURNAL_SEGMENT_UNITS = 4;
 
     private record Draining(List<HostedReplica> left, Runnable done) {}
@@ -53,6 +56,8 @@ public final class NodeReplicas {
     /** Whether some held seat has yet to be started or released. */
     private boolean unsettled = true;
 
+    private long gatheringUntil = Long.MAX_VALUE;
+    private boolean awake;
     private boolean caughtUp;
     private @Nullable Draining draining;
 
@@ -117,7 +122,6 @@ public final class NodeReplicas {
 
     /** Takes what another process has sent, and keeps no reference to the array. */
     public void receive(int process, byte[] bytes, int length) {
-        timers.refresh();
         bundles.receive(process, bytes, length);
     }
 
@@ -170,7 +174,7 @@ public final class NodeReplicas {
 
     /**
      * Gives a turn to each seat that has had an event, or whose time has come. Call it after any events, and after the returned
-     * number of microseconds at the latest. What it sends and writes may wait for {@link #flush}.
+     * number of microseconds at the latest.
      */
     public long round() {
         timers.beginTurn();
@@ -186,6 +190,8 @@ public final class NodeReplicas {
             draining = null;
             done.run();
         }
+        flushIfDue();
+        awake = false;
         long ownMicros = timers.untilNextTurn();
         return Math.clamp(dueAt - now(), 0, ownMicros);
     }
@@ -198,10 +204,18 @@ public final class NodeReplicas {
         return dueAt;
     }
 
-    /** Sends the bundles, and starts the logs' write. */
-    public void flush() {
-        bundles.flush();
-        logs.flush();
+    /** Sends the bundles, and starts the logs' write. A job that is not quick keeps nobody waiting. */
+    private void flushIfDue() {
+        boolean awaited = false;
+        for (HostedReplica life : held) {
+            awaited |= held.size() > 1 && life.hasServiceJobSince(now() - GATHER_MICROS);
+        }
+        gatheringUntil = Math.min(gatheringUntil, now() + GATHER_MICROS);
+        if (!awaited || timers.isDue(gatheringUntil)) {
+            gatheringUntil = Long.MAX_VALUE;
+            bundles.flush();
+            logs.flush();
+        }
     }
 
     /** Whether the thread has so much time to spare that it may as well run a worker's quick job itself. */
@@ -233,6 +247,14 @@ public final class NodeReplicas {
                         .allMatch(
                                 replica -> replica.isReady() || replica.status().leader() == Topology.NO_NODE);
         return caughtUp;
+    }
+
+    /** The thread's work counts from the first event after a round. */
+    void noteEvent() {
+        if (!awake) {
+            awake = true;
+            timers.refresh();
+        }
     }
 
     long now() {

@@ -26,6 +26,7 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing {
     private final NodeReplicas node;
     private int jobs;
     private boolean hasServiceJob;
+    private long serviceJobAt;
 
     SeatHost(HostedReplica life, Host host, NodeReplicas node) {
         this.life = life;
@@ -36,6 +37,10 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing {
     /** Whether no job or write is under way, so that nothing of this life will touch the disk again once it has ended. */
     boolean isQuiet() {
         return jobs == 0;
+    }
+
+    boolean hasServiceJobSince(long micros) {
+        return hasServiceJob && serviceJobAt >= micros;
     }
 
     @Override
@@ -123,6 +128,16 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing {
     }
 
     @Override
+    public Worker hashWorker() {
+        return new Watched(host.hashWorker(), false);
+    }
+
+    @Override
+    public int leastUpdatesHashedApart() {
+        return host.leastUpdatesHashedApart();
+    }
+
+    @Override
     public Worker serviceWorker() {
         return new Watched(host.serviceWorker(), true);
     }
@@ -159,6 +174,7 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing {
         public <T> void submit(Job<T> job, Consumer<T> done) {
             jobs++;
             hasServiceJob |= service;
+            serviceJobAt = service ? node.now() : serviceJobAt;
             worker.submit(() -> sequelOf(job, done), sequel -> {
                 jobs--;
                 hasServiceJob &= !service;
