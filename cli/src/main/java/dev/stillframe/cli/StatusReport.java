@@ -69,6 +69,11 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
             if (!placed.isEmpty()) {
                 lines.add("  services: " + placed);
             }
+            replicas.stream()
+                    .filter(NodeStatus::isLeader)
+                    .limit(1)
+                    .flatMap(leader -> RoomReport.linesOf(leader.json()))
+                    .forEach(lines::add);
             lines.addAll(remarksOn(replicas.stream()
                     .filter(replica -> !isOnSilentNode(replica))
                     .toList()));
@@ -214,6 +219,9 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
         }
         if (replicas.stream().anyMatch(NodeStatus::leadsStopped)) {
             return "STOPPED for good, and answers only reads: " + counts;
+        }
+        if (replicas.stream().anyMatch(NodeStatus::refusesForRoom)) {
+            return "degraded: it refuses updates for want of room; " + counts;
         }
         if (replicas.stream().anyMatch(NodeStatus::hasTroubledMessages)) {
             return "degraded: messages wait or have failed; " + counts;

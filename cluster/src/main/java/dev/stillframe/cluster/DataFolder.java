@@ -11,6 +11,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -37,9 +38,12 @@ public final class DataFolder implements Disk, Closeable {
     private static final Path ITSELF = Path.of(".");
 
     private final SecureDirectoryStream<Path> folder;
+    private final FileStore store;
     private final List<Closeable> locks = new ArrayList<>();
+    private volatile long freeBytes;
 
-    private DataFolder(SecureDirectoryStream<Path> folder) {
+    private DataFolder(SecureDirectoryStream<Path> folder, FileStore store) {
+        this.store = store;
         this.folder = folder;
     }
 
@@ -50,7 +54,7 @@ public final class DataFolder implements Disk, Closeable {
                     path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             sync(path.resolve(".."));
         }
-        var data = new DataFolder(hold(path));
+        var data = new DataFolder(hold(path), Files.getFileStore(path));
         boolean locked = false;
         try {
             locked = data.tryToLock(path);
@@ -116,6 +120,22 @@ public final class DataFolder implements Disk, Closeable {
             }
         }
         return names.stream().sorted().toList();
+    }
+
+    /** A folder that has been moved is taken to have the free space that it last had. */
+    @Override
+    public long capacityBytes() throws IOException {
+        try {
+            freeBytes = store.getUsableSpace();
+        } catch (NoSuchFileException _) {
+            // The store knows the folder only by its path.
+        }
+        long bytes = freeBytes;
+        for (String name : list()) {
+            BasicFileAttributes found = attributesOf(name);
+            bytes += found == null ? 0 : found.size();
+        }
+        return bytes;
     }
 
     /** A sync of the file fails once something else has deleted or replaced it, since no restart would find what it wrote. */

@@ -99,6 +99,11 @@ public record NodeStatus(Member member, JsonNode json) {
                 .anyMatch(gauge -> json.path("gauges").path(gauge).asLong() > 0);
     }
 
+    /** Whether it has lately refused an update because its group, or a table, was full. */
+    public boolean refusesForRoom() {
+        return json.path("gauges").path("refuses_for_room").asLong() > 0;
+    }
+
     /** Whether it leads a group that has yet to rejoin the others, after it lost its majority. */
     public boolean leadsApart() {
         return json.path("gauges").path("apart").asLong() > 0;

@@ -6,6 +6,7 @@ import java.io.IOException;
 
 /** A machine's disk drive, which can be slow, fail in the middle of a job, or be given another disk. */
 public final class Drive extends FallibleDisk {
+
     /** The only I/O error that a replica has an excuse for. */
     static final class Fault extends IOException {
         Fault() {
@@ -20,6 +21,7 @@ public final class Drive extends FallibleDisk {
 
     private MemoryDisk disk = new MemoryDisk();
     private long slownessMicros;
+    private long capacityBytes = Long.MAX_VALUE;
     private int changesUntilFault = NEVER;
 
     public Drive() {
@@ -39,6 +41,16 @@ public final class Drive extends FallibleDisk {
     /** Swaps the disk, while the machine is down. */
     public void insert(MemoryDisk other) {
         disk = other;
+    }
+
+    /** Counts from the next start on, or at once if it was bounded at the last. It fails no write. */
+    public void resize(long bytes) {
+        capacityBytes = bytes;
+    }
+
+    @Override
+    public long capacityBytes() {
+        return capacityBytes;
     }
 
     /** Each job may take up to this much longer. */

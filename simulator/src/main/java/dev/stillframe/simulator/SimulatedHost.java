@@ -20,6 +20,7 @@ final class SimulatedHost implements Host {
     private static final long BULK_JOB_MICROS = 10_000;
     private static final long PROOF_JOB_MICROS = 500;
     private static final long SERVICE_JOB_MICROS = 200;
+    private static final long PAGE_JOB_MICROS = 1_000;
 
     private final SimulatedCluster cluster;
     private final Machine machine;
@@ -29,6 +30,7 @@ final class SimulatedHost implements Host {
     private final Worker bulkWorker;
     private final Worker proofWorker;
     private final Worker serviceWorker;
+    private final Worker pageWorker;
     private int abandonments;
 
     SimulatedHost(
@@ -45,6 +47,14 @@ final class SimulatedHost implements Host {
         bulkWorker = new SimulatedWorker(process, machine, random.split(), BULK_JOB_MICROS);
         proofWorker = SimulatedWorker.withoutDisk(process, machine, random.split(), PROOF_JOB_MICROS);
         serviceWorker = SimulatedWorker.withoutDisk(process, machine, random.split(), SERVICE_JOB_MICROS);
+        RandomGenerator pageRandom = random.split();
+        // Each job has a worker of its own, so they end in any order.
+        pageWorker = new Worker() {
+            @Override
+            public <T> void submit(Job<T> job, Consumer<T> done) {
+                new SimulatedWorker(process, machine, pageRandom, PAGE_JOB_MICROS).submit(job, done);
+            }
+        };
     }
 
     @Override
@@ -91,6 +101,11 @@ final class SimulatedHost implements Host {
     @Override
     public Worker proofWorker() {
         return proofWorker;
+    }
+
+    @Override
+    public Worker pageWorker() {
+        return pageWorker;
     }
 
     @Override

@@ -51,8 +51,7 @@ class KeptMessagesTest {
     @BeforeAll
     static void start() throws IOException {
         cluster = TestCluster.start(
-                TestCluster.plan(2, 1).withLimits(Limits.DEFAULTS.with(Limit.STATE_HEAP_PERCENT, 5)),
-                dir.resolve("cluster"));
+                TestCluster.plan(2, 1).withLimits(Limits.DEFAULTS.with(Limit.DATA_MIB, 10)), dir.resolve("cluster"));
         cluster.admin().deploy(TestJars.compile(SOURCE.formatted("unlucky")), 1);
     }
 
@@ -92,7 +91,7 @@ class KeptMessagesTest {
         int rows = 0;
         while (!cluster.call(0, "update/orders/paid", order("row-" + rows, 100_000))
                 .message()
-                .contains("memory limit")) {
+                .contains("limit of data")) {
             assertThat(++rows).isLessThan(1000);
         }
         update("payments/pay", order("grown", 200_000));
@@ -100,9 +99,9 @@ class KeptMessagesTest {
 
         assertThat(stillframe("status").output())
                 .doesNotContain("healthy")
-                .contains("holds 1 message, and paid has waited", "g1 is at its memory limit");
+                .contains("holds 1 message, and paid has waited", "g1 is at its limit of data");
         assertThat(stillframe("messages", "list").output())
-                .contains("payments:orders", "depth 1: g1 is at its memory limit");
+                .contains("payments:orders", "depth 1: g1 is at its limit of data");
 
         for (int row = 0; row < 10; row++) {
             update("payments/refund", "\"row-" + row + "\"");

@@ -5,6 +5,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.ReaderChoice;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.simulator.Machine;
@@ -152,7 +153,8 @@ public final class TestCluster extends TestClient {
 
     private boolean hasNoTimerDueBy(long micros) {
         return IntStream.range(0, groups.size())
-                .allMatch(group -> cluster.leader(group).orElseThrow().replica().firstTimerMicros() > micros);
+                .allMatch(group ->
+                        DiskWaits.allowed(cluster.leader(group).orElseThrow().replica()::firstTimerMicros) > micros);
     }
 
     private boolean isDeployedEverywhere() {

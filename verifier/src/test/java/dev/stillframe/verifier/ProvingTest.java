@@ -15,6 +15,7 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.metrics.Counter;
@@ -237,7 +238,7 @@ class ProvingTest {
         }
         cluster.await("every response", () -> responses.size() == 600);
 
-        assertThat(responses).contains(new Failure(Code.OVERLOADED, "this node has too many proofs under way"));
+        assertThat(responses).contains(Overload.PROOFS.failure("this node has too many proofs under way"));
         cluster.timeline().runFor(5_000_000);
         assertThat(shop.ask(0, "front", "page", "[]")).isInstanceOf(Answer.class);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.StepCost;
@@ -46,8 +47,7 @@ class WideProofsTest {
         shop.cluster.timeline().runFor(90_000);
 
         assertThat(shop.ask(3, "front", "heavy", "5"))
-                .isEqualTo(new Failure(
-                        Code.OVERLOADED, "this node has too many proofs under way for one of so many rows"));
+                .isEqualTo(Overload.PROOFS.failure("this node has too many proofs under way for one of so many rows"));
         shop.cluster.await("the first", () -> !first.isEmpty());
         shop.verifier(Shop.FIRST).verify(Shop.bytes(Shop.tree(first.getFirst())));
         shop.verifier(Shop.FIRST).verify(Shop.bytes(shop.prove(3, "front", "heavy", "5")));

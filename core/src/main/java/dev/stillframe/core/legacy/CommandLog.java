@@ -1,6 +1,7 @@
 package dev.stillframe.core.legacy;
 
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -46,8 +47,11 @@ public final class CommandLog {
             return null;
         }
         ranUpdates |= updates;
-        var block = new CommandBlock(node.settings(), ledger.tip(), term, commands, catalog);
-        return Version1.replay(() -> block.run(payload));
+        // This happens once, before the group serves, and 0.1.0 had its whole state in memory.
+        return DiskWaits.allowed(() -> {
+            var block = new CommandBlock(node.settings(), ledger.tip(), term, commands, catalog);
+            return Version1.replay(() -> block.run(payload));
+        });
     }
 
     /** Whether a checkpoint of the certified height would keep commands that have run from ever running again. */

@@ -2,6 +2,7 @@ package dev.stillframe.core.legacy;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -66,6 +67,14 @@ public final class Conversion {
         if (tip.height() != raft.lastIndex() || !raft.acceptsProposals()) {
             return;
         }
+        // The group takes no work yet, and a block reads about a mebibyte.
+        var _ = DiskWaits.allowed(() -> {
+            addBlockAfter(tip);
+            return tip;
+        });
+    }
+
+    private void addBlockAfter(AppliedBlock tip) {
         // Nobody reproduces the block, so a damaged state must be rebuilt first, if there are peers to give another.
         if (!tip.isSound() && !node.settings().isSoleVoter()) {
             return;

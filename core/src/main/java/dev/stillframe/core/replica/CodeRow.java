@@ -2,7 +2,9 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** A row of a replica's certified state, and that state's stamp. */
 record CodeRow(byte[] key, long stamp, byte @Nullable [] value) implements LinkMessage {
     static CodeRow of(AskCode ask, AppliedBlock certified) {
+        if (!StateKeys.RESIDENT.has(ask.key())) {
+            throw new MalformedException("no code lies under that key");
+        }
         return new CodeRow(ask.key(), certified.stamp(), certified.state().get(ask.key()));
     }
 

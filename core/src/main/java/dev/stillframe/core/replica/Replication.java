@@ -10,6 +10,7 @@ import dev.stillframe.core.group.certify.RoundTrips;
 import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.DiskRoom;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.work.ServiceJobs;
@@ -48,6 +49,8 @@ final class Replication implements Raft.Events {
     final Reporter reporter;
     final RoundTrips roundTrips;
     final Reproducer reproducer;
+    final Foresight foresight;
+    final DiskRoom room;
     final ClockSearch clockSearch;
     final ClockPoll clockPoll;
     private final Node node;
@@ -74,6 +77,8 @@ final class Replication implements Raft.Events {
         this.frames = frames;
         this.reporter = new Reporter(node, ledger, horizon);
         this.reproducer = new Reproducer(node, ledger, catalogs, jobs);
+        this.foresight = new Foresight(node, ledger);
+        this.room = new DiskRoom(node);
         this.roundTrips = new RoundTrips(node);
         this.replies = new Replies(node, leaders, -1);
         this.raft = Raft.open(node.settings(), node.host(), Applier.positionOf(base), this);
@@ -187,7 +192,16 @@ final class Replication implements Raft.Events {
             }
             proposer = new Proposer(
                     new Proposer.Parts(
-                            node, ledger, raft, catalogs, inquiries, submissions, jobs, applier.receipts(), leaders),
+                            node,
+                            ledger,
+                            raft,
+                            catalogs,
+                            inquiries,
+                            submissions,
+                            jobs,
+                            applier.receipts(),
+                            room,
+                            leaders),
                     horizon,
                     frames,
                     new Proposer.Events() {
@@ -212,6 +226,8 @@ final class Replication implements Raft.Events {
             proposer.cut();
         }
         applier.turn();
+        foresight.turn();
+        room.turn(ledger.newestState().bytes(), raft.leader());
         roundTrips.turn(certifier != null && certifier.isSlow());
         if (node.load().isSaturated() || roundTrips.isOutrun()) {
             // One that has just started is cold, and would stall every group if the lead came back to it under load.

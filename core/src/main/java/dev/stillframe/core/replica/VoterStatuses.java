@@ -4,7 +4,9 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.ledger.DiskRoom;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.frame.Seals;
 import dev.stillframe.core.runtime.node.Node;
@@ -43,6 +45,11 @@ final class VoterStatuses {
         gauges.put("change_log_bytes", voter.exportServer.logBytes());
         replication.applier.addGauges(gauges);
         gauges.put("state_bytes", ledger.newestState().bytes());
+        gauges.put("data_bytes", DiskRoom.rowsIn(ledger.newestState()));
+        gauges.put("data_limit_bytes", replication.room.rowBytes());
+        gauges.put("queue_limit_bytes", replication.room.queueBytes());
+        gauges.put("queued_message_bytes", StateKeys.Space.OUTGOING.bytesIn(ledger.newestState()));
+        gauges.put("timer_bytes", StateKeys.Space.TIMERS.bytesIn(ledger.newestState()));
         gauges.put("snapshots", ledger.tip().height() - ledger.oldest().height() + 1);
         gauges.put("unapplied_bytes", ledger.unappliedBytes());
         gauges.put("snapshot_bytes", ledger.retainedBytes());
@@ -96,10 +103,8 @@ final class VoterStatuses {
                     + node.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT)
                     + "), at which updates with new keys are refused");
         }
-        if (replication.ledger.newestState().bytes()
-                > node.settings().heapShareBytes(Limit.STATE_HEAP_PERCENT) / 10 * 9) {
-            warnings.add("its state is within a tenth of the memory limit ("
-                    + node.limits().describe(Limit.STATE_HEAP_PERCENT) + ")");
+        if (replication.room.isNearlyFull(replication.ledger.newestState(), 0)) {
+            warnings.add("it is within a tenth of its limit of data (" + replication.room.describe() + ")");
         }
         return warnings;
     }

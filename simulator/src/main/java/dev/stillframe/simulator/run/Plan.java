@@ -46,6 +46,11 @@ public record Plan(
                 .with(Limit.QUEUED_MESSAGES, dice.oneOf(3, 10_000, 10_000))
                 .with(Limit.BLOCK_INTERVAL_MS, dice.oneOf(1, 5, 5, 5))
                 .with(Limit.CHECKPOINT_BYTES, dice.oneOf(1 << 10, 8 << 10, 64 << 10, 32 << 20));
+        // Only pages that a checkpoint has written can be evicted. Drawing no more keeps the other choices of each
+        // seed.
+        limits = limits.get(Limit.CHECKPOINT_BYTES) > 8 << 10
+                ? limits
+                : limits.with(Limit.PAGE_CACHE_KIB, limits.get(Limit.CHECKPOINT_BYTES) >> 10);
         if (replicas <= 3 && dice.chance(0.25)) {
             // More than 16 groups have several hubs.
             topology = dice.chance(0.1)

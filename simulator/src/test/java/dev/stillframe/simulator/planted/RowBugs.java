@@ -7,6 +7,46 @@ final class RowBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Room: a run that missed a row is committed",
+                            "updates/lead/ColdRows.java",
+                            "if (view.misses.isEmpty())",
+                            "if (view.misses.size() < 3)"),
+                    "ColdRowsTest",
+                    "aRunThatMissedARowCountsForNothingAndAnUpdateBehindItGoesFirst"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Room: an update never waits for the disk",
+                            "updates/lead/RowsAtHand.java",
+                            "if (waits > 0)",
+                            "if (waits < 0)"),
+                    "ColdRowsTest",
+                    "anUpdateWhoseRowsEachNameTheNextEndsInTime"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Room: a chore that missed a row is forgotten",
+                            "updates/propose/ColdChores.java",
+                            "waiting.remove(cold);",
+                            "waiting.contains(cold);"),
+                    "ColdRowsTest",
+                    "anOperatorCancelsTimersThatLieOnDisk"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Room: a handler waits for the queues",
+                            "updates/lead/StateQuota.java",
+                            "new Failure(Code.OVER_BUDGET, noRoomInQueues())",
+                            "new Failure(Code.OVERLOADED, noRoomInQueues())"),
+                    "DiskRoomTest",
+                    "aHandlerThatFindsNoRoomInTheQueuesFailsAndIsKept"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Room: the updates of one block pass a table's limit",
+                            "updates/lead/LimitedTables.java",
+                            "count.bytes += growth;",
+                            "count.bytes += 0;"),
+                    "DiskRoomTest",
+                    "aTableStopsAtItsLimitEvictsNothingAndStopsNoOther"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "A renewed row expires",
                             "updates/mail/Expirer.java",
                             "writable && dueMicros <= cut.timerMicros()",

@@ -284,10 +284,10 @@ class AdmissionTest {
     /** Each handler fills a block before it is refused, and is due again long before all have had a turn. */
     @Test
     void inboxesThatWaitForRoomKeepOutNoDelete() {
-        Stage stage = new Stage(JAR, 1, Limits.DEFAULTS, 32 << 20, 1);
+        Stage stage = Stage.cramped(JAR, 1, 32);
         stage.update(0, "notes.order", 400).result();
         stage.cluster.await(
-                "a full group", () -> stage.warnings().stream().anyMatch(warning -> warning.contains("memory limit")));
+                "a full group", () -> stage.warnings().stream().anyMatch(warning -> warning.contains("limit of data")));
         stage.runFor(2_000);
 
         for (int key = 0; key < 5; key++) {

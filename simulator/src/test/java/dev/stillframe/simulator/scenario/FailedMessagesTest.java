@@ -156,7 +156,7 @@ class FailedMessagesTest {
         assertThat(stage.warnings())
                 .anyMatch(
                         warning -> warning.matches(
-                                "the queue from front to back holds 3 messages, and paid has waited 1\\d s: g1 is at its memory limit.*"));
+                                "the queue from front to back holds 3 messages, and paid has waited 1\\d s: g1 is at its limit of data.*"));
         assertThat(list(stage, 1).get("failed")).isEmpty();
 
         stage.update(0, "front.forget", 0).result();
@@ -188,7 +188,7 @@ class FailedMessagesTest {
 
         assertThat(ranFrom(stage, 1000)).hasSizeBetween(500, 1000);
         assertThat(list(stage, 1).get("failed_count").asLong()).isZero();
-        assertThat(list(stage, 0).at("/waiting/0/cause").asText()).contains("memory limit");
+        assertThat(list(stage, 0).at("/waiting/0/cause").asText()).contains("limit of data");
         assertThat(stage.read(0, "back.has", 0).outcome()).isEqualTo("true");
 
         IntStream.range(1, 40)
@@ -239,7 +239,7 @@ class FailedMessagesTest {
     }
 
     private static Stage full() {
-        Stage stage = new Stage(FIXED, 2, Limits.DEFAULTS, SMALL_HEAP_BYTES, 1);
+        Stage stage = Stage.cramped(FIXED, 2, 32);
         int key = 0;
         while (stage.update(0, "back.paid", "{'key':" + key + ",'bytes':200000}")
                 .code()

@@ -6,13 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.across.message.Stalled;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.updates.submit.Command;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** What a group at its memory limit must still do. */
+/** What a group at its limit of data must still do. */
 class FullGroupTest {
     private static final byte[] JAR = TestJars.compile("""
             @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
@@ -45,7 +44,7 @@ class FullGroupTest {
 
     @Test
     void theRetryOfAnUpdateWithALongReplyIsAnswered() {
-        Stage stage = new Stage(JAR, 1, Limits.DEFAULTS, 40 << 20, 1);
+        Stage stage = Stage.cramped(JAR, 1, 40);
         JsonNode first =
                 stage.await(stage.startUpdate(0, "back.talk", "{}", "key")).result();
         fill(stage);
@@ -58,7 +57,7 @@ class FullGroupTest {
 
     @Test
     void aQueueDoesNotWaitForTheRoomThatItHoldsItself() {
-        Stage stage = new Stage(JAR, 1, Limits.DEFAULTS, 64 << 20, 1);
+        Stage stage = Stage.cramped(JAR, 1, 64);
         fill(stage);
         stage.update(0, "back.drop", 100).result();
         stage.update(0, "back.post", 20).result();
@@ -69,7 +68,7 @@ class FullGroupTest {
 
     @Test
     void manyQueuesOfLargeMessagesSayWhyTheyWaitAndHideNoDelete() {
-        Stage stage = new Stage(JAR, 2, Limits.DEFAULTS, 128 << 20, 1);
+        Stage stage = Stage.cramped(JAR, 2, 128);
         fill(stage);
         var homes = stage.cluster.awaitLeader(0).replica().status().services();
         int sender = 1 - homes.get("back");
@@ -86,7 +85,7 @@ class FullGroupTest {
                         .body()
                         .get("waiting"))
                 .hasSize(12)
-                .allMatch(queue -> queue.get("cause").asText().contains("memory limit"));
+                .allMatch(queue -> queue.get("cause").asText().contains("limit of data"));
         stage.update(0, shards.getLast() + ".clear", "{}").result();
         stage.awaitOutcome(0, "back.notes", "{}", "1");
         stage.runFor(10_000);
@@ -95,7 +94,7 @@ class FullGroupTest {
 
     @Test
     void aSkipThatOutgrowsTheReserveSaysSo() {
-        Stage stage = new Stage(JAR, 2, Limits.DEFAULTS, 64 << 20, 1);
+        Stage stage = Stage.cramped(JAR, 2, 64);
         fill(stage);
         int receiver =
                 stage.cluster.awaitLeader(0).replica().status().services().get("back");
@@ -116,7 +115,7 @@ class FullGroupTest {
                             .findFirst()
                             .orElseThrow()
                             .message())
-                    .contains("memory limit");
+                    .contains("limit of data");
         }
     }
 }

@@ -6,9 +6,8 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
-import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.simulator.LinkFault;
@@ -62,7 +61,7 @@ class LateProofTest {
             stage.cluster.submit(reader, waiting, replies::add);
         }
         stage.runFor(300);
-        assertThat(replies).contains(new Failure(Code.OVERLOADED, "this node has too many proofs under way"));
+        assertThat(replies).contains(Overload.PROOFS.failure("this node has too many proofs under way"));
 
         assertThat(stage.read(reader, "near.one", 0, Consistency.FRAME, true).outcome())
                 .isEqualTo("1");

@@ -3,7 +3,6 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.simulator.Machine;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,7 +37,7 @@ class LentReserveTest {
 
     @Test
     void aDeleteIsReachedAfterOtherHandlersHaveTakenAllThatTheyMay() {
-        Stage stage = new Stage(JAR, 4, Limits.DEFAULTS, 48 << 20, 1);
+        Stage stage = Stage.cramped(JAR, 4, 48);
         var homes = stage.cluster.awaitLeader(0).replica().status().services();
         assertThat(homes.values()).doesNotHaveDuplicates();
         int door = 3 * homes.get("docs");
@@ -52,7 +51,7 @@ class LentReserveTest {
                         .findFirst()
                         .orElseThrow()
                         .message())
-                .contains("memory limit");
+                .contains("limit of data");
         stage.update(door, "feed.send", "{}").result();
         stage.runFor(3_000);
 

@@ -11,11 +11,10 @@ import dev.stillframe.simulator.Observer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A group's state stays within its share of the heap, however it is asked to grow. */
+/** A group's state stays within its limit, however it is asked to grow. */
 class MemoryLimitTest {
     private static final long HEAP_BYTES = 16 << 20;
     private static final long LIMIT_BYTES = HEAP_BYTES / 2;
@@ -55,7 +54,7 @@ class MemoryLimitTest {
             }
             """);
 
-    private final Stage stage = new Stage(JAR, 1, Limits.DEFAULTS, HEAP_BYTES, 1);
+    private final Stage stage = Stage.cramped(JAR, 1, 16);
     private long mostBytes;
     private long mostSnapshotBytes;
 
@@ -80,9 +79,9 @@ class MemoryLimitTest {
         Stage.Reply refused = stage.update(1, "shop.fill", fill(rows, 1, 100_000));
 
         assertThat(refused.code()).isEqualTo("overloaded");
-        assertThat(refused.message()).contains("g0 is at its memory limit (state_heap_percent = 50)");
+        assertThat(refused.message()).contains("g0 is at its limit of data (data_mib = 8)");
         assertThat(stage.cluster.machine(2).replica().status().warnings())
-                .anyMatch(text -> text.contains("memory limit"));
+                .anyMatch(text -> text.contains("limit of data"));
         assertThat(stage.read(2, "shop.length", 0).outcome()).isEqualTo("100000");
         assertThat(stage.read(2, "shop.length", rows).outcome()).isEqualTo("0");
         assertThat(stage.update(2, "shop.fill", fill(0, 1, 100_000)).code())
@@ -110,19 +109,6 @@ class MemoryLimitTest {
 
         assertThat(replies).map(reply -> stage.await(reply).code()).containsOnly("ok", "overloaded");
         assertThat(mostBytes).isLessThan(LIMIT_BYTES * 11 / 10);
-    }
-
-    @Test
-    void norCanTheRepliesThatAreKeptForRetries() {
-        stage.update(0, "shop.fill", fill(0, 1, 500_000)).result();
-        List<Stage.Reply> replies = Stream.generate(() -> stage.startUpdate(0, "shop.peek", 0, null))
-                .limit(100)
-                .toList();
-
-        assertThat(replies).map(reply -> stage.await(reply).code()).containsOnly("ok", "overloaded");
-        assertThat(mostBytes).isLessThan(LIMIT_BYTES * 11 / 10);
-        stage.runFor(10_000);
-        assertThat(stage.update(0, "shop.peek", 0).code()).isEqualTo("ok");
     }
 
     @Test

@@ -198,8 +198,8 @@ class ShardMoveTest {
 
     @Test
     void aGroupWithNoRoomDeclines() {
-        stage = filled(LIMITS.with(Limit.STATE_HEAP_PERCENT, 5), 32 << 20, 1);
-        IntStream.range(0, 3).forEach(_ -> stage.update(0, "front.weigh", "{}").result());
+        stage = filled(LIMITS.with(Limit.DATA_MIB, 2), 32 << 20, 1);
+        IntStream.range(0, 4).forEach(_ -> stage.update(0, "front.weigh", "{}").result());
         stage.cluster.await("the refusal", () -> !request(0, 2).code().equals("ok"));
 
         assertThat(request(0, 2).message()).contains("g2 has no room for it");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.reads.export.Exports;
@@ -90,6 +91,12 @@ final class Stage {
         cluster.machines().forEach(Machine::start);
         cluster.awaitReady();
         cluster.deploy(jar, 1);
+    }
+
+    /** One whose groups may hold half as much data as a node has heap. */
+    static Stage cramped(byte[] jar, int groups, int heapMebibytes) {
+        return new Stage(
+                jar, groups, Limits.DEFAULTS.with(Limit.DATA_MIB, heapMebibytes / 2), (long) heapMebibytes << 20, 1);
     }
 
     /** {@code call} is such as {@code front.page}. The argument is JSON, in which single quotes stand for double. */

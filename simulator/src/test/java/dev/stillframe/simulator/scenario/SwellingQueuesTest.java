@@ -3,13 +3,12 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Handlers that turn small messages into large ones leave room for those that work them off. */
+/** Handlers that turn small messages into large ones never wait for each other, however far the queues outgrow the room for rows. */
 class SwellingQueuesTest {
     private static final int MESSAGES = 300;
     private static final byte[] JAR = TestJars.compile("""
@@ -43,8 +42,8 @@ class SwellingQueuesTest {
     void allRunOnceTheirReceiversCan(String call, int keep) {
         begin();
         stage.update(0, "desk." + call, keep).result();
-        stage.runFor(60_000);
-        assertThat(stage.warnings()).anyMatch(text -> text.contains("memory limit"));
+        stage.runFor(10_000);
+        assertThat(stage.warnings()).noneMatch(text -> text.contains("limit of data"));
 
         stage.cluster.group(1).forEach(Machine::start);
         stage.runFor(20_000);
@@ -55,7 +54,7 @@ class SwellingQueuesTest {
     }
 
     private void begin() {
-        stage = new Stage(JAR, 2, Limits.DEFAULTS, 48 << 20, 1);
+        stage = Stage.cramped(JAR, 2, 48);
         stage.cluster.awaitLeader(0).replica().status().services().forEach((shard, group) -> {
             int home = shard.equals("gate") ? 1 : 0;
             if (group != home) {

@@ -83,7 +83,7 @@ class UnhelpfulWaitTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aFullGroupTakesDeletesThatAHandlerPassesOnBehindLargeMessages(boolean inOneLargeMessage) {
-        Stage stage = new Stage(JAR, 1, Limits.DEFAULTS, 48 << 20, 1);
+        Stage stage = Stage.cramped(JAR, 1, 48);
         assertThat(IntStream.range(0, 400)
                         .mapToObj(id -> stage.update(0, "east.fill", id).code())
                         .filter(code -> !code.equals("ok"))

@@ -3,7 +3,6 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
-import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.codec.HeapAccount;
 import java.util.Collections;
 import java.util.stream.IntStream;
@@ -28,7 +27,7 @@ class WideArgumentsTest {
             }
             """);
 
-    private final Stage stage = new Stage(JAR, 1, Limits.DEFAULTS, 128 << 20, 1);
+    private final Stage stage = Stage.cramped(JAR, 1, 128);
 
     @Test
     void anUpdateIsRefusedOnlyIfItsArgumentHasNoRoom() {
@@ -73,7 +72,7 @@ class WideArgumentsTest {
                         .findFirst()
                         .orElseThrow()
                         .message())
-                .contains("memory limit");
+                .contains("limit of data");
         stage.runFor(15_000);
     }
 }

@@ -8,6 +8,7 @@ import dev.stillframe.core.group.checkpoint.CheckpointFile;
 import dev.stillframe.core.group.checkpoint.PinnedState;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.state.PageLoader;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -151,11 +152,14 @@ public final class Pins {
         }
         wanted.state = ledger.pin(block);
         wanted.expiresAt = node.now() + SILENCE_MICROS;
-        String json = "{\"height\":" + block.height() + ",\"digest\":\""
-                + HexFormat.of().formatHex(block.digest()) + "\",\"parts\":"
-                + CheckpointFile.parts(wanted.state.checkpoint())
-                + ",\"groups\":" + node.topology().groupNumbers() + "}";
-        wanted.pinned.accept(new Answer(json.getBytes(StandardCharsets.UTF_8)));
+        Checkpoint checkpoint = wanted.state.checkpoint();
+        new PageLoader(node.host()).read(() -> CheckpointFile.parts(checkpoint), parts -> {
+            String json = "{\"height\":" + block.height() + ",\"digest\":\""
+                    + HexFormat.of().formatHex(block.digest()) + "\",\"parts\":"
+                    + parts
+                    + ",\"groups\":" + node.topology().groupNumbers() + "}";
+            wanted.pinned.accept(new Answer(json.getBytes(StandardCharsets.UTF_8)));
+        });
     }
 
     private long mostBytes() {

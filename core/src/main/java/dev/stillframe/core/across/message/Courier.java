@@ -8,7 +8,9 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.PageMiss;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.work.PageLoads;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.frame.Rides;
 import dev.stillframe.core.runtime.node.Node;
@@ -60,8 +62,22 @@ public final class Courier {
 
         long heardAt;
 
+        /** Whether it waits for the disk, to send or to match an acknowledgement. */
+        boolean loading;
+
+        /** The oldest message that has not arrived, as it was last seen in memory. */
+        String firstMethod = "the first";
+
+        long firstStamp = Long.MAX_VALUE;
+
         Progress(long now) {
             heardAt = now;
+        }
+
+        void sawFirst(Entry row) {
+            Message first = Message.read(new Decoder(row.value()));
+            firstMethod = first.letter().method();
+            firstStamp = first.stamp();
         }
     }
 
@@ -69,13 +85,15 @@ public final class Courier {
     private final Ledger ledger;
     private final Leaders leaders;
     private final Rides rides;
+    private final PageLoads loads;
     private final long run;
     private final SequencedMap<Channel, Progress> busy = new LinkedHashMap<>();
     private final Map<Channel, Delivered> prunable = new LinkedHashMap<>();
     private Homes homes = Homes.NONE;
     private long sentBytes;
 
-    public Courier(Node node, Ledger ledger, Leaders leaders, Rides rides) {
+    public Courier(Node node, Ledger ledger, Leaders leaders, Rides rides, PageLoads loads) {
+        this.loads = loads;
         this.node = node;
         this.ledger = ledger;
         this.leaders = leaders;
@@ -117,6 +135,27 @@ public final class Courier {
 
     /** Returns whether it needs a block from the acknowledgement's stamp on, to be sure that it has not sent that message. */
     public boolean receive(Delivered delivered) {
+        try {
+            return match(delivered);
+        } catch (PageMiss miss) {
+            await(miss, Objects.requireNonNull(busy.get(delivered.channel())), () -> receive(delivered));
+            return false;
+        }
+    }
+
+    /** A channel waits for one load at a time. Whatever that drops is repeated by one end or the other. */
+    private void await(PageMiss miss, Progress progress, Runnable then) {
+        if (!progress.loading) {
+            progress.loading = true;
+            loads.load(List.of(miss), () -> {
+                progress.loading = false;
+                progress.checkedHeight = 0;
+                then.run();
+            });
+        }
+    }
+
+    private boolean match(Delivered delivered) {
         Channel channel = delivered.channel();
         Progress progress = busy.get(channel);
         if (progress == null) {
@@ -125,6 +164,7 @@ public final class Courier {
         for (MessageName name : List.of(delivered.last(), delivered.endOfRun())) {
             if (name.sequence() > progress.delivered && channel.keeps(committed(), name)) {
                 progress.delivered = name.sequence();
+                progress.firstStamp = Long.MAX_VALUE;
                 progress.resendAt = node.now() + RESEND_MICROS;
                 progress.checkedHeight = 0;
                 progress.cause = null;
@@ -198,17 +238,26 @@ public final class Courier {
         List<WaitingQueue> queues = new ArrayList<>();
         busy.forEach((channel, progress) -> {
             Channel.Backlog backlog = channel.backlog(state);
-            for (Entry row : channel.outgoing(state, progress.delivered, backlog.sent(), 0)) {
-                Message first = Message.read(new Decoder(row.value()));
+            long depth = backlog.sent() - Math.max(progress.delivered, backlog.pruned());
+            if (depth > 0) {
+                lookAtFirst(channel, progress, backlog.sent());
                 queues.add(new WaitingQueue(
                         channel,
-                        backlog.sent() - first.sequence() + 1,
-                        first.letter().method(),
-                        ledger.certified().stamp() - first.stamp(),
+                        depth,
+                        progress.firstMethod,
+                        Math.max(0, ledger.certified().stamp() - progress.firstStamp),
                         causeOf(channel, progress)));
             }
         });
         return queues;
+    }
+
+    private void lookAtFirst(Channel channel, Progress progress, long upTo) {
+        try {
+            channel.outgoing(committed(), progress.delivered, upTo, 0).forEach(progress::sawFirst);
+        } catch (PageMiss miss) {
+            await(miss, progress, () -> lookAtFirst(channel, progress, upTo));
+        }
     }
 
     private Rows committed() {
@@ -263,14 +312,22 @@ public final class Courier {
             return 0;
         }
         Channel.Backlog backlog = channel.backlog(state);
-        List<Entry> rows = channel.outgoing(state, after, Math.min(backlog.sent(), upTo), SEND_BYTES);
+        List<Entry> rows;
+        MessageName disowned;
+        try {
+            disowned = disowned(channel, progress);
+            rows = channel.outgoing(state, after, Math.min(backlog.sent(), upTo), SEND_BYTES);
+        } catch (PageMiss miss) {
+            await(miss, progress, () -> lookAtFirst(channel, progress, backlog.sent()));
+            return 0;
+        }
         if (!rows.isEmpty()) {
             var deliver = new Deliver(
                     rows.stream().map(Entry::value).toList(),
                     backlog.pruned(),
                     backlog.sent(),
                     removed != null,
-                    disowned(channel, progress));
+                    disowned);
             long bytes = Range.bytesOf(rows);
             sentBytes += bytes;
             rides.send(progress.group, deliver, bytes);

@@ -1,6 +1,5 @@
 package dev.stillframe.core.across.move;
 
-import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
@@ -79,11 +78,10 @@ final class Arrivals {
             return;
         }
         if (!parcel.frozen()
-                && !Copy.hasRoom(
-                        node.settings(),
-                        ledger.certified().state(),
-                        parcel.changes().bytes())) {
-            decline(move, "has no room for it (" + node.limits().describe(Limit.STATE_HEAP_PERCENT) + ")");
+                && steps.room()
+                        .isNearlyFull(
+                                ledger.certified().state(), parcel.changes().bytes())) {
+            decline(move, "has no room for it (" + steps.room().describe() + ")");
         } else {
             steps.from(move, parcel.to().stamp(), edit -> unpack(move, parcel, edit));
         }

@@ -1,11 +1,8 @@
 package dev.stillframe.core.across.move;
 
-import dev.stillframe.core.base.cluster.Limit;
-import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Ledger;
-import dev.stillframe.core.group.state.Snapshot;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -21,12 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param isWhole whether the copy then equals the newest certified height
  */
 public record Copy(Changes changes, Bookmark to, boolean isWhole) {
-    /** A copy stops here, so that it leaves room for the group's own updates. */
-    private static final int FULL_PERCENT = 90;
-
-    public static boolean hasRoom(Settings settings, Snapshot state, long moreBytes) {
-        return state.bytes() + moreBytes <= settings.heapShareBytes(Limit.STATE_HEAP_PERCENT) / 100 * FULL_PERCENT;
-    }
 
     /** Null if the changes since the bookmark have left the window. */
     public static @Nullable Copy next(Ledger ledger, ShardRows shard, Bookmark from, long mostBytes) {

@@ -130,7 +130,7 @@ final class Departures {
         } else if (arrival.phase() == Move.Phase.CLAIMED) {
             steps.from(move, note.stamp(), edit -> release(move, edit));
         } else if (arrival.phase() == Move.Phase.ARRIVING) {
-            supply(move, arrival.bookmark());
+            steps.read(move.shard(), () -> supply(move, arrival.bookmark()), () -> changed(move.shard()));
         }
     }
 

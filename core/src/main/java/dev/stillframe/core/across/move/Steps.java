@@ -1,9 +1,11 @@
 package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.ledger.DiskRoom;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.group.work.PageLoads;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -48,16 +50,41 @@ public final class Steps {
     }
 
     private final Runner runner;
+    private final DiskRoom room;
+    private final PageLoads loads;
     private final SharedKeys sharedKeys;
     private final Set<String> waiting = new HashSet<>();
+    private final Set<String> loading = new HashSet<>();
 
-    public Steps(Runner runner, SharedKeys sharedKeys) {
+    public Steps(Runner runner, SharedKeys sharedKeys, PageLoads loads, DiskRoom room) {
+        this.room = room;
+        this.loads = loads;
         this.runner = runner;
         this.sharedKeys = sharedKeys;
     }
 
+    /** A copy stops when the group is nearly full, so that it leaves room for the group's own updates. */
+    public DiskRoom room() {
+        return room;
+    }
+
     public SharedKeys sharedKeys() {
         return sharedKeys;
+    }
+
+    /** Reads rows that may lie on disk, as {@link PageLoads#attempt} does. One load about each subject is under way at a time. */
+    public void read(String subject, Runnable reading, Runnable again) {
+        if (loading.add(subject)) {
+            loads.attempt(
+                    () -> {
+                        reading.run();
+                        loading.remove(subject);
+                    },
+                    () -> {
+                        loading.remove(subject);
+                        again.run();
+                    });
+        }
     }
 
     public void take(String subject, long after, Consumer<Edit> step) {

@@ -9,7 +9,6 @@ import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.ShardRows;
 import dev.stillframe.core.across.move.Steps;
-import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -69,7 +68,7 @@ final class Participant {
     void receive(ReshardNote.Order order) {
         Reshard own = Reshard.of(state());
         if (own == null) {
-            join(order);
+            steps.read(PHASE, () -> join(order), () -> receive(order));
         } else if (own.plan().id() == order.plan().id() && isBehind(own, order)) {
             steps.take(PHASE, order.stamp(), edit -> {
                 Reshard now = Reshard.of(edit.state());
@@ -137,9 +136,16 @@ final class Participant {
                 && problem == null
                 && own.phase() != Reshard.Phase.SEALED
                 && !own.bookmark().equals(copyingFrom)) {
-            copy(own, rows);
+            steps.read(ROWS, () -> copy(own, rows), this::pursueAgain);
         }
         report(own);
+    }
+
+    private void pursueAgain() {
+        Reshard own = Reshard.of(state());
+        if (own != null && own.plan().id() == id) {
+            pursue(own);
+        }
     }
 
     @Nullable
@@ -220,12 +226,10 @@ final class Participant {
         if (copy == null) {
             problem = Topology.groupName(node.group()) + " lost track of its changes: try again";
         } else if (rows.hasShards()
-                && !Copy.hasRoom(
-                        node.settings(),
-                        ledger.certified().state(),
-                        copy.changes().bytes())) {
+                && steps.room()
+                        .isNearlyFull(ledger.certified().state(), copy.changes().bytes())) {
             problem = Topology.groupName(node.group()) + " has no room for a second copy of its shards ("
-                    + node.limits().describe(Limit.STATE_HEAP_PERCENT) + "). Move others away first";
+                    + steps.room().describe() + "). Move others away first";
         } else if (frozen && !Deployment.of(state().get(Deployment.key())).apart()) {
             problem = Obstacles.atLast(state(), own.plan());
         }

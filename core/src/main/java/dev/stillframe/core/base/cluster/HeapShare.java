@@ -15,6 +15,8 @@ public enum HeapShare {
     JOBS(5, 4),
     /** Messages that have reached a leader. */
     INBOXES(3, 4),
+    /** Pages that a leader has loaded for its updates, and as much again for its other work. */
+    HELD_PAGES(2, 8),
     /** Releases that are loaded, and that the newest state does not run. */
     SPARE_CODE(5, 0);
 

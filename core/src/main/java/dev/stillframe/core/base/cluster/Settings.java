@@ -166,15 +166,8 @@ public final class Settings {
         return least + least * replica() / topology.replicas();
     }
 
-    /** Whether a replica may have part of its state only on disk. */
-    public boolean evictsPages() {
-        return limits.get(Limit.PAGE_CACHE_KIB) < Limit.PAGE_CACHE_KIB.defaultValue();
-    }
-
     /** The heap for the part of its state that a replica keeps in memory. */
     public long pageCacheBytes() {
-        return evictsPages()
-                ? Math.min(limits.get(Limit.PAGE_CACHE_KIB) << 10, heapShareBytes(Limit.STATE_HEAP_PERCENT))
-                : Long.MAX_VALUE;
+        return Math.min(limits.get(Limit.PAGE_CACHE_KIB) << 10, heapShareBytes(Limit.STATE_HEAP_PERCENT));
     }
 }

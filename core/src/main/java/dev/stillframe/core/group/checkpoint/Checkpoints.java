@@ -171,7 +171,7 @@ public final class Checkpoints {
 
     private Checkpoint load(Checkpoint saved) {
         Snapshot state = files.pages.savedState();
-        if (cache.hasRoomForAllOf(state) && (state.bytes() <= LOADED_AT_ONCE_BYTES || !settings.evictsPages())) {
+        if (cache.hasRoomForAllOf(state) && state.bytes() <= LOADED_AT_ONCE_BYTES) {
             var _ = cache.warm(state, KeyRange.ALL.from(), Long.MAX_VALUE);
         }
         return new Checkpoint(saved.height(), saved.header(), state);

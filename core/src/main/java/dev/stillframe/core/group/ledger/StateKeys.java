@@ -2,11 +2,13 @@ package dev.stillframe.core.group.ledger;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.PageMiss;
 import dev.stillframe.core.group.state.ResidentKeys;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -53,6 +55,12 @@ public final class StateKeys {
         public Encoder key() {
             return new Encoder().u8(0).u8(ordinal());
         }
+
+        /** About what its rows take. */
+        public long bytesIn(Snapshot state) {
+            byte[] prefix = key().toBytes();
+            return state.estimateBytes(prefix, after(prefix));
+        }
     }
 
     private static final Set<Space> INTERNAL = EnumSet.of(
@@ -83,6 +91,7 @@ public final class StateKeys {
             Space.TIMERS,
             Space.TIMER_IDS);
 
+    private static final int LEAF_ROWS = 16;
     private static final Space[] SPACES = Space.values();
 
     private StateKeys() {}
@@ -125,6 +134,35 @@ public final class StateKeys {
     /** The first rows whose keys start with a prefix. */
     public static List<Entry> under(Rows rows, byte[] prefix, int limit) {
         return rows.scan(prefix, after(prefix), limit, Long.MAX_VALUE, false);
+    }
+
+    /**
+     * About what the rows with a prefix take. Those at each end are counted, since an estimate would include a share of their
+     * neighbours, which may be huge.
+     */
+    public static long bytesUnder(Snapshot state, byte[] prefix) {
+        byte[] end = after(prefix);
+        var first = new EndOfRange();
+        state.lend(prefix, end, LEAF_ROWS, Long.MAX_VALUE, false, first::add);
+        if (first.rows < LEAF_ROWS) {
+            return first.bytes;
+        }
+        byte[] middle = Range.of(first.innermost).to();
+        var last = new EndOfRange();
+        state.lend(middle, end, LEAF_ROWS, Long.MAX_VALUE, true, last::add);
+        return first.bytes + (last.rows < LEAF_ROWS ? 0 : state.estimateBytes(middle, last.innermost)) + last.bytes;
+    }
+
+    private static final class EndOfRange {
+        int rows;
+        long bytes;
+        byte[] innermost = {};
+
+        void add(byte[] key, byte[] value) {
+            rows++;
+            bytes += key.length + HeapBytes.of(value.length);
+            innermost = key;
+        }
     }
 
     /** The different names with which the keys of a space go on. It costs one search for each. */

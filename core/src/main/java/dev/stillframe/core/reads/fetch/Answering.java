@@ -54,11 +54,14 @@ final class Answering {
         return served;
     }
 
+    /** The same, for a fetch by itself. */
+    static int tryLight(Fetch fetch, long height, Snapshot state, Encoder out) {
+        return tryLight(fetch, height, state, batchOf(fetch, state), 0, out);
+    }
+
     /** For any thread. Gives up, with {@link #TOO_HEAVY}, at a scan that returns over {@code mostBytes} and may return more. */
     static int heavy(Fetch fetch, long height, Snapshot state, long mostBytes, Encoder out) {
-        RowBatch rows = new RowBatch();
-        fetch.keys().forEach(key -> rows.add(state, key));
-        int served = writeRows(fetch, height, rows, 0, out);
+        int served = writeRows(fetch, height, batchOf(fetch, state), 0, out);
         for (Fetch.Scan scan : fetch.scans()) {
             if (out.size() < FULL_ANSWER_BYTES) {
                 List<Entry> found = scan.range().scan(state, Math.min(scan.maxBytes(), mostBytes));
@@ -72,6 +75,12 @@ final class Answering {
             }
         }
         return served;
+    }
+
+    private static RowBatch batchOf(Fetch fetch, Snapshot state) {
+        RowBatch rows = new RowBatch();
+        fetch.keys().forEach(key -> rows.add(state, key));
+        return rows;
     }
 
     private static int writeRows(Fetch fetch, long height, RowBatch rows, int first, Encoder out) {

@@ -22,6 +22,9 @@ public final class FetchBatch {
     /** Whether this node's store is about to have the frame, and so probably the rows. */
     final boolean awaitsFeed;
 
+    /** Whether some of its rows are of this node's own group, and lie on disk. A lane cannot wait for those. */
+    boolean needsDisk;
+
     /** {@code done} is called at most once, on the replica's thread, and not after every lookup's deadline. */
     public FetchBatch(int group, long frame, boolean awaitsFeed, BiConsumer<FetchBatch, Fetched> done) {
         this.group = group;
@@ -39,6 +42,10 @@ public final class FetchBatch {
     public void add(Lookup lookup) {
         (lookup.scans() ? ranges : rows).add(lookup);
         deadlineAt = Math.max(deadlineAt, lookup.deadlineAt());
+    }
+
+    public void needDisk() {
+        needsDisk = true;
     }
 
     /** Drops what nobody waits for any more, and returns whether that was all. */

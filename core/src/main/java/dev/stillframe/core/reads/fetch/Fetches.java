@@ -218,7 +218,8 @@ public final class Fetches {
     }
 
     private void send(FetchBatch errand) {
-        AppliedBlock block = own != null && errand.group == node.group() ? own.at(errand.frame) : null;
+        AppliedBlock block =
+                own != null && !errand.needsDisk && errand.group == node.group() ? own.at(errand.frame) : null;
         if (block != null) {
             errand.end(new Fetched.Lent(block.height(), block.state(), loanEpoch.get()));
             return;

@@ -5,21 +5,26 @@ import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.state.PageMiss;
 import dev.stillframe.core.group.state.RowBatch;
 import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.group.work.ReadAhead;
 import dev.stillframe.core.runtime.frame.Horizon;
+import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves this group's certified rows to other nodes, without ever crowding out consensus or updates. A turn serves only so
- * much, all turns together take only part of the thread's time, and long scans run on a worker. What would then wait too
+ * much, all turns together take only part of the thread's time, and long scans and whatever lies on disk are read by workers. What would then wait too
  * long is turned away, which costs next to nothing.
  */
 public final class RowServer {
@@ -37,8 +42,13 @@ public final class RowServer {
     private static final int TURN_ROWS = 1024;
 
     private static final int TURN_BYTES = 2 << 20;
+    /** The fetches that may wait for the disk at once. */
+    private static final int MOST_COLD = 64;
+
     private static final int BUSIEST_PERCENT = 60;
     private static final long BURST_MICROS = 10_000;
+
+    private static final int UNSOUND = Answering.TOO_HEAVY - 1;
 
     private record Waiting(int from, Fetch fetch, long deadlineAt, long untilMicros) {
         boolean isSameAs(@Nullable Waiting other) {
@@ -58,6 +68,7 @@ public final class RowServer {
     private final ArrayDeque<Waiting> heavy = new ArrayDeque<>();
     private Encoder answer = new Encoder();
     private @Nullable Waiting onWorker;
+    private final List<Waiting> cold = new ArrayList<>();
 
     /** The time up to which the thread's share for fetches is spent. It lies in the past while there is some to spare. */
     private long spentUntil;
@@ -142,8 +153,15 @@ public final class RowServer {
             Waiting asked = light.removeFirst();
             AppliedBlock block = blockFor(asked);
             if (block != null) {
-                ready.add(new Ready(asked, block, rows.size()));
-                asked.fetch().keys().forEach(key -> rows.add(block.state(), key));
+                Snapshot state = block.state();
+                if (block.isDeferred()
+                        || (state.hasPagesOnDisk()
+                                && !asked.fetch().keys().stream().allMatch(state::isInMemory))) {
+                    serveCold(asked, block);
+                } else {
+                    ready.add(new Ready(asked, block, rows.size()));
+                    asked.fetch().keys().forEach(key -> rows.add(state, key));
+                }
                 sought += 1 + Answering.lightRows(asked.fetch());
             }
         }
@@ -151,8 +169,14 @@ public final class RowServer {
         for (long bytes = 0; served < ready.size() && bytes < TURN_BYTES; served++) {
             Ready next = ready.get(served);
             AppliedBlock block = next.block();
-            int count =
-                    Answering.tryLight(next.asked().fetch(), block.height(), block.state(), rows, next.first(), answer);
+            int count;
+            try {
+                count = Answering.tryLight(
+                        next.asked().fetch(), block.height(), block.state(), rows, next.first(), answer);
+            } catch (PageMiss _) {
+                serveCold(next.asked(), block);
+                continue;
+            }
             bytes += answer.size();
             if (count == Answering.TOO_HEAVY) {
                 queueHeavy(next.asked());
@@ -162,6 +186,43 @@ public final class RowServer {
             answer = answer.size() > TURN_BYTES / 16 ? new Encoder() : answer;
         }
         ready.subList(served, ready.size()).reversed().forEach(left -> light.addFirst(left.asked()));
+    }
+
+    /** Reads the fetch's rows side by side, and then answers it from a worker, which may wait for whatever is still missing. */
+    private void serveCold(Waiting asked, AppliedBlock block) {
+        if (cold.stream().anyMatch(asked::isSameAs)) {
+            return;
+        }
+        if (cold.size() >= MOST_COLD) {
+            turnAway(asked);
+            return;
+        }
+        cold.add(asked);
+        Fetch fetch = asked.fetch();
+        Snapshot state = block.state();
+        Encoder out = new Encoder();
+        Worker.Job<Integer> answering =
+                () -> Arrays.equals(state.rootHash(), block.header().root())
+                        ? Answering.tryLight(fetch, block.height(), state, out)
+                        : UNSOUND;
+        List<Range> absent = fetch.keys().stream()
+                .filter(key -> !state.isInMemory(key))
+                .map(Range::of)
+                .toList();
+        ReadAhead.read(
+                node.host(),
+                state,
+                absent.size() > 1 ? absent : List.of(),
+                () -> node.host().pageWorker().submit(answering, count -> {
+                    cold.remove(asked);
+                    if (count == UNSOUND || !serving.getAsBoolean()) {
+                        decline(asked);
+                    } else if (count == Answering.TOO_HEAVY) {
+                        queueHeavy(asked);
+                    } else {
+                        send(asked, out, count);
+                    }
+                }));
     }
 
     /** Its sender repeats a fetch that is slow. The repeats alone could fill the queue, and have it turned away. */
@@ -216,11 +277,17 @@ public final class RowServer {
         }
         AppliedBlock block =
                 serving.getAsBoolean() ? ledger.atFrame(asked.fetch().frame()) : null;
-        if (block == null || !block.isSound()) {
+        if (block == null || isKnownUnsound(block)) {
             decline(asked);
             return null;
         }
         return block;
+    }
+
+    /** A state that must be worked out from the disk is checked by the worker that does so. */
+    private static boolean isKnownUnsound(AppliedBlock block) {
+        var _ = block.state();
+        return block.hasState() && !block.isSound();
     }
 
     private void send(Waiting asked, Encoder out, int count) {

@@ -7,6 +7,7 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.PageMiss;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.reads.chain.Conclusion;
 import dev.stillframe.core.reads.chain.Extras;
@@ -199,16 +200,19 @@ final class LaneSource implements Source {
     }
 
     private void gather(Lookup lookup, boolean awaitsFeed) {
+        batchFor(lookup, awaitsFeed).add(lookup);
+    }
+
+    private FetchBatch batchFor(Lookup lookup, boolean awaitsFeed) {
         for (int i = gathering.size() - 1; i >= 0; i--) {
             if (gathering.get(i).takes(lookup)) {
-                gathering.get(i).add(lookup);
-                return;
+                return gathering.get(i);
             }
         }
         FetchBatch errand = new FetchBatch(
                 lookup.group(), lookup.frame(), awaitsFeed, (ended, how) -> lane.post(() -> fetched(ended, how)));
-        errand.add(lookup);
         gathering.add(errand);
+        return errand;
     }
 
     private void fetched(FetchBatch errand, Fetched how) {
@@ -252,7 +256,15 @@ final class LaneSource implements Source {
             if (lookup.scans()) {
                 copyLent(lookup, lent.state(), lent.height(), settings.self());
             } else {
-                lookup.fill(lent.state().get(lookup.key()), lent.height(), settings.self());
+                Decoder row = findLent(lent.state(), lookup.key());
+                if (row != null) {
+                    lookup.fill(row == NO_ROW ? null : row.buffer(), lent.height(), settings.self());
+                }
+            }
+            if (lookup.isWanted()) {
+                FetchBatch cold = batchFor(lookup, false);
+                cold.add(lookup);
+                cold.needDisk();
             }
         });
     }
@@ -293,25 +305,35 @@ final class LaneSource implements Source {
         lookup.copy(sink -> scanLent(state, lookup.range(), lookup.maxBytes(), sink), height, node);
     }
 
-    /** The sink has each row counted before it copies it. Unlike the store, a state knows every range. */
+    /** The sink has each row counted before it copies it. Returns false if some lie on disk. */
     private static boolean scanLent(Snapshot state, Range range, long maxBytes, RowSink sink) {
-        state.lend(
-                range.from(),
-                range.to(),
-                range.limit(),
-                maxBytes,
-                range.backward(),
-                (key, value) -> sink.row(key, key.length, value, 0, value.length));
-        return true;
+        try {
+            state.lend(
+                    range.from(),
+                    range.to(),
+                    range.limit(),
+                    maxBytes,
+                    range.backward(),
+                    (key, value) -> sink.row(key, key.length, value, 0, value.length));
+            return true;
+        } catch (PageMiss _) {
+            return false;
+        }
     }
 
     private @Nullable Decoder findOnLoan(int group, byte[] key, int length, long frame) {
         Loan loan = loanOf(group, frame);
-        if (loan == null) {
+        return loan == null ? null : findLent(loan.state(), Arrays.copyOf(key, length));
+    }
+
+    /** Null if the row lies on disk. */
+    private static @Nullable Decoder findLent(Snapshot state, byte[] key) {
+        try {
+            byte[] value = state.get(key);
+            return value == null ? NO_ROW : new Decoder(value);
+        } catch (PageMiss _) {
             return null;
         }
-        byte[] value = loan.state().get(Arrays.copyOf(key, length));
-        return value == null ? NO_ROW : new Decoder(value);
     }
 
     private @Nullable Loan loanOf(int group, long frame) {

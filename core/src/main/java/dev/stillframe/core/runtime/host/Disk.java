@@ -18,4 +18,9 @@ public interface Disk {
 
     /** Makes earlier creations, renames and deletions survive a power loss. */
     void syncFolder() throws IOException;
+
+    /** What its files take now and may take besides, or {@link Long#MAX_VALUE} for a disk that is never full. */
+    default long capacityBytes() throws IOException {
+        return Long.MAX_VALUE;
+    }
 }

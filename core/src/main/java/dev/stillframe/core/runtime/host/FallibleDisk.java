@@ -45,6 +45,11 @@ public abstract class FallibleDisk implements Disk {
         disk().syncFolder();
     }
 
+    @Override
+    public long capacityBytes() throws IOException {
+        return disk().capacityBytes();
+    }
+
     private final class OpenFile implements DiskFile {
         private final DiskFile file;
 

@@ -19,7 +19,6 @@ import java.util.Map;
  * @param keyed whether they are of idempotency keys, or else of attempts
  */
 public record ReceiptTable(String shard, boolean keyed) {
-    private static final int LEAF_ROWS = 16;
 
     static ReceiptTable of(String shard, Identity identity) {
         return new ReceiptTable(shard, identity instanceof Identity.Key);
@@ -37,21 +36,9 @@ public record ReceiptTable(String shard, boolean keyed) {
     public static Map<String, Long> keyBytesOf(Snapshot state) {
         Map<String, Long> bytes = new HashMap<>();
         for (String shard : StateKeys.firstNames(state, spaceOf(true))) {
-            bytes.put(shard, bytesUnder(state, new ReceiptTable(shard, true).prefix()));
+            bytes.put(shard, StateKeys.bytesUnder(state, new ReceiptTable(shard, true).prefix()));
         }
         return bytes;
-    }
-
-    /** The rows at each end are counted, since an estimate would include a share of their neighbours, which may be huge. */
-    private static long bytesUnder(Snapshot state, byte[] prefix) {
-        byte[] end = StateKeys.after(prefix);
-        List<Entry> first = state.scan(prefix, end, LEAF_ROWS, Long.MAX_VALUE, false);
-        byte[] middle = Range.of(first.getLast().key()).to();
-        List<Entry> last = state.scan(middle, end, LEAF_ROWS, Long.MAX_VALUE, true);
-        long between = last.size() < LEAF_ROWS
-                ? 0
-                : state.estimateBytes(middle, last.getLast().key());
-        return Range.bytesOf(first) + between + Range.bytesOf(last);
     }
 
     /** What the keys of its rows start with. */
@@ -62,6 +49,21 @@ public record ReceiptTable(String shard, boolean keyed) {
     /** Its first rows from a height on, and about {@code maxBytes} of them. */
     public List<Entry> from(Rows state, long height, int limit, long maxBytes) {
         return state.scan(start(height).toBytes(), StateKeys.after(prefix()), limit, maxBytes, false);
+    }
+
+    /** Reads its oldest batches, as long as their times lie before this one, and counts them. */
+    public int countBefore(Rows state, long time, int most) {
+        byte[] end = StateKeys.after(prefix());
+        List<Entry> row = from(state, 0, 1, 0);
+        int count = 0;
+        for (;
+                count < most
+                        && !row.isEmpty()
+                        && ReceiptBatch.timeOf(row.getFirst().value()) < time;
+                count++) {
+            row = state.scan(Range.of(row.getFirst().key()).to(), end, 1, 0, false);
+        }
+        return count;
     }
 
     List<Entry> at(Rows state, long height) {

@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -111,8 +112,16 @@ public final class Transaction implements WritableRows {
 
     /** By how many bytes the service's tables would grow. It looks up every row that was written. */
     public long growth() {
+        return growth(_ -> true);
+    }
+
+    /** The same for some of the rows. */
+    public long growth(Predicate<byte[]> chosen) {
         long growth = 0;
         for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
+            if (!chosen.test(write.getKey())) {
+                continue;
+            }
             byte[] old = state.get(write.getKey());
             growth += write.getValue() == DELETED ? 0 : write.getKey().length + HeapBytes.of(write.getValue().length);
             growth -= old == null ? 0 : write.getKey().length + HeapBytes.of(old.length);

@@ -28,7 +28,6 @@ import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
-import dev.stillframe.core.updates.lead.StateQuota;
 import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.submit.Command;
 import java.util.List;
@@ -119,7 +118,7 @@ public final class DeployJob implements Job {
             byte[] installed = jar;
             broughtJar = Jars.find(cut.run().state(), release) == null;
             try {
-                StateQuota.checkJar(leading, cut, release, installed);
+                leading.quota().checkJar(cut, release, installed);
             } catch (Refusal e) {
                 cut.refuse(ticket, e.failure());
                 return true;

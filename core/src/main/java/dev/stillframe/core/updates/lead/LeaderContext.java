@@ -4,6 +4,7 @@ import dev.stillframe.core.across.message.Acknowledgements;
 import dev.stillframe.core.across.message.Courier;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.work.PageLoads;
 import dev.stillframe.core.group.work.Quarantine;
 import dev.stillframe.core.reads.read.Inquiries;
 import dev.stillframe.core.runtime.frame.Frames;
@@ -32,6 +33,9 @@ public record LeaderContext(
         RecentWrites recentWrites,
 
         Backlog backlog,
+        StateQuota quota,
+        ColdRows coldRows,
+        PageLoads loads,
         RepairPace repairs,
         Fences fences,
         Rerouting rerouting,

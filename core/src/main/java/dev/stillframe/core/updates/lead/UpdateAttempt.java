@@ -50,6 +50,7 @@ public final class UpdateAttempt {
 
     private final Claims claims = new Claims();
     private final Yielding yielding;
+    private final ColdRows.Wait rows;
 
     /** Null until it first calls a read. */
     private @Nullable Try current;
@@ -73,6 +74,12 @@ public final class UpdateAttempt {
         this.after = after;
         this.deadlineAt = deadlineAt;
         this.yielding = new Yielding(node, deadlineAt);
+        this.rows = leading.coldRows().new Wait();
+    }
+
+    /** Whether rows that it needs are being read from the disk. */
+    public boolean awaitsRows() {
+        return rows.isLoading();
     }
 
     public boolean hasConflicted() {
@@ -144,7 +151,7 @@ public final class UpdateAttempt {
             earlier = current.rounds.path();
             begin(cut, cut.stamp());
         }
-        Ready ready = current == null || isRunnable(current, cut) ? run(cut, maker) : null;
+        Ready ready = !awaitsRows() && (current == null || isRunnable(current, cut)) ? run(cut, maker) : null;
         waiting = ready == null;
         if (claims.areLaid() && current != null) {
             leading.claimants().add(this);
@@ -217,15 +224,19 @@ public final class UpdateAttempt {
         return this;
     }
 
-    private Ran execute(BlockBuilder cut, Task.Maker maker, long time) throws Refusal {
+    /** Null if it must wait for rows. */
+    private @Nullable Ran execute(BlockBuilder cut, Task.Maker maker, long time) throws Refusal {
         var answers = new AnsweredRun(current);
-        Ran ran = cut.guarded(maker.subject(), () -> {
-            Task task = maker.make(cut.run().catalog(), node.limits());
-            return new Ran(task, cut.run().execute(task, time, answers, node.limits()), answers.used, answers.missing);
+        var task = new Task[1];
+        Execution execution = rows.run(cut, maker.subject(), view -> {
+            task[0] = maker.make(cut.run().catalog(), node.limits());
+            return cut.run().execute(view, task[0], time, answers, node.limits());
         });
-        cut.count(ran.execution());
-        used = ran.used();
-        return ran;
+        if (execution == null) {
+            return null;
+        }
+        used = answers.used;
+        return new Ran(task[0], execution, used, answers.missing);
     }
 
     private @Nullable Ready run(BlockBuilder cut, Task.Maker maker) throws Refusal {
@@ -238,6 +249,9 @@ public final class UpdateAttempt {
         long time = Math.max(
                 earliestMicros, current == null || overtaken ? cut.timeAt(cut.stamp()) : current.rounds.timeMicros());
         Ran ran = execute(cut, maker, time);
+        if (ran == null) {
+            return null;
+        }
         Task task = ran.task();
         Execution execution = ran.execution();
         if (execution.result() instanceof Failure failure && !failure.wasThrown()) {

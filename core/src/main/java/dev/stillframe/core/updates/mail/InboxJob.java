@@ -30,11 +30,12 @@ import dev.stillframe.core.updates.block.Inputs;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.Task;
 import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.ColdRows;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.lead.Rounds;
-import dev.stillframe.core.updates.lead.StateQuota;
 import dev.stillframe.core.updates.lead.UpdateAttempt;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** The messages that have arrived on one channel. It handles them in order, so one that waits holds up only its own. */
 final class InboxJob implements Job {
     private static final long RETRY_MICROS = 100_000;
-
-    /** Each message waits this long before it overfills a queue, which bounds how fast that queue can grow. */
-    private static final long STUCK_MICROS = 200_000;
+    private static final int MOST_SCOUTED = 256;
 
     /** After giving up its next message, an inbox stands back this long for each inbox, so that all get a turn. */
     private static final long TURN_MICROS = 200_000;
@@ -53,6 +52,7 @@ final class InboxJob implements Job {
     private final Node node;
     private final Channel channel;
     private final Inbox queued;
+    private final List<ColdRows.Wait> scouts = new ArrayList<>(0);
 
     /** The first message that the sender keeps, as far as is known. Nothing before it will come. */
     private MessageName first = MessageName.NONE;
@@ -63,7 +63,7 @@ final class InboxJob implements Job {
     private long lastSent;
     private long droppedUpTo;
 
-    /** This message makes room, and those before it stand in its way, so all may use the reserve. */
+    /** This message makes room, and those before it stand in its way, so all may pass the limit a little. */
     private long makesRoom;
 
     /** Messages up to this one fail rather than wait, at an operator's word. */
@@ -241,6 +241,7 @@ final class InboxJob implements Job {
                 return true;
             }
             if (cut.isFull() || node.now() < retryAt || !handle(cut, message)) {
+                scoutBehind(cut, next);
                 return false;
             }
             LostHistory.note(cut.writes(), received.last(), message, cut.stamp());
@@ -257,6 +258,21 @@ final class InboxJob implements Job {
             cut.whenDiscarded(() -> takeBack(handled));
         }
         return cause == null && next > Math.max(makesRoom, skippedUpTo);
+    }
+
+    /** Messages run in order, so without this each that needs the disk would take a block of its own. */
+    private void scoutBehind(BlockBuilder cut, long next) {
+        if (trial == null || !trial.awaitsRows() || scouts.stream().anyMatch(ColdRows.Wait::isLoading)) {
+            return;
+        }
+        scouts.clear();
+        for (Message later;
+                scouts.size() < MOST_SCOUTED
+                        && !cut.isFull()
+                        && (later = queued.get(next + 1 + scouts.size())) != null; ) {
+            scouts.add(leading.coldRows().new Wait());
+            scouts.getLast().scout(cut, taskOf(leading, later), node.limits());
+        }
     }
 
     /** Lets go of a message that must wait, which its sender repeats. Why it waits, and the search behind it, stay. */
@@ -373,16 +389,14 @@ final class InboxJob implements Job {
     private boolean admit(BlockBuilder cut, Message message, UpdateAttempt.Ready ready) throws Refusal {
         boolean inTheWay = message.sequence() < makesRoom;
         try {
-            StateQuota.checkHandler(leading, cut, ready, message, message.sequence() <= makesRoom);
+            leading.quota().checkHandler(cut, ready, message, message.sequence() <= makesRoom);
         } catch (Refusal e) {
             if (search == null && !inTheWay) {
-                search = new ShrinkSearch(leading, message.letter().method());
+                search = new ShrinkSearch(leading);
             }
             throw e;
         }
-        boolean stuck = stuckSince != 0 && node.now() - stuckSince >= STUCK_MICROS;
-        StateQuota.checkQueues(
-                leading, cut, ready, stuck ? StateQuota.Sender.STUCK_HANDLER : StateQuota.Sender.HANDLER);
+
         return commit(cut, new Item.Delivery(message, ready.inputs()), ready.execution());
     }
 
@@ -458,7 +472,7 @@ final class InboxJob implements Job {
                 message.letter().callback() == null ? delivery.inputs().failure() : null;
         if (failure != null) {
             boolean skipped = message.sequence() <= skippedUpTo;
-            long roomBytes = skipped && StateQuota.admitsSkipped(leading, cut)
+            long roomBytes = skipped && leading.quota().admitsSkipped(cut)
                     ? Long.MAX_VALUE
                     : node.settings().heapShareBytes(Limit.FAILED_MESSAGE_HEAP_PERCENT);
             var letters = new ErasedLetters(cut.run().state(), cut.run().catalog());

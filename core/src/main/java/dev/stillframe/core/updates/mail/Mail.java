@@ -29,7 +29,6 @@ import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.lead.RequestJob;
-import dev.stillframe.core.updates.lead.StateQuota;
 import dev.stillframe.core.updates.lead.StepJob;
 import dev.stillframe.core.updates.lead.Ticket;
 import java.util.ArrayList;
@@ -63,6 +62,7 @@ public final class Mail {
     private final TimerJob timerJob;
     private final Expirer expirer;
     private boolean firing;
+    private boolean seekingTimer;
     private boolean timersAreDue;
     private boolean pruning;
     private long firedTick;
@@ -143,9 +143,9 @@ public final class Mail {
     }
 
     private Answer skip(BlockBuilder cut, String queue) throws Refusal {
-        if (!StateQuota.admitsSkipped(leading, cut)) {
+        if (!leading.quota().admitsSkipped(cut)) {
             throw Overload.DISK.refusal(
-                    Topology.groupName(node.group()) + " has no memory left to keep the messages that would fail: "
+                    Topology.groupName(node.group()) + " has no room left to keep the messages that would fail: "
                             + "first drop failed messages, or delete rows");
         }
         return TriageJob.counted(inboxes.values().stream()
@@ -166,7 +166,7 @@ public final class Mail {
     public void turn() {
         if (timersCheckedHeight != ledger.tip().height()) {
             timersCheckedHeight = ledger.tip().height();
-            timerDueMicros = TimerJob.firstDueMicros(ledger.tip().state());
+            findFirstTimer();
             seekStranded();
         }
         // The clocks are read again for one time, so it asks about whichever comes first.
@@ -174,6 +174,23 @@ public final class Mail {
         timersAreDue = node.time().hasCome(firstMicros) && firstMicros == timerDueMicros;
         if (timersAreDue && !firing) {
             fire();
+        }
+    }
+
+    private void findFirstTimer() {
+        if (!seekingTimer) {
+            seekingTimer = true;
+            leading.loads()
+                    .attempt(
+                            () -> {
+                                timerDueMicros =
+                                        TimerJob.firstDueMicros(ledger.tip().state());
+                                seekingTimer = false;
+                            },
+                            () -> {
+                                seekingTimer = false;
+                                findFirstTimer();
+                            });
         }
     }
 

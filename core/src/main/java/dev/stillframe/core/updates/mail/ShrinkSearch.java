@@ -5,7 +5,6 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.Transaction;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.LeaderContext;
-import dev.stillframe.core.updates.lead.StateQuota;
 import dev.stillframe.core.updates.lead.UpdateAttempt;
 import org.jspecify.annotations.Nullable;
 
@@ -20,15 +19,12 @@ final class ShrinkSearch {
     private static final long REPEAT_MICROS = 10_000_000;
 
     private final LeaderContext leading;
-    /** The handler of the message that has no room. */
-    private final String refused;
 
     private long searchedUpTo;
     private long searchedAt;
     private @Nullable UpdateAttempt trial;
 
-    ShrinkSearch(LeaderContext leading, String refused) {
-        this.refused = refused;
+    ShrinkSearch(LeaderContext leading) {
         this.leading = leading;
     }
 
@@ -56,7 +52,7 @@ final class ShrinkSearch {
                 if (ready == null) {
                     break;
                 }
-                if (makesRoom(cut, ready, message)) {
+                if (makesRoom(ready)) {
                     return message.sequence();
                 }
             } catch (Refusal _) {
@@ -69,15 +65,11 @@ final class ShrinkSearch {
         return 0;
     }
 
-    /** One that only sends may be passing a delete on, unless it is only more of what swells a queue. */
-    private boolean makesRoom(BlockBuilder cut, UpdateAttempt.Ready ready, Message message) {
+    /** One that only sends may be passing a delete on. */
+    private static boolean makesRoom(UpdateAttempt.Ready ready) {
         Transaction transaction = ready.execution().transaction();
         long growth = transaction.growth();
         return ready.inputs().failure() == null
-                && (growth < 0
-                        || (growth == 0
-                                && !transaction.postings().isEmpty()
-                                && !(message.letter().method().equals(refused)
-                                        && StateQuota.swellsAQueue(cut, ready, message))));
+                && (growth < 0 || (growth == 0 && !transaction.postings().isEmpty()));
     }
 }

@@ -26,7 +26,6 @@ import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.lead.Replies;
 import dev.stillframe.core.updates.lead.Rerouting;
-import dev.stillframe.core.updates.lead.StateQuota;
 import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.lead.UpdateAttempt;
 import dev.stillframe.core.updates.submit.Command;
@@ -245,7 +244,7 @@ final class CallJob implements Job {
             return false;
         }
         trial.requireKept(cut, ticket.forward().after(), ticket.forward().tokenMark());
-        StateQuota.checkCall(leading, cut, ready);
+        leading.quota().checkCall(cut, request.service(), ready);
         if (key != null) {
             cut.keyRoom().checkAfterRun(request.service(), ready);
         }

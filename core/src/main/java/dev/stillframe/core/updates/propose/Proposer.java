@@ -11,6 +11,7 @@ import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.across.rejoin.Rejoiner;
 import dev.stillframe.core.across.reshard.Resharder;
+import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -18,9 +19,11 @@ import dev.stillframe.core.group.catalog.Equipment;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Sweep;
 import dev.stillframe.core.group.consensus.Raft;
+import dev.stillframe.core.group.ledger.DiskRoom;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.work.Guard;
+import dev.stillframe.core.group.work.PageLoads;
 import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.reads.read.Inquiries;
 import dev.stillframe.core.runtime.frame.Ask;
@@ -43,6 +46,7 @@ import dev.stillframe.core.updates.deploy.SweepJob;
 import dev.stillframe.core.updates.lead.Backlog;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.BlockTime;
+import dev.stillframe.core.updates.lead.ColdRows;
 import dev.stillframe.core.updates.lead.Fences;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
@@ -50,6 +54,7 @@ import dev.stillframe.core.updates.lead.RecentWrites;
 import dev.stillframe.core.updates.lead.RepairPace;
 import dev.stillframe.core.updates.lead.Replies;
 import dev.stillframe.core.updates.lead.Rerouting;
+import dev.stillframe.core.updates.lead.StateQuota;
 import dev.stillframe.core.updates.lead.StepJob;
 import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.lead.WorkerHandoff;
@@ -105,6 +110,7 @@ public final class Proposer {
     private final Rejoiner rejoiner;
     private final JobQueue chores = new JobQueue(this::ended);
     private final JobQueue updates = new JobQueue(this::ended);
+    private final ColdChores coldChores;
     private final Admission admission;
     private final Bars bars;
 
@@ -129,6 +135,7 @@ public final class Proposer {
             Submissions submissions,
             ServiceJobs worker,
             ReceiptIndex receipts,
+            DiskRoom room,
             Leaders leaders) {}
 
     /** What a leader tells the rest of its replica. */
@@ -151,7 +158,11 @@ public final class Proposer {
         this.worker = parts.worker();
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
 
+        var loads = new PageLoads(node, Long.MAX_VALUE);
+        this.coldChores = new ColdChores(chores, loads, () -> news = true);
         Rides rides = new Rides(node, horizon);
+        var backlog = new Backlog(node.settings(), node.memory());
+        var repairs = new RepairPace(node, ledger, raft);
         this.leading = new LeaderContext(
                 node,
                 raft.term(),
@@ -164,11 +175,14 @@ public final class Proposer {
                 new LinkedHashSet<>(),
                 seals,
                 frames,
-                new Courier(node, ledger, parts.leaders(), rides),
+                new Courier(node, ledger, parts.leaders(), rides, loads),
                 new Acknowledgements(rides),
                 new RecentWrites(),
-                new Backlog(node.settings(), node.memory()),
-                new RepairPace(node, ledger, raft),
+                backlog,
+                new StateQuota(node, parts.room(), backlog, repairs),
+                new ColdRows(node),
+                loads,
+                repairs,
                 new Fences(parts.catalogs(), node.limits()),
                 new Rerouting(node, parts.catalogs(), parts.submissions()),
                 new Replies(node, parts.leaders(), raft.term()));
@@ -178,7 +192,9 @@ public final class Proposer {
                 new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(UntilStopped.ofMail(leading, job))));
         var steps = new Steps(
                 (after, step, logged) -> leading.admit(() -> add(new StepJob(after, step, logged))),
-                KeyInheritance::bytesForEveryHeir);
+                KeyInheritance::bytesForEveryHeir,
+                loads,
+                parts.room());
         this.mover = new Mover(node, ledger, parts.leaders(), steps, seals, leading.courier()::rearranged);
         this.resharder = new Resharder(node, ledger, parts.catalogs(), parts.leaders(), steps);
         this.commandJobs = new CommandJobs(leading, bars, mail, mover, resharder);
@@ -349,18 +365,16 @@ public final class Proposer {
         BlockBuilder cut = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
         HistoryLoss.notice(cut.writes(), raft.term(), tip.stamp(), node.clock().now());
         cut.want();
-        pipeline.ending().accept(cut);
-        conclude(cut, Map.of());
-        pipeline.advance();
+        Consumer<BlockBuilder> ending = pipeline.ending();
+        endWithoutUpdates(cut, () -> ending.accept(cut), () -> conclude(cut, Map.of()));
     }
 
     /** This one has it too, so that no frame from after a leap of the stamps is read with the skew from before. */
     private void correctTime(Tip tip) {
         BlockBuilder cut = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
-        pipeline.ending().accept(cut);
         lastStamp = Math.max(lastStamp, cut.stamp());
-        pipeline.add(cut, horizon.isCrowded());
-        pipeline.advance();
+        Consumer<BlockBuilder> ending = pipeline.ending();
+        endWithoutUpdates(cut, () -> ending.accept(cut), () -> pipeline.add(cut, horizon.isCrowded()));
         node.timers().wakeIn(0);
     }
 
@@ -372,6 +386,8 @@ public final class Proposer {
         leading.replies().turn(leading.seals(), ownSeal);
         leading.seals().turn();
         leading.acknowledgements().turn(ownSeal);
+        leading.loads().turn();
+        var _ = leading.coldRows().turn(ledger.newestState());
         if (!rejoiner.isApart()) {
             mover.turn();
             resharder.turn();
@@ -394,6 +410,8 @@ public final class Proposer {
         abdicated = true;
         pipeline.abandon();
         leading.backlog().close();
+        leading.coldRows().close();
+        leading.loads().close();
         leading.replies().abdicate();
     }
 
@@ -408,6 +426,8 @@ public final class Proposer {
                         mover.warnings(),
                         resharder.warnings(),
                         mail.warnings(),
+                        Stream.ofNullable(leading.quota().recentRefusal())
+                                .map(reason -> "it has refused updates, since " + reason),
                         SweepJob.warnings(ledger.certified().state()),
                         leading.repairs().warnings())
                 .flatMap(Function.identity());
@@ -420,6 +440,7 @@ public final class Proposer {
         gauge.accept("moving_shards", (long) mover.count());
         gauge.accept("apart", rejoiner.isApart() ? 1L : 0L);
         gauge.accept("stopped", isStopped() ? 1L : 0L);
+        gauge.accept("refuses_for_room", leading.quota().recentRefusal() == null ? 0L : 1L);
         mail.gauges(gauge);
     }
 
@@ -476,20 +497,17 @@ public final class Proposer {
     private void offer(Tip tip, long tick, boolean sealDue) {
         Catalog catalog = leading.catalogs().of(tip.state());
         Catalog loadable = catalog != null ? catalog : leading.catalogs().withoutUnloadable(tip.state());
-        BlockBuilder cut = new BlockBuilder(
-                leading,
-                tip,
-                pipeline.branch(),
-                leading.seals().stampFor(tick),
-                Objects.requireNonNullElse(loadable, Catalog.EMPTY));
         offeredTick = tick;
+        leading.quota().renew(ledger.tip());
         news = false;
-
-        if (catalog != null) {
-            chores.attempt(cut);
-        } else if (loadable != null) {
-            chores.attempt(cut, job -> UntilStopped.unwrapped(job) instanceof DeployJob);
-        }
+        BlockBuilder cut = coldChores.attempt(
+                () -> new BlockBuilder(
+                        leading,
+                        tip,
+                        pipeline.branch(),
+                        leading.seals().stampFor(tick),
+                        Objects.requireNonNullElse(loadable, Catalog.EMPTY)),
+                job -> catalog != null || (loadable != null && UntilStopped.unwrapped(job) instanceof DeployJob));
         leading.courier().drainPrunable(cut.stamp(), prunes::put);
         Map<Channel, Long> due = takePrunes(tip.state());
         Consumer<BlockBuilder> ending = pipeline.ending();
@@ -500,9 +518,7 @@ public final class Proposer {
             }
         };
         if (catalog == null || updates.size() == 0 || cut.isClosed()) {
-            finish.run();
-            conclude(cut, due);
-            pipeline.advance();
+            endWithoutUpdates(cut, finish, () -> conclude(cut, due));
             return;
         }
         leading.fences().renew(tip.state(), cut.stamp());
@@ -516,6 +532,24 @@ public final class Proposer {
                     finish.run();
                 },
                 () -> conclude(cut, due));
+    }
+
+    /** Any block may need pages to end, since it forgets old receipts and enters the tree. */
+    private void endWithoutUpdates(BlockBuilder cut, Runnable ending, Runnable ended) {
+        Runnable then = () -> {
+            ended.run();
+            pipeline.advance();
+        };
+        if (ledger.newestState().hasPagesOnDisk()) {
+            runOnWorker(cut, ending, then);
+            return;
+        }
+        // It waits only if the very first eviction comes at this moment.
+        var _ = DiskWaits.allowed(() -> {
+            ending.run();
+            return cut;
+        });
+        then.run();
     }
 
     /** {@code work} must be able to go on from wherever it stalls. The call to blame is then refused. */

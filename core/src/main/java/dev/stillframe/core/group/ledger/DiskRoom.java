@@ -1,0 +1,117 @@
+package dev.stillframe.core.group.ledger;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.runtime.node.Node;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * How much data a replica may hold. The pages of a state take up to 2.3 times its size. So rows get a third of the disk and queues
+ * a twelfth, and what is left over is always enough to log deletes and to clean after them.
+ *
+ * <p>Only a leader refuses anything, so replicas with other disks still agree. It goes by its own disk, or by that of a majority if
+ * that is smaller: a follower that is short of room says so. The replica's thread owns this, and any may read the limits.
+ */
+public final class DiskRoom {
+    /** For the log, and for what is written between two looks at the disk. */
+    private static final long SPARE_BYTES = 256 << 20;
+
+    private static final int DISK_PER_ROW_BYTE = 3;
+    private static final int ROWS_PER_QUEUE_BYTE = 4;
+    private static final long LEAST_QUEUE_BYTES = 64 << 20;
+    private static final long LOOK_MICROS = 500_000;
+    private static final long FORGET_MICROS = 6 * LOOK_MICROS;
+
+    /** A follower's room for rows. */
+    public record Shortage(long rowBytes) {}
+
+    private record Heard(long rowBytes, long atMicros) {}
+
+    private final Node node;
+    private final boolean bounded;
+    private final Map<Integer, Heard> followers = new HashMap<>();
+    private long ownBytes;
+    private long lookAt;
+    private volatile long groupBytes;
+
+    public DiskRoom(Node node) throws IOException {
+        long capacityBytes = node.host().disk().capacityBytes();
+        this.node = node;
+        this.bounded = capacityBytes < Long.MAX_VALUE;
+        measured(capacityBytes);
+    }
+
+    /** The most for rows, timers, jars and failed messages. */
+    public long rowBytes() {
+        return Math.min(groupBytes, node.limits().get(Limit.DATA_MIB) << 20);
+    }
+
+    /** The most for what goes away by itself: queued messages, and the replies that are kept for retries. */
+    public long queueBytes() {
+        return Math.min(
+                groupBytes / ROWS_PER_QUEUE_BYTE, Math.max(LEAST_QUEUE_BYTES, rowBytes() / ROWS_PER_QUEUE_BYTE));
+    }
+
+    /** Where {@link #rowBytes} comes from. */
+    public String describe() {
+        return rowBytes() < groupBytes
+                ? node.limits().describe(Limit.DATA_MIB)
+                : (groupBytes >> 20) + " MiB, a third of the disk";
+    }
+
+    /** What of a state counts against {@link #queueBytes}, given the size of each space. */
+    public static long queuedIn(ToLongFunction<StateKeys.Space> bytesOf) {
+        return bytesOf.applyAsLong(StateKeys.Space.OUTGOING)
+                + bytesOf.applyAsLong(StateKeys.Space.KEYED_BUNDLES)
+                + bytesOf.applyAsLong(StateKeys.Space.ATTEMPT_BUNDLES);
+    }
+
+    /** What of a state counts against {@link #rowBytes}. */
+    public static long rowsIn(Snapshot state) {
+        return state.bytes() - queuedIn(space -> space.bytesIn(state));
+    }
+
+    /** Whether a state is within a tenth of the limit, or would be with so much more. */
+    public boolean isNearlyFull(Snapshot state, long moreBytes) {
+        return rowsIn(state) + moreBytes > rowBytes() / 10 * 9;
+    }
+
+    public void receive(int from, Shortage shortage) {
+        followers.put(from, new Heard(shortage.rowBytes(), node.now()));
+        combine();
+    }
+
+    /** {@code leader} is a replica's number, or negative. */
+    public void turn(long stateBytes, int leader) {
+        if (node.now() < lookAt) {
+            return;
+        }
+        combine();
+        lookAt = bounded ? Long.MAX_VALUE : node.now() + LOOK_MICROS;
+        if (bounded) {
+            node.host().pageWorker().submit(node.host().disk()::capacityBytes, capacityBytes -> {
+                lookAt = node.now() + LOOK_MICROS;
+                measured(capacityBytes);
+            });
+        }
+    }
+
+    private void measured(long capacityBytes) {
+        ownBytes = Math.max(0, capacityBytes - SPARE_BYTES) / DISK_PER_ROW_BYTE;
+        combine();
+    }
+
+    private void combine() {
+        followers.values().removeIf(heard -> node.now() - heard.atMicros() > FORGET_MICROS);
+        long ofMajority = followers.values().stream()
+                .mapToLong(Heard::rowBytes)
+                .sorted()
+                .skip(node.topology().voting() - (long) node.topology().majority())
+                .findFirst()
+                .orElse(ownBytes);
+        groupBytes = Math.min(ownBytes, ofMajority);
+    }
+}

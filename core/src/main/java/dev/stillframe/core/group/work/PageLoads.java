@@ -1,0 +1,100 @@
+package dev.stillframe.core.group.work;
+
+import dev.stillframe.core.base.cluster.HeapShare;
+import dev.stillframe.core.base.thread.Owner;
+import dev.stillframe.core.group.state.HeldPages;
+import dev.stillframe.core.group.state.PageMiss;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Loads what a leader has missed, so that it can try again. Pages are held from their load until no load has been needed for a
+ * while, or until later ones need the room. So work that misses again and again gets further each time, however small the cache,
+ * and no caller has anything to give back. The replica's thread owns this.
+ */
+public final class PageLoads {
+    private static final long QUIET_MICROS = 500_000;
+
+    /** One job loads at most this part of the room, since several run at once. */
+    private static final int JOB_PART = 16;
+
+    private final Owner owner = Owner.current();
+    private final Node node;
+    private final long roomBytes;
+    private final long mostBytes;
+    private final ArrayDeque<HeldPages> held = new ArrayDeque<>();
+    private long heldBytes;
+    private int running;
+    private long quietAt;
+    private boolean closed;
+
+    /** It loads about {@code mostBytes} of one scan at most. */
+    public PageLoads(Node node, long mostBytes) {
+        this.node = node;
+        this.roomBytes = HeapShare.HELD_PAGES.of(node.settings().heapBytes());
+        this.mostBytes = mostBytes;
+    }
+
+    /** Does something that changes nothing before its last read. If that misses, it loads the pages and then runs {@code again}. */
+    public void attempt(Runnable reading, Runnable again) {
+        try {
+            reading.run();
+        } catch (PageMiss miss) {
+            load(List.of(miss), again);
+        }
+    }
+
+    /** Calls back once all are loaded, unless the term has ended. */
+    public void load(List<PageMiss> misses, Runnable then) {
+        owner.check();
+        node.counters().add(Counter.ROWS_AWAITED, misses.size());
+        running++;
+        ReadAhead.inParts(node.host(), misses, this::loadAll, pages -> pages.forEach(this::hold), () -> {
+            running--;
+            if (!closed) {
+                then.run();
+                node.timers().wakeIn(0);
+            }
+        });
+    }
+
+    public void turn() {
+        if (!held.isEmpty() && running == 0 && node.timers().isDue(quietAt)) {
+            releaseDownTo(0, -1);
+        }
+    }
+
+    public void close() {
+        closed = true;
+        releaseDownTo(0, -1);
+    }
+
+    /** Whatever is beyond its part of the room is left for the next try. */
+    private List<HeldPages> loadAll(List<PageMiss> misses) {
+        List<HeldPages> pages = new ArrayList<>();
+        for (long bytes = 0;
+                pages.size() < misses.size() && bytes < roomBytes / JOB_PART;
+                bytes += pages.getLast().bytes()) {
+            pages.add(misses.get(pages.size()).load(mostBytes));
+        }
+        return pages;
+    }
+
+    private void hold(HeldPages pages) {
+        node.timers().refresh();
+        held.add(pages);
+        heldBytes += pages.bytes();
+        quietAt = node.now() + QUIET_MICROS;
+        releaseDownTo(closed ? 0 : 1, closed ? -1 : roomBytes);
+    }
+
+    private void releaseDownTo(int fewest, long bytes) {
+        while (held.size() > fewest && heldBytes > bytes) {
+            heldBytes -= held.element().bytes();
+            held.remove().release();
+        }
+    }
+}
