@@ -1,6 +1,7 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -354,6 +355,7 @@ final class Applier {
             reloadDue |= emptied && !diverged;
         }
         keepStateForPeers();
+        boundLog();
         if (reloadDue) {
             reload();
         } else if (!installing && (diverged || neededHeight > ledger.certified().height())) {
@@ -383,6 +385,13 @@ final class Applier {
                 reloadDue = true;
             }
         }
+    }
+
+    /** The log is in memory, and nothing shortens it while the state is being repaired or its disk is behind. Either may take minutes. */
+    private void boundLog() {
+        Settings settings = node.settings();
+        raft.ignoreEntries(raft.logBytes() > settings.checkpointDistanceBytes() + settings.repairBytes()
+                && (diverged || checkpoints.cache().isSaveFarBehind()));
     }
 
     /** Until a checkpoint is saved, it keeps what has been overwritten since, and the log cannot drop what it covers. */

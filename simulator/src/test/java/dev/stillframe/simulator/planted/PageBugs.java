@@ -11,6 +11,22 @@ final class PageBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Pages: a damaged replica keeps its entries from the others",
+                            "group/consensus/RaftMember.java",
+                            "abstaining ? self < voting() :",
+                            "!abstaining &&"),
+                    "DamagedPagesTest",
+                    "oneWithTheLongestLogPassesThatOnFirst"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Pages: the log grows without bound during a repair",
+                            "group/consensus/Raft.java",
+                            "member.full = on;",
+                            ""),
+                    "DamagedPagesTest",
+                    "itsLogDoesNotFillTheHeapDuringASlowRepair"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Pages: a checkpoint names pages that were not synced",
                             "group/state/PageFiles.java",
                             "open.file.sync();",

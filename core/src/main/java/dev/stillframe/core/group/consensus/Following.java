@@ -100,6 +100,9 @@ final class Following implements Role {
 
     void receive(Append append) {
         heardMicros = member.nowMicros();
+        if (member.full) {
+            return;
+        }
         round = Math.max(round, append.round());
         Slice slice = append.slice();
         if (entries.holds(slice.previousIndex(), slice.previousTerm())) {

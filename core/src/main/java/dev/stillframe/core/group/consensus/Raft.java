@@ -247,12 +247,17 @@ public final class Raft {
         member.busy = busy;
     }
 
+    /** While on, it takes no entries. To its leader that is as if they were lost on the way. */
+    public void ignoreEntries(boolean on) {
+        member.full = on;
+    }
+
     /** For a while, declines to be handed the lead, unless no other replica can take it. */
     public void decline() {
         member.becomeReluctant(isLeader() ? Timing.LEADERS_RELUCTANCE_MICROS : Timing.RELUCTANCE_MICROS);
     }
 
-    /** While on, it gives up the lead and does not campaign, but still votes and acknowledges. */
+    /** While on, it gives up the lead and campaigns only to pass on entries that others lack, but still votes and acknowledges. */
     public void abstain(boolean on) {
         member.abstain(on);
     }

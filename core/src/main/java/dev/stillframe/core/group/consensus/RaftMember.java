@@ -38,6 +38,10 @@ final class RaftMember {
     boolean hasHadLeader;
 
     private boolean abstaining;
+
+    /** Whether it ignores its leader's entries, for want of memory. */
+    boolean full;
+
     private long nonce;
     private boolean joined;
 
@@ -76,9 +80,9 @@ final class RaftMember {
         return replicas() > voting() ? voting() : NOBODY;
     }
 
-    /** Whether it may lead without a vote, for as long as it takes to pass on entries that only it holds. */
+    /** Whether it may lead without a vote, or while it abstains, for as long as it takes to pass on entries that only it holds. */
     boolean mayStandIn() {
-        return !abstaining && self == witness();
+        return abstaining ? self < voting() : self == witness();
     }
 
     long epoch() {
