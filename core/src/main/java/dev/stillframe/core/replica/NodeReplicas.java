@@ -299,7 +299,7 @@ public final class NodeReplicas {
             }
             bySeat[life.seat()] = null;
             if (!holds(life.seat())) {
-                nodeHost.release(life.seat());
+                logs.forget(nodeHost.hostOf(life.seat()).disk(), () -> nodeHost.release(life.seat()));
             }
         }
         List<Integer> wanted = settings.topology().heldBy(settings.self());
