@@ -32,3 +32,8 @@ group that is as full.
 ## Cost
 
 A handler that sends large messages waits from 6% past its group's limit, in the place of 10%.
+
+## How it ended
+
+The reserves that this entry describes are gone. Queues [lie on disk, in a room of their own](rows-on-disk.md#room), and no handler waits for one.
+`SwellingQueuesTest` and `DiskRoomTest` hold that rule.

@@ -23,3 +23,8 @@ Outcomes could overtake requests, or have a queue of their own. A callback would
 ## Scripts
 
 `own-outcomes-fill-their-group` is an expected failure.
+
+## How it ended
+
+The reserves that this entry describes are gone. Queues [lie on disk, in a room of their own](rows-on-disk.md#room), and no handler waits for one.
+`SwellingQueuesTest` and `DiskRoomTest` hold that rule.

@@ -27,3 +27,8 @@ The rest was ruled out by argument:
 ## Scripts
 
 `two-handlers-fill-the-reserve` is an expected failure.
+
+## How it ended
+
+The reserves that this entry describes are gone. Queues [lie on disk, in a room of their own](rows-on-disk.md#room), and no handler waits for one.
+`SwellingQueuesTest` and `DiskRoomTest` hold that rule.

@@ -138,4 +138,10 @@ final class SimulatedHost implements Host {
         Program wrong = wrongJar == null ? right : Programs.load(wrongJar, spread);
         return wrong.name().equals(right.name()) ? wrong : right;
     }
+
+    @Override
+    public Program loadWithin(byte[] jar, int spread, long roomBytes) throws InvalidApplication {
+        Program shared = load(jar, spread);
+        return shared.bytes() <= roomBytes ? shared : Program.loadWithin(jar, spread, roomBytes);
+    }
 }

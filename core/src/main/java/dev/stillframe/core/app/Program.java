@@ -47,6 +47,16 @@ public final class Program {
         return ProgramLoader.load(jar, spread, 1);
     }
 
+    /** Whether so much heap is enough for the initializers of any jar that {@link #load} accepts. */
+    public static boolean anyFits(long roomBytes) {
+        return roomBytes >= ProgramLoader.INITIALIZER_BYTES;
+    }
+
+    /** {@link #load}, whose initializers are over budget once they have allocated so much. */
+    public static Program loadWithin(byte[] jar, int spread, long roomBytes) throws InvalidApplication {
+        return ProgramLoader.load(jar, spread, 1, Math.min(roomBytes, ProgramLoader.INITIALIZER_BYTES));
+    }
+
     /** {@link #load}, for a jar that a cluster has accepted, perhaps when its initializers were counted as cheaper. */
     public static Program loadAccepted(byte[] jar, int spread) throws InvalidApplication {
         return ProgramLoader.load(jar, spread, ProgramLoader.ACCEPTED_LEEWAY);

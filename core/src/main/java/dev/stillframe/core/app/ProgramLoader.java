@@ -32,7 +32,7 @@ import java.util.TreeMap;
 final class ProgramLoader {
     // Fixed, not limits of the cluster: a jar that one node accepts, every node and every verifier must load.
     private static final long INITIALIZER_STEPS = 50_000_000;
-    private static final long INITIALIZER_BYTES = 64 << 20;
+    static final long INITIALIZER_BYTES = 64 << 20;
 
     /** No bound in effect: an accepted jar's initializers are known to end, whatever their work has come to cost since. */
     static final int ACCEPTED_LEEWAY = 1 << 20;
@@ -52,6 +52,10 @@ final class ProgramLoader {
     }
 
     static Program load(byte[] jar, int spread, int leeway) throws InvalidApplication {
+        return load(jar, spread, leeway, leeway * INITIALIZER_BYTES);
+    }
+
+    static Program load(byte[] jar, int spread, int leeway, long mostBytes) throws InvalidApplication {
         var problems = new Problems();
         if (spread < 1) {
             problems.add("the spread", "must be at least 1");
@@ -59,7 +63,7 @@ final class ProgramLoader {
         Sandbox sandbox = Sandbox.open(jar, problems);
         try {
             if (sandbox != null) {
-                return new ProgramLoader(sandbox, problems).load(spread, leeway);
+                return new ProgramLoader(sandbox, problems).load(spread, leeway, mostBytes);
             }
         } catch (RuntimeException | LinkageError | AnnotationFormatError e) {
             // Reflection finds a missing class or a malformed attribute only when it gets there.
@@ -68,7 +72,7 @@ final class ProgramLoader {
         throw new InvalidApplication(problems.list());
     }
 
-    private Program load(int spread, int leeway) throws InvalidApplication {
+    private Program load(int spread, int leeway, long mostBytes) throws InvalidApplication {
         Application application = sandbox.application().getAnnotation(Application.class);
         Declaration.checkName(sandbox.application().getName(), application.name(), problems);
         List<Declaration> declared = Declaration.of(application, spread, problems);
@@ -82,7 +86,7 @@ final class ProgramLoader {
             service.methods()
                     .forEach(method -> entries.put(method, sandbox.entry(method.method(), method.keyComponent())));
         }
-        var left = new Balance(leeway * INITIALIZER_STEPS, leeway * INITIALIZER_BYTES);
+        var left = new Balance(leeway * INITIALIZER_STEPS, mostBytes);
         // A jar has the same constants for its whole life, under every release and in every verifier.
         left.olderRules = true;
         boolean changed = Version1.matters(() -> sandbox.initialize(left, problems));
@@ -91,11 +95,7 @@ final class ProgramLoader {
         }
 
         var program = new Program(
-                application.name(),
-                sandbox,
-                sandbox.codeBytes() + leeway * INITIALIZER_BYTES - left.bytes,
-                outline,
-                changed);
+                application.name(), sandbox, sandbox.codeBytes() + mostBytes - left.bytes, outline, changed);
         var services = new LinkedHashMap<Class<?>, ServiceType>();
         int slot = 0;
         for (Declaration declaration : declared) {

@@ -78,6 +78,11 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing {
     }
 
     @Override
+    public Program loadWithin(byte[] jar, int spread, long roomBytes) throws InvalidApplication {
+        return Program.anyFits(roomBytes) ? load(jar, spread) : host.loadWithin(jar, spread, roomBytes);
+    }
+
+    @Override
     public long monotonicMicros() {
         return node.host.monotonicMicros();
     }

@@ -3,6 +3,7 @@ package dev.stillframe.server.http;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.base.wire.Pieces;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -97,9 +98,13 @@ final class Exchange {
 
     /** Stands in for its own reply. Only a request that has changed nothing can be refused with this code. */
     Reply failure(Code code, String reason) {
+        return failure(new Failure(code, reason));
+    }
+
+    Reply failure(Failure failure) {
         return begun && posts && !Objects.requireNonNull(route).reads()
-                ? Reply.failure(Code.OUTCOME_UNKNOWN, reason + ", and the call may have taken effect")
-                : Reply.failure(code, reason);
+                ? Reply.failure(Code.OUTCOME_UNKNOWN, failure.message() + ", and the call may have taken effect")
+                : Reply.of(failure);
     }
 
     /** The first reply stands. */

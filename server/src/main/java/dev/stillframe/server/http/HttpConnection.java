@@ -3,6 +3,7 @@ package dev.stillframe.server.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.server.net.HalfClose;
 import dev.stillframe.server.net.Transport;
 import io.netty.buffer.ByteBuf;
@@ -32,7 +33,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
     private static final Reply NO_ROOM =
-            Reply.failure(Code.OVERLOADED, "this node has no room for more request bodies");
+            Reply.of(Overload.HTTP_BUFFERS.failure("this node has no room for more request bodies"));
     private static final String NO_ROOM_FOR_REPLY = "this node has no room for so large a reply";
     private static final int MAX_PIPELINED = 1_024;
     private static final int MAX_STALL_S = 30;
@@ -220,7 +221,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 if (exchange.reply() == null) {
                     // To shed this one would close the connection, with no word to any of its requests.
                     boolean fits = server.budget().hasRoomFor(reply);
-                    exchange.finish(fits ? reply : exchange.failure(Code.OVERLOADED, NO_ROOM_FOR_REPLY));
+                    exchange.finish(fits ? reply : exchange.failure(Overload.HTTP_BUFFERS.failure(NO_ROOM_FOR_REPLY)));
                     changed(exchange, before);
                 }
             });

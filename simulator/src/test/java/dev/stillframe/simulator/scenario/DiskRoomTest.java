@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** A group's room is a part of its disks. Rows and queues each have their own, and a table may declare less. */
 class DiskRoomTest {
     /** It has 8 MiB for rows, and 2 MiB for queues and kept replies. */
-    private static final long SMALL_DISK_BYTES = (256 + 24) << 20;
+    private static final long SMALL_DISK_BYTES = 48 << 20;
 
     private static final byte[] JAR = TestJars.compile("""
             @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}

@@ -144,6 +144,11 @@ public final class Memory {
         codeBytes = bytes;
     }
 
+    /** What the constants of a new application may take, beside the state and the code that is loaded. */
+    public long roomForCode() {
+        return Math.max(LEAST_LARGE_BYTES, heapBytes - stateBytes - codeBytes - heldBytes);
+    }
+
     /** Records all that a holder has now. */
     public void holds(Holder holder, long bytes) {
         owner.check();

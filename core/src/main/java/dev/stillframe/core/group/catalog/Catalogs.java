@@ -263,6 +263,12 @@ public final class Catalogs {
         return Deployment.of(newest.get(deploymentKey)).releases();
     }
 
+    /** Unloads the releases that do not run, and returns the heap that a new one may take. */
+    public long makeRoom() {
+        unloadSpare(0);
+        return node.memory().roomForCode();
+    }
+
     private void unloadSpare(int fewest) {
         loaded.trim(Stream.concat(running().stream(), awaited.stream()).toList(), fewest);
         catalogs.values()

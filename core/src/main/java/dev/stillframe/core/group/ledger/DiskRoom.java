@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
  * that is smaller: a follower that is short of room says so. The replica's thread owns this, and any may read the limits.
  */
 public final class DiskRoom {
-    /** For the log, and for what is written between two looks at the disk. */
+    /** For the log, and for what is written between two looks at the disk. A tiny disk gives half of itself. */
     private static final long SPARE_BYTES = 256 << 20;
 
     private static final int DISK_PER_ROW_BYTE = 3;
@@ -100,7 +100,7 @@ public final class DiskRoom {
     }
 
     private void measured(long capacityBytes) {
-        ownBytes = Math.max(0, capacityBytes - SPARE_BYTES) / DISK_PER_ROW_BYTE;
+        ownBytes = Math.max(capacityBytes / 2, capacityBytes - SPARE_BYTES) / DISK_PER_ROW_BYTE;
         combine();
     }
 

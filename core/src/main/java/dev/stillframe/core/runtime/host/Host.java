@@ -80,4 +80,9 @@ public interface Host {
     default Program load(byte[] jar, int spread) throws InvalidApplication {
         return Program.load(jar, spread);
     }
+
+    /** The same for a new jar, whose initializers may allocate only so much. */
+    default Program loadWithin(byte[] jar, int spread, long roomBytes) throws InvalidApplication {
+        return Program.anyFits(roomBytes) ? load(jar, spread) : Program.loadWithin(jar, spread, roomBytes);
+    }
 }

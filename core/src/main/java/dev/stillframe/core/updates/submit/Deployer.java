@@ -49,7 +49,7 @@ public final class Deployer {
         this.tokens = tokens;
     }
 
-    private record Checked(@Nullable Release release, String problem) {}
+    private record Checked(@Nullable Release release, Failure refusal) {}
 
     /** A group's answer in the first round. */
     private record Reserved(ErasureReport erasures, long attempt, boolean runsAny, List<String> knownFields) {}
@@ -81,21 +81,24 @@ public final class Deployer {
             done.accept(noMemoryFor(jar, node.topology().nodeName(node.self())));
             return;
         }
-        node.host().bulkWorker().submit(() -> check(jar, same ? 1 : spread, erased, catalogs, past), checked -> {
-            node.timers().refresh();
-            Release release = checked.release();
-            if (release == null) {
-                done.accept(new Failure(Code.BAD_REQUEST, checked.problem()));
-                return;
-            }
-            if (same && catalogs.spreadOf(release.application()) > 1) {
-                deploy(jar, catalogs.spreadOf(release.application()), erased, catalogs, past, done);
-                return;
-            }
-            var install = new Command.Install(
-                    release, jar, erased.stream().distinct().sorted().toList());
-            inEveryGroup((groups, then) -> install(groups, install, then), ending(done));
-        });
+        long roomBytes = catalogs.makeRoom();
+        node.host()
+                .bulkWorker()
+                .submit(() -> check(jar, same ? 1 : spread, erased, catalogs, past, roomBytes), checked -> {
+                    node.timers().refresh();
+                    Release release = checked.release();
+                    if (release == null) {
+                        done.accept(checked.refusal());
+                        return;
+                    }
+                    if (same && catalogs.spreadOf(release.application()) > 1) {
+                        deploy(jar, catalogs.spreadOf(release.application()), erased, catalogs, past, done);
+                        return;
+                    }
+                    var install = new Command.Install(
+                            release, jar, erased.stream().distinct().sorted().toList());
+                    inEveryGroup((groups, then) -> install(groups, install, then), ending(done));
+                });
     }
 
     /** It starts again if the groups have changed meanwhile. A refusal then no longer means that nothing was done. */
@@ -269,18 +272,25 @@ public final class Deployer {
         });
     }
 
-    private Checked check(byte[] jar, int spread, List<String> erased, Catalogs catalogs, List<String> past) {
+    private Checked check(
+            byte[] jar, int spread, List<String> erased, Catalogs catalogs, List<String> past, long roomBytes) {
         String hash = Release.versionOf(jar);
         try {
             Program program = past.contains(hash)
                     ? catalogs.loadAccepted(jar, spread)
-                    : node.host().load(jar, spread);
+                    : node.host().loadWithin(jar, spread, roomBytes);
             String problem = program.undeclaredTables().isEmpty()
                     ? ErasedNames.problemsWith(erased, program)
                     : program.name() + " cannot be deployed: " + program.whyUndeclared();
-            return new Checked(problem.isEmpty() ? new Release(program.name(), hash, spread) : null, problem);
+            return new Checked(
+                    problem.isEmpty() ? new Release(program.name(), hash, spread) : null,
+                    new Failure(Code.BAD_REQUEST, problem));
         } catch (InvalidApplication e) {
-            return new Checked(null, String.valueOf(e.getMessage()));
+            String advice = e.isOverBudget() && !Program.anyFits(roomBytes)
+                    ? "\nBeside its rows and the running code, this node has " + (roomBytes >> 20)
+                            + " MiB for a jar's constants. Keep large data in a Table, or give the nodes a larger heap"
+                    : "";
+            return new Checked(null, new Failure(Code.BAD_REQUEST, e.getMessage() + advice));
         }
     }
 

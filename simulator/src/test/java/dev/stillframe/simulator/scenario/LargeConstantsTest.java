@@ -1,0 +1,33 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.runtime.call.Failure;
+import org.junit.jupiter.api.Test;
+
+/** A deployment takes no more heap than its node has left. */
+class LargeConstantsTest {
+    @Test
+    void aJarWhoseConstantsDoNotFitBesideTheRunningOnesIsRefused() {
+        Stage stage = new Stage(jarWith(1_500), 1, Limits.DEFAULTS, 48 << 20, 1);
+        assertThat(stage.cluster.tryDeploy(0, jarWith(1_501), 1))
+                .isInstanceOfSatisfying(
+                        Failure.class, refusal -> assertThat(refusal.message()).contains("for a jar's constants"));
+        stage.cluster.deploy(jarWith(10), 1);
+        stage.awaitOutcome(0, "shop.count", "{}", "10");
+    }
+
+    private static byte[] jarWith(int texts) {
+        return TestJars.service("""
+                static final List<String> TEXTS = texts();
+                static List<String> texts() {
+                    var all = new ArrayList<String>();
+                    for (int i = 0; i < %d; i++) { all.add("x".repeat(10_000)); }
+                    return List.copyOf(all);
+                }
+                @Exposed public static int count(Read cx) { return TEXTS.size(); }
+                """.formatted(texts));
+    }
+}
