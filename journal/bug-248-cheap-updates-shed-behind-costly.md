@@ -24,5 +24,9 @@ The updates that would be late first go ahead of the others that have not begun,
 
 ## Cost
 
-Under overload, some updates run before others that came earlier, which no promise forbids. As in 0.2.0, a leader that has been 32 blocks behind for
-300 ms refuses whatever arrives, however cheap.
+Under overload, some updates run before others that came earlier, which no promise forbids.
+
+## Since
+
+A leader that had been 32 blocks behind for 300 ms still refused whatever arrived, however cheap. [Sampling](admitting-updates.md) has replaced
+the last chance, and a flood now shuts out only its own method. `AdmissionTest.aFloodOfOneMethodKeepsOutNoOtherAndWhatItLetsInIsPrompt` failed before.

@@ -29,11 +29,7 @@ once it has really waited 2.7 s. A cut that refuses does not open the door. See 
 
 If the pace falls by a third and stays there, as when costly updates wait behind over 650 ms of cheaper ones, the excess is refused after 2.7 to 3 s.
 
-## What remains
+## The second fix
 
-That breaks P11, as does the remainder of [bug 352](bug-352-slow-burst-outlasts-three-seconds.md). The fixer of load (a model) showed both with
-`excess-refused-late`, where refusals took up to 2,815 ms. With `CONTROL=1` it passes, though a burst of equal updates had refusals of up to 811 ms on two
-busy cores, where the manual says about 300.
-
-Nothing but a run tells what an update costs, so a leader can promise an early refusal only if it keeps no update for longer. That was tried in the
-simulator, with a limit of 300 ms in place of 2.7 s. It refused bursts that fit, which is bug 248 again, and three tests of `AdmissionTest` failed.
+That cost broke P11, and `excess-refused-late` showed refusals after up to 2,815 ms. The pace was that of the queue's front, which says nothing of its back.
+The leader now [runs a random sample](admitting-updates.md) before it judges. The script passes, with 0 of 170 refusals after over 1 s, and the slowest after 830 ms.

@@ -22,7 +22,6 @@ The limit of 2.7 s was checked only when the pace was measured, which was every 
 
 `slow-burst-outlasts-three-seconds` passes, also with `CONTROL=1`.
 
-## Cost
+## Since
 
-The limit comes up to 200 ms sooner. A refusal still waits for its block, so updates of over about 250 ms each can take it past 3 s.
-The first 32 in the queue are never judged by the pace, so if each takes over 80 ms, some are refused only at the limit.
+The limit comes up to 200 ms sooner. With [sampling](admitting-updates.md), a refusal no longer waits for a block, and a queue of under 32 updates is judged too.

@@ -28,7 +28,8 @@ and refuses as `overloaded` what has not begun by then.
 
 While a leader is behind, an update that would have begun in those last 200 ms is refused. The default deadline is too long for that to matter.
 
-## What remains
+## The second fix
 
-The 200 ms are fixed. In the simulator, followers that take 8 ms for each block left 4 of 1,500 updates in doubt, and at 20 ms 397. Before the fix they left 99 and 469.
-`costly-overload-leaves-doubt` showed it in one run of two, with 7 of 667. To try: take the margin from the age of the oldest block that is not yet certified.
+The 200 ms were fixed, and a follower's backlog is not. Now [a refusal needs no block](admitting-updates.md), at most three full blocks await their reproduction,
+and the margin is twice the age of the last certified block if that is more. The test has two more cases, with followers that take 20 and 60 ms for each job, and both failed before.
+`costly-overload-leaves-doubt` passes, with no update in doubt.

@@ -167,13 +167,14 @@ class AdmissionTest {
                 .containsOnly("ok", "overloaded");
     }
 
-    /** In the order of arrival, the first second would show nothing of what the second half costs. */
+    /** In the order of arrival, a trial would show nothing of what the later ones cost. */
     @Test
     void costlyUpdatesBehindCheaperOnesOfTheSameMethodAreRefusedAtOnce() {
         Stage stage = new Stage(JAR, 1);
-        List<Stage.Reply> replies = IntStream.range(0, 1_200)
-                .mapToObj(key -> stage.startUpdate(0, "notes.ponder", key < 600 ? 200_000 : 900_000, null))
-                .toList();
+        List<Stage.Reply> replies = new ArrayList<>();
+        IntStream.range(0, 700).forEach(_ -> replies.add(stage.startUpdate(0, "notes.ponder", 100_000, null)));
+        stage.runFor(20);
+        IntStream.range(0, 700).forEach(_ -> replies.add(stage.startUpdate(0, "notes.ponder", 900_000, null)));
 
         assertThat(replies).map(reply -> stage.await(reply).code()).containsOnly("ok", "overloaded");
         assertThat(replies).allMatch(reply -> reply.tookMicros() < (reply.code().equals("ok") ? 3_000_000 : 600_000));

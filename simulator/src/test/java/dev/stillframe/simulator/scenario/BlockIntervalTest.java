@@ -24,7 +24,7 @@ class BlockIntervalTest {
 
         assertThat(blocksWithAnUpdateEvery(7)).isBetween(190L, 210L);
         assertThat(blocksWithAnUpdateEvery(4)).isBetween(95L, 105L);
-        assertThat(blocksWithAnUpdateEvery(2)).isBetween(47L, 53L);
+        assertThat(blocksWithAnUpdateEvery(2)).isBetween(95L, 105L);
         assertThat(blocksWithAnUpdateEvery(7)).isBetween(190L, 210L);
     }
 
@@ -33,6 +33,14 @@ class BlockIntervalTest {
         lag(8_000);
 
         assertThat(blocksWithAnUpdateEvery(7)).isBetween(47L, 53L);
+    }
+
+    @Test
+    void aDenseCrowdGetsTheLongOneIfBlocksOutlastTheShortOne() {
+        lag(3_000);
+
+        assertThat(blocksWithAnUpdateEvery(4)).isBetween(95L, 105L);
+        assertThat(blocksWithAnUpdateEvery(2)).isBetween(47L, 53L);
     }
 
     private void lag(long micros) {

@@ -44,8 +44,8 @@ class HotLeaderTest {
         List<Long> after = heights();
         IntStream.range(0, 4)
                 .forEach(group ->
-                        assertThat(after.get(group) - before.get(group)).isBetween(48L, 53L));
-        assertThat(forwarding).as("batches for 1,000 updates").isLessThanOrEqualTo(4 * 51);
+                        assertThat(after.get(group) - before.get(group)).isBetween(98L, 103L));
+        assertThat(forwarding).as("batches for 1,000 updates").isLessThanOrEqualTo(4 * 102);
         assertThat(outcomes()).containsOnly("null");
         assertThat(total()).isEqualTo(updates.size());
     }

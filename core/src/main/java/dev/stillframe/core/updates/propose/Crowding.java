@@ -9,6 +9,9 @@ import dev.stillframe.core.runtime.node.Node;
  * Tells when a leader's updates are worth fewer and fuller blocks. A block costs every group far more than an update does, so
  * that is whenever many overlap. But clients that wait for each answer before they send again would only be slowed. They give
  * themselves away by arriving more slowly at once, and are then left alone for a while.
+ *
+ * <p>A dense crowd gets half the longest interval while its blocks are certified within that time. Otherwise the machines are busy or
+ * far apart, and the longest one saves much for a small part of the wait.
  */
 final class Crowding {
     private static final long WINDOW_MICROS = 500_000;
@@ -25,6 +28,11 @@ final class Crowding {
 
     private static final int SLOWED_PERCENT = 60;
 
+    /** No interval would help a slower block, so its group must not slow the others. */
+    private static final long HOPELESS_MICROS = 100_000;
+
+    private static final int LEAST_TIMED_BLOCKS = 10;
+
     private final Node node;
     private final Horizon horizon;
     private Crowd asked = Crowd.NONE;
@@ -40,10 +48,33 @@ final class Crowding {
     private int arrivalsBefore;
     private long aloneUntil;
     private long lastSeal;
-    /** How many more of this window's blocks were slow to be sealed than quick. */
-    private int slowSeals;
+    private final Slowness beyondHalf = new Slowness();
+    private final Slowness beyondWhole = new Slowness();
 
-    private long slowUntil;
+    /** Whether blocks have lately taken longer than some time. */
+    private static final class Slowness {
+        private int blocks;
+
+        /** How many more of this window's blocks were slow to be sealed than quick. */
+        private int slowSeals;
+
+        private long slowUntil;
+
+        void count(boolean wasSlow) {
+            blocks++;
+            slowSeals += wasSlow ? 1 : -1;
+        }
+
+        void endWindow(long now) {
+            slowUntil = blocks >= LEAST_TIMED_BLOCKS && slowSeals > 0 ? now + LEFT_ALONE_MICROS : slowUntil;
+            blocks = 0;
+            slowSeals = 0;
+        }
+
+        boolean lasts(long now) {
+            return now < slowUntil;
+        }
+    }
 
     Crowding(Node node, Horizon horizon) {
         this.node = node;
@@ -53,13 +84,14 @@ final class Crowding {
     /** Hears of an update, and whether another is under way in this group, or in any. */
     void arrived(boolean overlapsHere, boolean overlapsAnywhere) {
         if (node.now() >= windowEndsAt) {
+            beyondHalf.endWindow(node.now());
+            beyondWhole.endWindow(node.now());
             decide();
             if (asked != Crowd.NONE) {
                 horizon.announce(trying ? Crowd.DENSE : asked, WINDOW_MICROS + WINDOW_MICROS / 4);
             }
             windowEndsAt = node.now() + WINDOW_MICROS;
             began = horizon.crowd();
-            slowSeals = 0;
             arrivalsBefore = arrivals;
             arrivals = 0;
             overlapping = 0;
@@ -75,7 +107,11 @@ final class Crowding {
         if (stamp > lastSeal) {
             lastSeal = stamp;
             long tookMicros = node.clock().now() - stamp;
-            slowSeals += tookMicros > node.limits().micros(Limit.CROWDED_BLOCK_INTERVAL_MS) ? 1 : -1;
+            long longest = node.limits().micros(Limit.CROWDED_BLOCK_INTERVAL_MS);
+            if (tookMicros < Math.max(HOPELESS_MICROS, 2 * longest)) {
+                beyondHalf.count(tookMicros > longest / 2);
+                beyondWhole.count(tookMicros > longest);
+            }
         }
     }
 
@@ -99,12 +135,11 @@ final class Crowding {
         if (perSecond * Math.min(MOST_ALIKE, groups) < threshold) {
             return Crowd.NONE;
         }
-        // On starved machines or far links a short interval saves little time. The long one hides that they are
-        // starved.
-        slowUntil = slowSeals > 0 ? node.now() + LEFT_ALONE_MICROS : slowUntil;
+
         // In a larger cluster each round costs more, and this group has a smaller share of the updates.
         double size = Math.max(1, groups / USUAL_GROUPS);
         double density = perSecond * size * size / (DENSE_MULTIPLE * threshold);
-        return density >= 1 || node.now() < slowUntil ? Crowd.DENSE : density >= 0.5 ? Crowd.MEDIUM : Crowd.THIN;
+        boolean costly = density >= 1 && (groups > MOST_ALIKE || beyondHalf.lasts(node.now()));
+        return costly || beyondWhole.lasts(node.now()) ? Crowd.DENSE : density >= 0.5 ? Crowd.MEDIUM : Crowd.THIN;
     }
 }

@@ -94,6 +94,9 @@ public final class Proposer {
      */
     private static final int MOST_UNLOGGED_WHEN_BUSY = 3;
 
+    /** Beside so many updates a block itself costs little, so gathering more would only make them late. */
+    private static final int LARGE_BLOCK_UPDATES = 200;
+
     private final Node node;
     private final Ledger ledger;
     private final Raft raft;
@@ -120,6 +123,7 @@ public final class Proposer {
     private boolean sweeping;
     private boolean leftOver;
     private boolean lastWasFull;
+    private boolean lastWasLarge;
     private long lastStamp;
     private boolean abdicated;
     private long offeredTick;
@@ -448,9 +452,9 @@ public final class Proposer {
         return FinalStop.isIn(ledger.certified().state());
     }
 
-    /** Updates that the last block had no room for do not wait out a crowd's interval. */
+    /** Updates that the last block had no room for do not wait out a crowd's interval, and neither do a hot shard's. */
     private long intervalMicros() {
-        return leftOver ? node.settings().blockIntervalMicros() : horizon.blockIntervalMicros();
+        return leftOver || lastWasLarge ? node.settings().blockIntervalMicros() : horizon.blockIntervalMicros();
     }
 
     private long tick() {
@@ -607,6 +611,7 @@ public final class Proposer {
 
         leftOver = updates.hasUnattempted();
         lastWasFull = !cut.isClosed() && cut.isFull();
+        lastWasLarge = cut.run().checks().length >= LARGE_BLOCK_UPDATES;
         admission.review(lastWasFull, updates.settle(cut));
         Runnable pruneLater = () -> pruned.forEach((channel, upTo) -> prunes.merge(channel, upTo, Math::max));
         if (!cut.makesBlock()) {

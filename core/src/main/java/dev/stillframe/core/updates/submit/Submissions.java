@@ -40,8 +40,8 @@ public final class Submissions {
     private static final long PROBE_MICROS = 25_000;
     private static final long SHUN_MICROS = 200_000;
 
-    /** In a crowd, a leader gets each node's updates together, this long before the tick at which it would cut them anyway. */
-    private static final long LEAD_MICROS = 5_000;
+    /** In a crowd, a leader gets each node's updates together, a quarter of an interval before the tick. A shorter interval gathers too few. */
+    private static final long LEAST_GATHERING_MICROS = 10_000;
 
     /** So many are worth a batch at any time, and would keep a leader busy past its tick. */
     private static final int BATCH = 128;
@@ -291,10 +291,9 @@ public final class Submissions {
         boolean gathers = horizon.isCrowded() && deadlineAt - node.now() > 4 * interval;
         long untilTick = interval - node.clock().now() % interval;
         // Those that just missed the first batch go in a second. Any later would likely miss the tick too.
-        long lead = untilTick >= LEAD_MICROS
-                ? LEAD_MICROS
-                : untilTick >= LEAD_MICROS / 2 ? LEAD_MICROS / 2 : LEAD_MICROS - interval;
-        return gathers && interval >= 2 * LEAD_MICROS ? untilTick - lead : 0;
+        long first = interval / 4;
+        long lead = untilTick >= first ? first : untilTick >= first / 2 ? first / 2 : first - interval;
+        return gathers && interval >= LEAST_GATHERING_MICROS ? untilTick - lead : 0;
     }
 
     private void review(Submission submission) {
