@@ -65,6 +65,31 @@ Every reader applies every update, so this part of a page grows with the number 
 those figures the thread is full near 120,000 updates a second. It also waited for a core half as long as it ran. Several
 writers would need a store in parts, each with its own cells, and would save no CPU. Readers that hold shares would.
 
+## Relays by bytes
+
+A relay sends at most 8 MB a second of one group. With 32 readers that is passed by a group whose blocks come to 260 KB a second, and
+its readers were then refused, went to the replicas, and tried the relay again for ever.
+
+| Option | |
+|---|---|
+| Raise the limit | One reader's thread would send 31 copies of the busiest group, and every frame waits for that thread |
+| Pack all groups onto relays by their bytes | One group's change of rate moves others, and the readers must agree on every rate at once |
+| A tree of relays | Each level adds a hop and a way to fail |
+| Circles of readers for each heavy group, of a size that its bytes allow (**kept**) | A group of 600 KB a second has 8 relays among 30 readers, and each sends 1.8 MB a second |
+
+`RelayPlan` counts bytes by the blocks' stamps, so readers agree without a message. A reader that disagrees is refused and hears a replica, as after any other refusal.
+This has run in the simulator, and has not been timed on separate machines.
+
+A reader now asks a second source 10 ms after it sees a seal whose block it lacks, where it waited 40. To ask with no wait would wake a second follower for nearly every block, since
+seals and blocks race each other. For the same reason a feed is hasty only once in 2 s.
+
+## One writer is enough, so far
+
+`stillframe bench stages --feed --scale 1` checks and applies 300,000 rows for each second of stamps, scattered evenly over all 55 million, with 30% of them new, every hash index built, and 10 s of
+old versions. On a crowded machine a row took 2.65 µs (2.15 to 3.44 in five rounds of one run), which is 377,000 rows a second for one thread. That leaves out the sockets.
+
+Several writers would need a store in parts, each with its own cells, and would save no CPU. They were not built. They are the next step once a cluster changes about 300,000 rows a second.
+
 ## Filling
 
 A piece is asked for at the height that the feed has reached, so the reader already has that height's root. The blocks that

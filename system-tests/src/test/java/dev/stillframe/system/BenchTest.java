@@ -95,6 +95,12 @@ class BenchTest {
     }
 
     @Test
+    void theFeedIsTimedAndEachChangedRowIsReadBack() {
+        assertThat(Cli.run("bench", "stages", "--feed", "--scale", 0.001, "--seconds", 1).output())
+                .contains("A changed row takes");
+    }
+
+    @Test
     void aSecondRunGoesOnFromTheFirstsState() throws IOException {
         try (var cluster = TestCluster.start(TestCluster.plan(2, 1), dir.resolve("cluster"))) {
             Path folder = cluster.folder().path();

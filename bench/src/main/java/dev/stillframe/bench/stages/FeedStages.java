@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 /** Checks and applies blocks of scattered changes to a full store, as a reader's feed does, and reads each change back. */
 public final class FeedStages {
     /** By the blocks' stamps, which decide how many old versions the store keeps. */
-    private static final int ROWS_PER_SECOND = 300_000;
+    private static final int MOST_ROWS_PER_SECOND = 300_000;
 
     private static final int ROUNDS_PER_SECOND = 50;
     private static final int NEW_ROWS_PERCENT = 30;
@@ -37,11 +37,13 @@ public final class FeedStages {
     private record Block(int group, Changes changes, byte[] hash) {}
 
     private final FilledMarket filled;
+    private final int rowsPerSecond;
     private final Cursor cursor;
     private final SplittableRandom random = new SplittableRandom(1);
     private long stamp = FilledMarket.FRAME;
 
-    private FeedStages(FilledMarket filled) {
+    private FeedStages(FilledMarket filled, int rowsPerSecond) {
+        this.rowsPerSecond = rowsPerSecond;
         this.filled = filled;
         this.cursor = filled.store.cursor();
     }
@@ -50,7 +52,8 @@ public final class FeedStages {
     public static void run(Path quillmarket, Workload workload, int spread, int seconds, PrintWriter out)
             throws IOException, InvalidApplication {
         var market = new Market(workload.seed(), workload.data(), new Layout(12 * spread, spread));
-        new FeedStages(new FilledMarket(Files.readAllBytes(quillmarket), market)).report(seconds, out);
+        int rowsPerSecond = Math.min(MOST_ROWS_PER_SECOND, spread * market.data().products());
+        new FeedStages(new FilledMarket(Files.readAllBytes(quillmarket), market), rowsPerSecond).report(seconds, out);
     }
 
     private void report(int seconds, PrintWriter out) {
@@ -93,7 +96,7 @@ public final class FeedStages {
     private Block draw(int group) {
         List<Entry> some = filled.someRows.getOrDefault(group, List.of());
         var rows = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
-        for (int left = ROWS_PER_SECOND / ROUNDS_PER_SECOND / filled.someRows.size(); left > 0; left--) {
+        for (int left = rowsPerSecond / ROUNDS_PER_SECOND / filled.someRows.size(); left > 0; left--) {
             Entry row = some.get(random.nextInt(some.size()));
             byte[] key = row.key();
             if (random.nextInt(100) < NEW_ROWS_PERCENT) {

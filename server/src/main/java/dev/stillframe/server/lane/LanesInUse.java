@@ -28,6 +28,7 @@ final class LanesInUse {
     /**
      * Cold code counts its calls and branches in memory that all lanes share, so several lanes serve hardly more than one,
      * and take the compilers' cores. Half of the lanes therefore stay out until the compilers have once rested under load.
+     * Two may always run, since code that has never met another lane at a counter is compiled again when it does.
      */
     private boolean cold = true;
 
@@ -86,7 +87,7 @@ final class LanesInUse {
     }
 
     private void use(long needed, long nowNanos) {
-        count = Math.clamp(needed, 1, cold ? Math.ceilDiv(lanes, 2) : lanes);
+        count = Math.clamp(needed, 1, cold && lanes > 2 ? Math.ceilDiv(lanes, 2) : lanes);
         neededNanos = nowNanos;
     }
 }

@@ -1,0 +1,38 @@
+# A reader's first seconds
+
+## The problem
+
+When both readers of a busy cluster came back together, pages waited up to 8 s. All figures here are of one reader with TLS on two cores of a crowded
+machine, under `wrk` with 256 connections, one run each. Warm, it served 25,000 to 40,000 pages a second.
+
+| Thousands of pages in each second after it was ready | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | Slowest reply |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| With no rehearsal | 0 | 0 | 1 | 4 | 6 | 6 | 9 | 17 | 35 | 992 ms |
+| After a rehearsal of the engine alone | 6 | 11 | 29 | 33 | 37 | | | | | 297 ms |
+| Warm, where only the handshakes are new | 17 | 28 | 30 | | | | | | | 304 ms |
+
+Warming takes about 7 s of the optimising compiler's time, spread over 1,500 methods. Until then a page runs in code that counts its own branches, and takes 1 ms. Those counters are
+shared, so with the JVM held at that stage, three lanes served no more than one.
+
+There were four faults.
+
+- With every reader down, no node answered enough reads to have a sample, so nobody rehearsed. Voters now also sample what they turn away.
+- A node opened its port after 6 s, in the middle of its fill or its rehearsal. The clients do not ask whether a node is ready.
+- The rehearsal gave reads straight to the lanes, so HTTP and TLS stayed cold.
+- A cold reader under load called in every lane, and those took the cores from two compiler threads. It now keeps half of its lanes out, and may start six such threads.
+
+## What a rehearsal must do
+
+The compiler leaves out every branch that it has not seen taken, and throws the method away when one is. Our first rehearsal through sockets kept 24 connections open and
+repeated 128 reads. `-Xlog:deoptimization` then named about 45 methods in the first 2 s of real traffic, from Netty's read loop to `ReadTask`. The causes were the first closed connection, the
+first handshake, the first unknown head, the first queue of 64, and the first token, since samples have none. `RehearsalCaller` now does all of those, with up to 512 reads. About 25 methods were left, most of them
+in the sort, in the collection of metrics, and in counters that had not yet met a second lane.
+
+## What did not help
+
+| Tried on a reader with no rehearsal | Result |
+|---|---|
+| A fifth of the optimising compiler's thresholds | Slower. It compiles more, and later |
+| `Tier3DelayOn=1`, which keeps methods in cheaper code while the compiler is busy | No change |
+| Less inlining | Full after 6 s in place of 9, but [a warm page costs a sixth more](engine.md) |
+| Fewer loop optimisations | Full after 7 s. Not kept, since its price for a warm page was lost in the noise |
