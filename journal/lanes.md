@@ -58,7 +58,7 @@ Timelines of `examples/feed` with `wrk` over TLS, for 3 s each, on a quiet virtu
 
 With an engine that answers 6 KB at once, a lane took 36 to 44 µs a request at 10,000 a second over plain TCP, and 53 to 65 with TLS, on a
 busy machine. Saturated, it took 14 to 26 and 21 to 30. Three quarters of the profile was the kernel, and a quarter of the whole was waking the
-client. Netty's parser was 2%, AES 1% and the routes, with the hash of the key, under 1%. So we kept the parser, and cache no keys.
+client. Netty's parser was 2%, AES 1% and the routes, with the hash of the key, under 1%.
 
 `ClientTls` calls BoringSSL without Netty's `SslHandler`. We hoped for speed, and measured none (61 µs against 53, within that machine's noise). It stays
 because the handler closes both ways on a client's `close_notify`, which lost the replies of committed updates.
@@ -114,7 +114,7 @@ These are shares of a lane in a profile on separate machines, at 147 µs a page,
 | The kernel's send and receive | 10% | One of each for a page. io_uring would save only their entries, about 1.5%, and Netty's cannot pass to another thread. Not built |
 | Waiting and waking | 5.4% | Above |
 | BoringSSL | 5% | AES is 0.6 of it. The rest is its books and a copy |
-| Netty's parser; the pipeline; routes and the key's hash | 2.4%; 1.3%; 1.4% | Heads differ by token, length and deadline, so to keep parsed ones takes a second parser. To skip parsing altogether saved 1.7 µs on a full lane. Not built |
+| Netty's parser; the pipeline; routes and the key's hash | 2.4%; 1.3%; 1.4% | Heads differ by token, length and deadline, so to keep parsed ones takes a second parser. To skip parsing altogether saved 1.7 µs on a full lane. [Built later](#known-heads) |
 | Taking four buffers from the pool | 2.2% | `HotBuffers` lends the same few again. In local readers' profiles that went from 0.8 to 1.1 times the parser's share to 0.2. In the hot loop of `bench stages` it gains nothing |
 | Jackson's generator for the heights and the token | 2.5% | They are written like the result now |
 
@@ -133,6 +133,35 @@ calls one at a time.
 | `probe`, a value of 90 KB, on 8 connections | 656, 791 → 502, 532 | | 7,506 → 7,143 | 2,295 → 2,064 |
 
 The large value was furthest from its limit, and [measuring its text](codecs.md#long-text-and-what-did-not-help) has been mended since.
+
+## Known heads
+
+Once pages are compiled, the way in and out is half of a reader's work. These are µs a page in profiles of 0.3.0's lanes, with TLS, on two cores of a crowded machine.
+
+| Part | Full, under `wrk` | At 10,000 pages and 1,000 updates a second |
+|---|--:|--:|
+| The kernel's send. Over half of it is the client's receipt and wake-up, which loopback charges to the sender | 9.2 | 14.7 |
+| Its receive, its waits, and waking other threads | 2.6 | 8.5 |
+| BoringSSL | 2.7 | 5.4 |
+| Netty's parser and the routes | 2.0 | 4.4 |
+| Netty's channels, the intake, the reply and the rest | 4.3 | 11.6 |
+
+So the kernel is the larger part, and sockets of our own would save at most the 2 µs of Netty's channels, for a second transport to keep. They were not built.
+
+`KnownHeads` needs no second parser. It takes the five values that vary out of a head, and looks the other bytes up among those that the parser and the router have accepted. Anything else goes to
+the parser, so it refuses nothing. A test reads damaged streams both ways. It found at once that our first version lost a token whose colon had no space after it.
+
+These settings took turns every 60 ms in one warm reader, for 12 s under `wrk` and 20 s under `bench`, which checked every page. One run.
+
+| µs of a lane's CPU for a page | Full | At 6,000 pages a second |
+|---|--:|--:|
+| As before | 59.9 | 97.1 |
+| Known heads (**kept**) | 57.0 | 95.3 |
+| And up to 16 replies are sealed before any is sent (**kept**) | 56.1 | 95.0, 96.5 |
+| And a lane gathers requests for 2 ms, not 1 (**kept** below 16 requests a millisecond) | | 89.8, 94.2 |
+
+In a rougher run, 4 ms saved another tenth. It would triple a page's median, and was not kept. Half-idle readers also ran two lanes where one would do, since any 20 ms in which a lane was full
+called in another for a second. That now takes 40 ms, and lanes are filled to 80%. Those two changes were not timed by themselves.
 
 ## Libraries for metrics and logs
 
@@ -172,9 +201,7 @@ A reader that restarts under load meets its share with interpreted code. A slow 
 node asks its peers for a sample of their reads, and runs them before it is ready. A quiet cluster has no samples, and loses no time. On a new
 cluster every reader is cold at once, and nothing helps but a gentle start.
 
-Its gain is not yet shown. On a crowded machine, a restarted reader of two lanes that was given 3,000 pages a second answered 98.6% of the first 10 s
-within 30 ms after a rehearsal, and 98.1% without, and refused none either way. A second pair was lost in noise. It was built for a reader that
-takes 10,000 or more, and should go if it does not pay there.
+[A reader's first seconds](rehearsal.md) has the measurements.
 
 ## Restarts in turn
 

@@ -96,7 +96,8 @@ class BenchTest {
 
     @Test
     void theFeedIsTimedAndEachChangedRowIsReadBack() {
-        assertThat(Cli.run("bench", "stages", "--feed", "--scale", 0.001, "--seconds", 1).output())
+        assertThat(Cli.run("bench", "stages", "--feed", "--scale", 0.001, "--seconds", 1)
+                        .output())
                 .contains("A changed row takes");
     }
 

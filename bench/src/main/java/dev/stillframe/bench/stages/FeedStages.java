@@ -52,7 +52,8 @@ public final class FeedStages {
     public static void run(Path quillmarket, Workload workload, int spread, int seconds, PrintWriter out)
             throws IOException, InvalidApplication {
         var market = new Market(workload.seed(), workload.data(), new Layout(12 * spread, spread));
-        int rowsPerSecond = Math.min(MOST_ROWS_PER_SECOND, spread * market.data().products());
+        int rowsPerSecond =
+                Math.min(MOST_ROWS_PER_SECOND, spread * market.data().products());
         new FeedStages(new FilledMarket(Files.readAllBytes(quillmarket), market), rowsPerSecond).report(seconds, out);
     }
 

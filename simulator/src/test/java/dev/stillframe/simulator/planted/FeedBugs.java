@@ -7,6 +7,14 @@ final class FeedBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Feed: a returning reader asks no stand-in for reads",
+                            "reads/read/Rehearsal.java",
+                            ".limit(STAND_INS)",
+                            ".limit(0)"),
+                    "RehearsalSamplesTest",
+                    "aReaderRehearsesWhatTheStandInsHaveTurnedAwayAndIsReadyOnlyThen"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Feed: relays are chosen without regard to bytes",
                             "reads/feed/RelayPlan.java",
                             "bytes += blockBytes;",

@@ -61,6 +61,7 @@ public final class Intake {
     private long busySince;
     private boolean behind;
     private int taken;
+    private int refusals;
 
     Intake(Reads reads, boolean slow, Function<Lane, LaneThread> threads) {
         this.reads = reads;
@@ -174,7 +175,16 @@ public final class Intake {
             begun.remove(read);
             read.state = State.ANSWERED;
             open.setOpaque(open.getPlain() - 1);
+            if (outcome instanceof Outcome.Replied(Failure failure, int _) && failure.overload() != null) {
+                sampleRefused(read.work);
+            }
             read.done.accept(outcome);
+        }
+    }
+
+    private void sampleRefused(Work work) {
+        if (!slow && work instanceof Work.Read && ++refusals % RecentReads.ONE_REFUSAL_IN == 0) {
+            toReplica(() -> reads.rehearsal.sample(work.request()));
         }
     }
 

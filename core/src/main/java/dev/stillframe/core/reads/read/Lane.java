@@ -58,7 +58,6 @@ public final class Lane {
     private long turnEndsAt;
     private long now;
     private int answers;
-    private int refusals;
 
     Lane(Reads reads, Intake intake, Function<Lane, LaneThread> threads) {
         this.reads = reads;
@@ -214,13 +213,6 @@ public final class Lane {
         }
         if (replied.response() instanceof Answer && !node.settings().isReader()) {
             homeReads.learn(request, replied.onlyGroup() == node.group());
-        }
-    }
-
-    /** Hears of a read that a ready reader would have answered. */
-    void turnedAway(Request request) {
-        if (!slow && ++refusals % RecentReads.ONE_REFUSAL_IN == 0) {
-            toReplica(() -> reads.rehearsal.sample(request));
         }
     }
 

@@ -306,7 +306,6 @@ final class ReadTask extends Task {
     /** For want of room in a fallback. A peer may know a node that needs none. */
     private void shed(Failure why) {
         reads.node.counters().increment(Counter.FALLBACKS_REFUSED);
-        lane.turnedAway(request);
         end(sender == Sender.PEER ? new Outcome.Declined() : Outcome.refused(why));
     }
 

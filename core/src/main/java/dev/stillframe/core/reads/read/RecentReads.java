@@ -5,12 +5,12 @@ import dev.stillframe.core.runtime.call.Request;
 import java.util.ArrayDeque;
 import java.util.List;
 
-/** A sample of the plain, short reads that this node has answered, or lacked the rows for. For the replica's thread. */
+/** A sample of the plain, short reads that this node has answered, or had no room for. For the replica's thread. */
 final class RecentReads {
     /** A lane offers one read in this many. */
     static final int ONE_IN = 256;
 
-    /** And of those that it turns away. With every reader down, each of many voters meets only a small part of the load. */
+    /** And of those that it turns away. With every reader down, the voters answer too few for a sample. */
     static final int ONE_REFUSAL_IN = 16;
 
     private static final long KEPT_MICROS = 10_000_000;

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.read;
 
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
@@ -21,7 +22,10 @@ public final class Rehearsal {
     }
 
     private static final long ASK_MICROS = 300_000;
-    private static final int ASKED_AT_ONCE = 2;
+    private static final int READERS_ASKED = 2;
+
+    /** With every reader down, clients turn to so many of the first other nodes. A load balancer may turn to any. */
+    private static final int STAND_INS = 3;
 
     private enum Stage {
         ASKING,
@@ -62,7 +66,8 @@ public final class Rehearsal {
             if (!own.isEmpty()) {
                 node.send(from, new Samples(own));
             }
-        } else if (stage == Stage.ASKING) {
+        } else if ((stage == Stage.ASKING || stage == Stage.WAITING)
+                && samples.reads().size() > reads.size()) {
             reads = samples.reads();
             stage = Stage.WAITING;
         }
@@ -106,10 +111,15 @@ public final class Rehearsal {
         }
         dueAt = node.now() + ASK_MICROS;
         asks++;
-        for (int i = 0; i < ASKED_AT_ONCE; i++) {
-            ask(node.topology().readers(), asks * ASKED_AT_ONCE + i);
-            ask(node.topology().processes(), asks * ASKED_AT_ONCE + i); // With every reader down, clients try any node.
+        Topology topology = node.topology();
+        for (int i = 0; i < READERS_ASKED; i++) {
+            ask(topology.readers(), asks * READERS_ASKED + i);
         }
+        ask(topology.processes(), asks);
+        topology.processes().stream()
+                .filter(peer -> !topology.isReader(peer))
+                .limit(STAND_INS)
+                .forEach(peer -> node.send(peer, new Samples(List.of())));
     }
 
     private void ask(List<Integer> nodes, int turn) {
