@@ -17,6 +17,7 @@ public final class Processor {
     private long usedMicros;
     private Function<Request, StepCost> steps = _ -> StepCost.FREE;
     private int cores;
+    private boolean hashesApart;
     private @Nullable Meter meter;
     private int replicaThread;
     private final BitSet linked = new BitSet();
@@ -32,6 +33,15 @@ public final class Processor {
     /** From now on each job of a worker that uses no disk takes this much longer. */
     public void slowJobsBy(long micros) {
         jobMicros = micros;
+    }
+
+    /** Each process that starts from now on treats every block as a large one, and hashes it slowly on another worker. */
+    public void hashApart() {
+        hashesApart = true;
+    }
+
+    boolean hashesApart() {
+        return hashesApart;
     }
 
     long jobMicros() {

@@ -20,6 +20,10 @@ final class SimulatedHost implements Host {
     private static final long BULK_JOB_MICROS = 10_000;
     private static final long PROOF_JOB_MICROS = 500;
     private static final long SERVICE_JOB_MICROS = 200;
+
+    /** It often outlasts a tick, so that the next block runs meanwhile. */
+    private static final long SLOW_HASH_JOB_MICROS = 8_000;
+
     private static final long PAGE_JOB_MICROS = 1_000;
 
     private final SimulatedCluster cluster;
@@ -30,6 +34,7 @@ final class SimulatedHost implements Host {
     private final Worker bulkWorker;
     private final Worker proofWorker;
     private final Worker serviceWorker;
+    private final Worker hashWorker;
     private final Worker pageWorker;
     private int abandonments;
 
@@ -46,7 +51,13 @@ final class SimulatedHost implements Host {
         logWorker = new SimulatedWorker(process, machine, random.split(), LOG_JOB_MICROS);
         bulkWorker = new SimulatedWorker(process, machine, random.split(), BULK_JOB_MICROS);
         proofWorker = SimulatedWorker.withoutDisk(process, machine, random.split(), PROOF_JOB_MICROS);
-        serviceWorker = SimulatedWorker.withoutDisk(process, machine, random.split(), SERVICE_JOB_MICROS);
+        SplittableRandom ofBlocks = random.split();
+        serviceWorker = SimulatedWorker.withoutDisk(process, machine, ofBlocks, SERVICE_JOB_MICROS);
+        hashWorker = SimulatedWorker.withoutDisk(
+                process,
+                machine,
+                ofBlocks,
+                machine.processor().hashesApart() ? SLOW_HASH_JOB_MICROS : SERVICE_JOB_MICROS);
         RandomGenerator pageRandom = random.split();
         // Each job has a worker of its own, so they end in any order.
         pageWorker = new Worker() {
@@ -106,6 +117,16 @@ final class SimulatedHost implements Host {
     @Override
     public Worker pageWorker() {
         return pageWorker;
+    }
+
+    @Override
+    public Worker hashWorker() {
+        return hashWorker;
+    }
+
+    @Override
+    public int leastUpdatesHashedApart() {
+        return machine.processor().hashesApart() ? 1 : Host.super.leastUpdatesHashedApart();
     }
 
     @Override

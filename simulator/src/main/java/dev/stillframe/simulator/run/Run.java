@@ -62,6 +62,9 @@ public final class Run {
         plan = seed % SHARED_ONE_SEED_IN == 0 ? drawn.onSharedNodes(planDice) : drawn;
         cluster = new SimulatedCluster(
                 plan.topology(), plan.limits(), plan.heapBytes(), dice.random().nextLong());
+        if (seed % 5 < 2) {
+            cluster.machines().forEach(machine -> machine.processor().hashApart());
+        }
         recorder = new Recorder(cluster, new CertificateWatch(cluster, coverage, violations::add));
         evolutions = new Evolutions(cluster, coverage, seed, violations::add);
         reshardings = new Reshardings(cluster, coverage, seed, violations::add);

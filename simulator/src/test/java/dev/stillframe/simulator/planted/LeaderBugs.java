@@ -5,6 +5,14 @@ import java.util.List;
 /** The scripted bugs in a leader's admission and pipeline. */
 final class LeaderBugs {
     static final List<ScriptedBug> ALL = List.of(
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Pipeline: a block misses the writes of an unhashed one",
+                            "updates/block/BlockRun.java",
+                            "((Overlay) draft).over(base)",
+                            "base"),
+                    "PipelinedBlocksTest",
+                    "aBlockSeesTheRowsAndReceiptsOfTheOneBefore"),
             ofAdmission(
                     "a trial samples only the oldest",
                     "propose/MethodLine",

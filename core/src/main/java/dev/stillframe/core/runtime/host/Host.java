@@ -59,7 +59,7 @@ public interface Host {
 
     /** A block with fewer updates is hashed where it ran, since that takes little longer than handing it over. Any thread may ask. */
     default int leastUpdatesHashedApart() {
-        return Integer.MAX_VALUE;
+        return 200;
     }
 
     /** The processor time that the service worker's thread has used. */

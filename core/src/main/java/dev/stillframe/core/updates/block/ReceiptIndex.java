@@ -3,7 +3,6 @@ package dev.stillframe.core.updates.block;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
-import dev.stillframe.core.group.state.Snapshot;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +27,7 @@ public final class ReceiptIndex {
      * @param certifiedHeight up to here, its history can never change
      * @param branch the same object for two views only if the later one's history includes the earlier's
      */
-    public record View(Rows rows, long height, long certifiedHeight, Object branch) {
-        /** For a height that has been hashed. */
-        public Snapshot state() {
-            return (Snapshot) rows;
-        }
-    }
+    public record View(Rows rows, long height, long certifiedHeight, Object branch) {}
 
     private static final class OfShelf {
         final @Nullable HeightTable[] parts = new HeightTable[PARTS];
