@@ -11,6 +11,7 @@ import dev.stillframe.history.probe.Argument;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -41,6 +42,7 @@ final class Load {
     private final Semaphore idleClients = new Semaphore(MOST_CLIENTS);
     private final Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
     private volatile @Nullable String newestToken;
+    private volatile Runnable nextClient = this::callAny;
 
     Load(ClusterConfig config, Setup setup, Workload workload, Recorder recorder, Random random) {
         this.config = config;
@@ -58,7 +60,7 @@ final class Load {
     void playDuring(int callsPerSecond, Runnable faults) {
         try (var pacer = Executors.newSingleThreadScheduledExecutor()) {
             var _ = pacer.scheduleAtFixedRate(
-                    () -> spawn(this::callAny), 0, 1_000_000 / callsPerSecond, TimeUnit.MICROSECONDS);
+                    () -> spawn(nextClient), 0, 1_000_000 / callsPerSecond, TimeUnit.MICROSECONDS);
             faults.run();
         } finally {
             idleClients.acquireUninterruptibly(MOST_CLIENTS);
@@ -67,6 +69,23 @@ final class Load {
         if (!failures.isEmpty()) {
             throw failures.remove();
         }
+    }
+
+    /** Has bystanders make the calls while some groups suffer faults, and returns them. */
+    Bystanders playBystanders(List<Member> doors, Set<Integer> groups, Runnable faults) {
+        List<String> struck =
+                groups.stream().flatMap(group -> cellsOf(group).stream()).toList();
+        List<String> spared =
+                cells.stream().filter(cell -> !struck.contains(cell)).toList();
+        var bystanders = new Bystanders(workload, recorder, random, doors, struck, spared);
+
+        nextClient = bystanders::call;
+        try {
+            faults.run();
+        } finally {
+            nextClient = this::callAny;
+        }
+        return bystanders;
     }
 
     /** Has every node take an update and then show a whole cell, so that each cell is seen at least once. */

@@ -56,6 +56,10 @@ final class Workload {
         };
     }
 
+    Argument put() {
+        return new Argument.Put(pick(plainKeys), value());
+    }
+
     Argument append() {
         return new Argument.Append(pick(plainKeys), value());
     }

@@ -308,6 +308,8 @@ class RegressionTest {
             runFor(SECOND);
 
             long first = stampOfPut(replicas, "cell-1");
+            // Neither group waits for the other, so both puts could fall in one tick.
+            runFor(5 * MILLISECOND);
 
             assertThat(stampOfPut(0, "cell-0")).isGreaterThan(first);
         }

@@ -16,6 +16,8 @@ import dev.stillframe.core.reads.read.Relay;
 import dev.stillframe.core.reads.read.Relayed;
 import dev.stillframe.core.reads.read.Samples;
 import dev.stillframe.core.runtime.frame.Confirmation;
+import dev.stillframe.core.runtime.frame.Raise;
+import dev.stillframe.core.runtime.frame.Raised;
 import dev.stillframe.core.runtime.frame.Rides;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.link.Via;
@@ -60,6 +62,8 @@ final class Dispatcher {
         switch (tag) {
             case BULLETIN -> protocols.horizon.merge(in);
             case CONFIRMATION -> protocols.frames.receive(from, Confirmation.read(in));
+            case RAISE -> protocols.horizon.register().receive(from, Raise.read(in));
+            case RAISED -> protocols.horizon.register().receive(from, Raised.read(in));
             case SUSPICION -> protocols.serviceJobs.quarantine().receive(Suspicion.read(in));
             case FETCHED -> protocols.fetches.fetched(from, in);
             case BEHIND -> protocols.fetches.behind(from, Behind.read(in));
@@ -94,7 +98,7 @@ final class Dispatcher {
                 return;
             }
         }
-        if (tag != Tag.BULLETIN) {
+        if (tag != Tag.BULLETIN && tag != Tag.RAISE) {
             lull.end();
         }
         node.timers().wakeAt(node.now());

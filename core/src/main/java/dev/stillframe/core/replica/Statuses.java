@@ -107,6 +107,8 @@ final class Statuses {
     private static Map<String, Long> gauges(Node node, Protocols protocols) {
         Map<String, Long> gauges = new LinkedHashMap<>();
         protocols.reads.gauges(gauges::put);
+        gauges.put("era", protocols.horizon.register().eraNumber());
+        gauges.put("timekeeper", protocols.horizon.register().isTimekeeper() ? 1L : 0L);
         gauges.put("reads_awaiting_frames", (long) protocols.frames.count());
         gauges.put("open_updates", (long) protocols.updates.count());
         gauges.put("busy_percent", (long) node.load().busyPercent());

@@ -4,66 +4,8 @@ import java.util.List;
 
 /** The scripted bugs in frames and time. */
 final class FrameBugs {
-    private static final String VOUCHING = "dev.stillframe.core.runtime.frame.VouchingTest";
 
     static final List<ScriptedBug> ALL = List.of(
-            new ScriptedBug(
-                    new PlantedBug(
-                            "Vouching: a doubt is overlooked", "runtime/frame/Cover.java", "mostDoubt <= frame &&", ""),
-                    VOUCHING,
-                    "aDoubtBeyondTheFrameIsNot"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "Vouching: a seal that was not heard is overlooked",
-                            "runtime/frame/Cover.java",
-                            "&& frame <= heardByAll",
-                            ""),
-                    VOUCHING,
-                    "aGroupThatHasLongNotHeardAnotherIsNot"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "Vouching: a word may leave groups out",
-                            "runtime/frame/Cover.java",
-                            "words[group].groups() == words.length ? 1 : 0",
-                            "1"),
-                    VOUCHING,
-                    "aGroupThatDoesNotKnowOfAnotherIsNot"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "Vouching: an unknown group passes",
-                            "runtime/frame/View.java",
-                            "&& touched.next(by.length) < 0 && areLive(touched)",
-                            ""),
-                    VOUCHING,
-                    "aGroupThatThisNodeDoesNotKnowOfIsNot"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "Vouching: a group with no word passes",
-                            "runtime/frame/View.java",
-                            "&& touched.next(by.length) < 0",
-                            ""),
-                    VOUCHING,
-                    "aLiveGroupThatHasNoWordInTheFrameIsNot"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "Vouching: a group that was left out passes",
-                            "runtime/frame/View.java",
-                            "&& areLive(touched)",
-                            ""),
-                    VOUCHING,
-                    "aGroupThatHasBeenLeftOutIsNot"),
-            new ScriptedBug(
-                    new PlantedBug("Vouching: any frame passes", "runtime/frame/View.java", "frame == stable &&", ""),
-                    VOUCHING,
-                    "aLaterFrameIsNot"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "Vouching: a bound never ages",
-                            "runtime/frame/View.java",
-                            "vouchedAt >= sinceMicros",
-                            "vouchedAt > Long.MIN_VALUE"),
-                    VOUCHING,
-                    "aGroupThatWasLastDatedBeforeTheStalenessLimitIsNot"),
             new ScriptedBug(
                     new PlantedBug(
                             "Time: timers go by the leader's clock between polls",
@@ -76,16 +18,16 @@ final class FrameBugs {
                     new PlantedBug(
                             "Late group: reads leave the last whole frame at once",
                             "runtime/frame/LastCompleteFrame.java",
-                            "kept = whole ? null : lastWhole;",
-                            "kept = null;"),
+                            "kept = whole ? Vantage.NONE : lastWhole;",
+                            "kept = Vantage.NONE;"),
                     "LateGroupTest",
                     "readsKeepToTheLastWholeFrameButNotAgainstATokenOrForLong"),
             new ScriptedBug(
                     new PlantedBug(
                             "Late group: reads keep to the last whole frame for the whole staleness limit",
                             "runtime/frame/LastCompleteFrame.java",
-                            "Math.max(sinceMicros, now - mostAgeMicros)",
-                            "sinceMicros"),
+                            "nowMicros - mostAgeMicros",
+                            "Long.MIN_VALUE"),
                     "LateGroupTest",
                     "readsKeepToTheLastWholeFrameButNotAgainstATokenOrForLong"),
             new ScriptedBug(

@@ -219,19 +219,24 @@ class PlantedBugsTest {
                     "hold.release(held.element().stamp())",
                     "held.element().stamp() <= ownSeal"),
             new PlantedBug(
-                    "A hold waits for a silent group",
-                    "runtime/frame/Hold.java",
-                    "seal < overdue ? released : Math.min(released, seal)",
-                    "Math.min(released, seal)"),
+                    "Order: work is stamped without regard to its round",
+                    "runtime/frame/OrderGate.java",
+                    "Math.max(least, floor + 1)",
+                    "least"),
             new PlantedBug(
-                    "A reply without a seal leaves no doubt",
-                    "runtime/frame/Hold.java",
-                    "Math.max(doubts[group], stamp)",
-                    "0"),
+                    "Order: a leader waits for lost timekeepers for ever",
+                    "runtime/frame/OrderGate.java",
+                    "|| node.timers().isDue(giveUpAt(heldSince))",
+                    ""),
             new PlantedBug(
-                    "A new leader forgets the doubts of the last",
-                    "runtime/frame/Hold.java",
-                    "this.doubt = inherited;",
+                    "Order: a word vouches below its low",
+                    "runtime/frame/OrderReport.java",
+                    "low <= frame ?",
+                    "low >= 0 ?"),
+            new PlantedBug(
+                    "Order: a token needs no word of a silent group",
+                    "runtime/frame/Cover.java",
+                    "word.high() >= upTo &&",
                     ""),
             new PlantedBug(
                     "A word is not confirmed by a majority",
@@ -239,25 +244,10 @@ class PlantedBugsTest {
                     "followedAt >= pulseAt ||",
                     "pulseAt > 0 ||"),
             new PlantedBug(
-                    "A word claims a seal that was not heard",
-                    "runtime/frame/Hold.java",
-                    "Math.min(heard, table.sealed(group))",
-                    "heard"),
-            new PlantedBug(
-                    "A read takes a lack of doubt for order",
-                    "runtime/frame/Choice.java",
-                    "&& View.latestInOrder(groups, words) >= frame",
-                    ""),
-            new PlantedBug(
                     "A token carries no order to another group",
                     "runtime/frame/Choice.java",
                     "if (token == 0)",
                     "if (token >= 0)"),
-            new PlantedBug(
-                    "A word from before an anchor dates a group",
-                    "runtime/frame/Anchors.java",
-                    "if (heard > anchor.sealed())",
-                    "if (heard > 0)"),
             new PlantedBug(
                     "An update's reads are not checked for order",
                     "updates/lead/UpdateAttempt.java",

@@ -74,11 +74,10 @@ class OrderTest {
         Machine trailing = cluster.machine((cluster.awaitLeader(0).node() + 1) % 3);
         trailing.suspend(true, () -> {});
         Reply.Answered first = firstWhileBIsSuspended();
+        Reply.Answered second = put(3, IN_B, "second");
         cluster.network().remove(cut);
         cluster.isolate(node -> A.contains(node) && node != trailing.node());
         trailing.resume();
-
-        Reply.Answered second = put(3, IN_B, "second");
 
         assertThat(second.frame().stamp()).isLessThan(first.frame().stamp());
         assertThat(answer(trailing.node(), IN_A, ONE, second.token())).isNull();

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.Observer;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -58,10 +62,23 @@ class RidesTest {
         play("box.mark", 2_500);
     }
 
+    /** Leaves out the rounds of the timekeepers, which a handler needs as any update does. */
     private long batchesOf(String call) {
-        long before = stage.count(Counter.BATCHES_SENT);
+        long[] batches = {0};
+        stage.cluster.observe(new Observer() {
+            @Override
+            public void sent(Machine machine, int to, byte[] batch) {
+                Decoder in = new Decoder(batch, Long.BYTES, batch.length - Long.BYTES);
+                for (; in.remaining() > 0; in.skip(in.count())) {
+                    if (!Set.of(Tag.RAISE, Tag.RAISED).contains(in.oneOf(Tag.values()))) {
+                        batches[0]++;
+                        return;
+                    }
+                }
+            }
+        });
         play(call, 1_000);
-        return stage.count(Counter.BATCHES_SENT) - before;
+        return batches[0];
     }
 
     private void play(String call, int millis) {

@@ -29,7 +29,7 @@ class TurnsTest {
             }
             """);
 
-    private final Stage stage = new Stage(JAR, 2);
+    private final Stage stage = new Stage(JAR, 3);
 
     @ParameterizedTest
     @CsvSource({"id, 150", "time, 150", "id, 400"})
@@ -38,7 +38,7 @@ class TurnsTest {
         stage.cluster
                 .network()
                 .add(LinkFault.lag(
-                        stage.cluster.nodes(node -> node >= 3),
+                        stage.cluster.nodes(node -> node / 3 == 1),
                         stage.cluster.nodes(node -> node < 3),
                         lateMs * 1_000L));
         stage.runFor(1_000);

@@ -1,143 +1,131 @@
 package dev.stillframe.core.runtime.frame;
 
-import dev.stillframe.core.runtime.node.Node;
-import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * Ties stamps to this node's monotonic clock, with no trust in any other clock. An anchor says that at some time here, a
- * group had sealed nothing after some stamp. That bounds what this group had acknowledged by then. It bounds any other
- * group's too, once that one's {@link OrderReport} has heard a later seal of the first, since the word must then be younger than
- * the anchor. So one round trip to any group dates them all.
+ * Ties stamps to this node's monotonic clock, with no trust in any other clock. Nothing in it ever changes.
+ *
+ * <p>An anchor of an era says that at some time here, nothing above a stamp was stored. A word of that era with a higher frame
+ * must be younger, so all that its group had acknowledged by then is at or below that stamp, or the word's low. One round thus dates
+ * every group. A group can also date itself, which needs no timekeeper.
  */
 final class Anchors {
-    private static final int MOST = 256;
-    /** Anchors come in two streams, pulses and answers, so they are only nearly in order. */
-    private static final int MOST_OUT_OF_ORDER = 4;
+    static final long UNKNOWN = Long.MAX_VALUE;
 
-    /** All that a group had acknowledged by a time on this node's clock is stamped at or before {@code stamp}. */
-    record Bound(long atMicros, long stamp) {
-        static final Bound NONE = new Bound(Long.MIN_VALUE, 0);
+    private static final int MOST = 128;
+
+    /** Anchors that are older than twice this are thinned to about one in this time. */
+    private static final long SPACING_MICROS = 40_000;
+
+    record Anchor(long era, long atMicros, long stamp) {
+        static final Anchor NONE = new Anchor(Era.ALONE, Long.MIN_VALUE, 0);
     }
 
-    private record Anchor(int group, long sealed, long atMicros, long number) {}
+    /** What a group has said of itself: the youngest that the stable frame has reached, the next for it to reach, and the last. */
+    private record Own(Anchor reached, Anchor next, Anchor youngest) {
+        static final Own NONE = new Own(Anchor.NONE, Anchor.NONE, Anchor.NONE);
 
-    private final ArrayDeque<Anchor> anchors = new ArrayDeque<>();
-    /** By group, the youngest bound that the stable frame has reached. */
-    private final Bound[] reached;
-    /** By group, the youngest of all. */
-    private final Bound[] youngest;
-
-    /** By group, the word that has been tried with every anchor up to {@link #triedNumber}. */
-    private final OrderReport[] tried;
-
-    private long triedNumber;
-    private long triedStable;
-    private Bound last = Bound.NONE;
-    private long distrustedUntil = Long.MIN_VALUE;
-    private long version;
-
-    Anchors(Node node) {
-        this.reached = new Bound[node.settings().groupRoom()];
-        this.youngest = new Bound[reached.length];
-        this.tried = new OrderReport[reached.length];
-        forget(Long.MIN_VALUE);
-    }
-
-    void add(int group, long sealed, long atMicros) {
-        if (atMicros <= distrustedUntil) {
-            return;
+        Anchor reachedBy(long frame) {
+            return youngest.stamp() <= frame
+                    ? youngest
+                    : next.stamp() <= frame ? next : reached.stamp() <= frame ? reached : Anchor.NONE;
         }
-        Anchor previous = anchors.peekLast();
-        if (previous != null && previous.group() == group && previous.sealed() == sealed) {
-            if (previous.atMicros() >= atMicros) {
-                return;
+
+        long since(long atMicros) {
+            Anchor first = reached.atMicros() >= atMicros ? reached : next.atMicros() >= atMicros ? next : youngest;
+            return first.atMicros() >= atMicros ? first.stamp() : UNKNOWN;
+        }
+    }
+
+    /** In the order of their times. */
+    private final Anchor[] ofEras;
+
+    private final Map<Integer, Own> ofGroups;
+    private final Anchor last;
+    private final long distrustedUntil;
+
+    private Anchors(Anchor[] ofEras, Map<Integer, Own> ofGroups, Anchor last, long distrustedUntil) {
+        this.ofEras = ofEras;
+        this.ofGroups = ofGroups;
+        this.last = last;
+        this.distrustedUntil = distrustedUntil;
+    }
+
+    /** None, and it will take none from up to a time, since the monotonic clock may have stood still. */
+    static Anchors after(long distrustedUntil) {
+        return new Anchors(new Anchor[0], Map.of(), Anchor.NONE, distrustedUntil);
+    }
+
+    Anchors withEra(long era, long stamp, long atMicros) {
+        if (atMicros <= (ofEras.length == 0 ? distrustedUntil : ofEras[ofEras.length - 1].atMicros())) {
+            return this;
+        }
+
+        var added = new Anchor(era, atMicros, stamp);
+        List<Anchor> kept = new ArrayList<>(ofEras.length + 1);
+        for (int i = ofEras.length == MOST ? 1 : 0; i < ofEras.length; i++) {
+            long at = ofEras[i].atMicros();
+            if (kept.isEmpty()
+                    || atMicros - at < 2 * SPACING_MICROS
+                    || at - kept.getLast().atMicros() >= SPACING_MICROS) {
+                kept.add(ofEras[i]);
             }
-            anchors.removeLast();
-        } else if (anchors.size() == MOST) {
-            anchors.removeFirst();
         }
-        anchors.add(new Anchor(group, sealed, atMicros, version + 1));
-        last = atMicros > last.atMicros() ? new Bound(atMicros, sealed) : last;
-        version++;
+        kept.add(added);
+        return new Anchors(kept.toArray(Anchor[]::new), ofGroups, younger(added), distrustedUntil);
     }
 
-    /** Distrusts every time up to this one, since the monotonic clock may have stood still. */
-    void forget(long upToMicros) {
-        anchors.clear();
-        Arrays.fill(reached, Bound.NONE);
-        Arrays.fill(youngest, Bound.NONE);
-        last = Bound.NONE;
-        distrustedUntil = upToMicros;
-        version++;
-    }
-
-    /** Brings the bounds of these groups up to date with their words. */
-    @SuppressWarnings("ReferenceEquality") // The table keeps one object for each word.
-    void date(List<Integer> groups, OrderReport[] words, long stable) {
-        for (int group : groups) {
-            boolean unreached = stable > triedStable && youngest[group].atMicros() > reached[group].atMicros();
-            date(group, words[group], stable, unreached || words[group] != tried[group] ? 0 : triedNumber);
-            tried[group] = words[group];
+    /** At the time, the group had sealed nothing after the stamp. */
+    Anchors withGroup(int group, long stamp, long atMicros, long stable) {
+        Own own = ofGroups.getOrDefault(group, Own.NONE);
+        if (atMicros <= Math.max(distrustedUntil, own.youngest().atMicros())) {
+            return this;
         }
-        triedNumber = version;
-        triedStable = stable;
+
+        var added = new Anchor(Era.ALONE, atMicros, stamp);
+        // A frame that stands still must not keep an anchor that is too old to be of use.
+        boolean awaited = own.next().stamp() > stable && own.next().stamp() < stamp;
+        Map<Integer, Own> changed = new HashMap<>(ofGroups);
+        changed.put(group, new Own(own.reachedBy(stable), awaited ? own.next() : added, added));
+        return new Anchors(ofEras, changed, younger(added), distrustedUntil);
     }
 
-    /** The youngest anchor, as a bound on its own group. */
-    Bound last() {
+    /** The youngest of all. */
+    Anchor last() {
         return last;
     }
 
-    /** The oldest time among the bounds that the stable frame has reached, for these groups. */
-    long reachedByAllAt(List<Integer> groups) {
-        long oldest = Long.MAX_VALUE;
-        for (int group : groups) {
-            oldest = Math.min(oldest, reached[group].atMicros());
-        }
-        return oldest;
-    }
-
-    Bound[] copyOfReached(int groups) {
-        return Arrays.copyOf(reached, groups);
-    }
-
-    Bound[] copyOfYoungest(int groups) {
-        return Arrays.copyOf(youngest, groups);
-    }
-
-    long version() {
-        return version;
-    }
-
-    private void date(int group, OrderReport word, long stable, long afterNumber) {
-        int witness = group;
-        long heard = Long.MAX_VALUE;
-        long doubt = 0;
-        int older = 0;
-        for (Anchor anchor : anchors.reversed()) {
-            older += anchor.atMicros() <= reached[group].atMicros() ? 1 : 0;
-            if (anchor.number() <= afterNumber || older > MOST_OUT_OF_ORDER) {
-                return;
-            }
-            if (anchor.group() != witness) {
-                witness = anchor.group();
-                heard = witness == group ? Long.MAX_VALUE : word.heardOf(witness);
-                doubt = witness == group ? 0 : word.doubtOf(witness);
-            }
-            if (heard > anchor.sealed()) {
-                offer(group, anchor.atMicros(), Math.max(anchor.sealed(), doubt), stable);
+    /** A frame that has all that a group had acknowledged by a time, or {@link #UNKNOWN}. */
+    long acknowledgedBy(int group, OrderReport newest, long atMicros) {
+        long least = ofGroups.getOrDefault(group, Own.NONE).since(atMicros);
+        for (int i = ofEras.length - 1; i >= 0 && ofEras[i].atMicros() >= atMicros; i--) {
+            Anchor anchor = ofEras[i];
+            for (OrderReport word = newest; word != null && word.high() > anchor.stamp(); word = word.earlier()) {
+                least = word.era() == anchor.era() ? Math.min(least, Math.max(anchor.stamp(), word.low())) : least;
             }
         }
+        return least;
     }
 
-    private void offer(int group, long atMicros, long stamp, long stable) {
-        if (stamp <= stable && atMicros > reached[group].atMicros()) {
-            reached[group] = new Bound(atMicros, stamp);
+    /** The latest time by which a frame has all that was acknowledged by the groups whose words cover it in an era. */
+    long dateOf(long frame, long era) {
+        for (int i = ofEras.length - 1; i >= 0; i--) {
+            if (ofEras[i].era() == era && ofEras[i].stamp() < frame) {
+                return ofEras[i].atMicros();
+            }
         }
-        if (atMicros > youngest[group].atMicros()) {
-            youngest[group] = new Bound(atMicros, stamp);
-        }
+        return Long.MIN_VALUE;
+    }
+
+    /** The same for one group, by its own account. */
+    long dateInGroup(long frame, int group) {
+        return ofGroups.getOrDefault(group, Own.NONE).reachedBy(frame).atMicros();
+    }
+
+    private Anchor younger(Anchor added) {
+        return added.atMicros() > last.atMicros() ? added : last;
     }
 }

@@ -19,9 +19,13 @@ public record Ask(int asker, Kind kind, long stamp, long question) implements Li
     public enum Kind {
         /** From a leader that has waited too long for the seal. */
         SEAL,
-        /** From a node that serves reads: the table whenever a new frame is ready, and a confirmation in time. */
+        /** From a node that serves reads: the table whenever a new frame is ready, and an anchor of each kind. */
         LISTEN,
-        /** From a node with a read that waits: a confirmation at once, and then another block. */
+        /** From a follower that serves no reads yet: a round of the timekeepers, so that its first read need not wait for one. */
+        DATE,
+        /** From a node with a read that waits: a round of the timekeepers, and then another block in every group. */
+        ROUND,
+        /** From a node with a read that waits for this group: a confirmation at once, and its next few words. */
         CONFIRM
     }
 

@@ -3,6 +3,7 @@ package dev.stillframe.core.runtime.frame;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Those who get a leader's table for their own use: nodes that serve reads, nodes that have asked, and its followers. */
@@ -10,6 +11,8 @@ final class Audience {
     private static final long LEASE_MICROS = 4 * Questions.LISTEN_MICROS;
     /** How often a follower that serves no reads gets the table, in a batch that goes to it anyway. */
     private static final long REFRESH_MICROS = 100_000;
+
+    private static final long DIRECT_MICROS = 100_000;
 
     private record Told(long version, long atMicros) {}
 
@@ -23,6 +26,10 @@ final class Audience {
     private final Map<Integer, Long> askers = new LinkedHashMap<>();
 
     private final Map<Integer, Told> followers = new HashMap<>();
+    /** By node, until when it gets this group's words without a hub. */
+    private final Map<Integer, Long> direct = new LinkedHashMap<>();
+
+    private long toldHigh;
     private long toldLeaders;
     private long toldWanted;
 
@@ -33,14 +40,21 @@ final class Audience {
         this.pace = new Pace(node.timers());
     }
 
-    void listen(int listener) {
-        if (listeners.put(listener, node.now() + LEASE_MICROS) == null) {
+    /** Returns whether the listener is new. */
+    boolean listen(int listener) {
+        boolean isNew = listeners.put(listener, node.now() + LEASE_MICROS) == null;
+        if (isNew) {
             node.send(listener, table.whole());
         }
+        return isNew;
     }
 
     void await(int asker, long stamp) {
         askers.put(asker, stamp);
+    }
+
+    void follow(int asker) {
+        direct.put(asker, node.now() + DIRECT_MICROS);
     }
 
     boolean hasListeners() {
@@ -55,6 +69,14 @@ final class Audience {
             }
             return asker.getValue() <= ownSeal;
         });
+        long high = table.word(node.group()).high();
+        if (high > toldHigh && !direct.isEmpty()) {
+            Bulletin own = table.rowsOf(List.of(node.group()));
+            direct.keySet().forEach(asker -> node.send(asker, own));
+            direct.values().removeIf(until -> until <= node.now());
+        }
+        toldHigh = high;
+
         if (!listeners.isEmpty() && pace.take(covered, table.version(), false)) {
             listeners.values().removeIf(until -> until <= node.now());
             listeners.keySet().forEach(listener -> node.send(listener, table.whole()));

@@ -21,17 +21,21 @@ public final class Choice {
     private final Frames frames;
     final long token;
     final long arrivedAt;
+
     /** The time for the first rule. */
     final long since;
 
     private long frame;
+
     /** No later run goes below this. */
     private long oldest;
+
     /** The groups for which {@link #oldest} meets the first two rules. Without it, a read would chase newer bounds. */
     private @Nullable BitSet settled;
 
-    private View view = View.NONE;
-    private OrderReport[] words = view.words();
+    /** What vouches for the frame, if anything does. */
+    private @Nullable Vantage vantage;
+
     /** The groups of the run that is being judged, or null before a run. */
     private @Nullable Heights touched;
 
@@ -49,13 +53,22 @@ public final class Choice {
 
     /** The first step: {@link Verdict#RUN} or {@link Verdict#WAIT}. */
     public Verdict begin() {
-        View kept = frames.refuge().viewFor(token, since, arrivedAt);
-        if (kept != null) {
-            return run(kept.stable(), kept, kept.stableWords());
+        Vantage kept = frames.refuge().at(arrivedAt);
+        if (kept.suits(token, since, arrivedAt)) {
+            return run(kept.frame(), kept);
         }
+
         View now = frames.view();
-        boolean ready = now.stable() > 0 && now.anchor().atMicros() >= since && !isFresh();
-        return ready && token <= now.heardByAll() ? run(now.stable(), now, now.stableWords()) : Verdict.WAIT;
+        if (prepare(now) == Verdict.RUN) {
+            return Verdict.RUN;
+        }
+
+        // The groups that it touches may have dated themselves.
+        Vantage stable = now.stable();
+        boolean ready = stable.frame() > 0 && now.anchors().last().atMicros() >= since && !isFresh();
+        return ready && token <= Math.min(stable.frame(), stable.tokensUpTo())
+                ? run(stable.frame(), null)
+                : Verdict.WAIT;
     }
 
     public long frame() {
@@ -65,23 +78,16 @@ public final class Choice {
     /** Judges a run that touched these groups, whether it ended in a result or in a refusal that depends on state. */
     public Verdict judge(Heights groups) {
         touched = groups;
-        if (view.vouchesFor(frame, words, since, groups)) {
-            return Verdict.STAND;
-        }
-        boolean stands = View.earliestInOrder(groups, words) <= frame && View.latestInOrder(groups, words) >= frame;
-        for (int group = groups.next(0); stands && group >= 0; group = groups.next(group + 1)) {
-            stands = isSettled(group) || oldestFor(group, view, words) <= frame;
-        }
-        return stands ? Verdict.STAND : review(groups, frames.view());
+        return vantage != null && vantage.includes(groups) ? Verdict.STAND : review(groups, frames.view());
     }
 
     /** Moves to the newest frame, since a group no longer has this one. Returns whether there was a newer one. */
     public boolean moveOn() {
-        View now = frames.view();
-        if (now.newest() <= frame) {
+        long newest = frames.view().cover().newest();
+        if (newest <= frame) {
             return false;
         }
-        run(now.newest(), now, now.words());
+        runAgain(newest);
         return true;
     }
 
@@ -90,7 +96,8 @@ public final class Choice {
         return new Failure(
                 Code.UNAVAILABLE,
                 needed > 0
-                        ? whom + " has not heard from every group that this read touches, so their order is unknown"
+                        ? whom
+                                + " is late, or does not share timekeepers with every group that this read touches, so their order is unknown"
                         : "this node has lost touch with the leader of " + whom
                                 + ", and cannot tell how old its state is");
     }
@@ -130,45 +137,57 @@ public final class Choice {
         return verdict;
     }
 
-    /** Before a run: looks for a frame that is at hand, and would stand whichever groups the read touches. */
+    /** Before a run: looks for a frame that is at hand, and would stand whichever of the prompt groups the read touches. */
     private Verdict prepare(View now) {
-        boolean found = Math.max(oldest, now.liveEarliest()) <= now.stable()
-                && now.live().next(0) >= 0
-                && settle(now.live(), now)
-                && oldest <= now.stable();
-        return found ? run(now.stable(), now, now.words()) : Verdict.WAIT;
+        Vantage best = now.stable().suits(token, since, arrivedAt) ? now.stable() : now.prompt();
+        return best.suits(token, since, arrivedAt) ? run(best.frame(), best) : Verdict.WAIT;
     }
 
-    /** Before a run, when some group is late: takes the likeliest frame, since the read may not touch that group. */
+    /** Before a run, when no frame has been vouched for in time: takes the likeliest, since the read may need few groups. */
     Verdict guess(View now) {
-        if (now.anchor().atMicros() < since) {
+        Anchors.Anchor last = now.anchors().last();
+        if (last.atMicros() < since) {
             return Verdict.WAIT;
         }
-        long recent = isFresh() || now.stable() == 0 ? now.anchor().stamp() : 0;
-        return run(Math.max(Math.max(oldest, recent), now.stable()), now, now.words());
+        long stable = now.stable().frame();
+        return run(Math.max(isFresh() || stable == 0 ? last.stamp() : 0, stable), null);
     }
 
-    /** After a run that its own view could not vouch for. */
+    /** After a run that nothing had vouched for. It may step down to a late group's frame, once. */
     private Verdict review(Heights groups, View now) {
         needed = 0;
         if (!settle(groups, now)) {
             return Verdict.WAIT;
         }
-        long earliest = Math.max(oldest, View.earliestInOrder(groups, now.words()));
-        long latest = View.latestInOrder(groups, now.words());
-        if (earliest > latest) {
-            needed = earliest;
-            lacking = firstBehind(groups, now);
-            return Verdict.WAIT;
+
+        Cover cover = now.cover();
+        if (frame >= oldest && cover.latestInOrder(groups, frame) == frame) {
+            return Verdict.STAND;
         }
-        return earliest <= frame ? Verdict.STAND : run(Math.clamp(now.stable(), earliest, latest), now, now.words());
+
+        long least = Math.max(oldest, 1);
+        long atHand = cover.latestInOrder(groups, Math.max(least, now.prompt().frame()));
+        long found = atHand >= least ? atHand : cover.latestInOrder(groups, Long.MAX_VALUE);
+        if (found >= least) {
+            return runAgain(found);
+        }
+
+        needed = Math.max(least, cover.earliestInOrder(groups));
+        lacking = furthestBehind(groups, cover);
+        return Verdict.WAIT;
     }
 
-    private Verdict run(long at, View by, OrderReport[] byWords) {
+    private Verdict runAgain(long at) {
+        oldest = Math.max(oldest, at);
+        return run(at, null);
+    }
+
+    private Verdict run(long at, @Nullable Vantage by) {
+        if (by != null && at < oldest) {
+            throw new IllegalStateException("frame " + at + " was vouched for, though the read needs " + oldest);
+        }
         frame = Math.max(oldest, at);
-        oldest = frame;
-        view = by;
-        words = byWords;
+        vantage = by;
         touched = null;
         considered = null;
         return Verdict.RUN;
@@ -179,8 +198,8 @@ public final class Choice {
         settled = settled == null ? new BitSet() : settled;
         lacking = Topology.NO_GROUP;
         for (int group = groups.next(0); group >= 0; group = groups.next(group + 1)) {
-            long bound = settled.get(group) ? 0 : oldestFor(group, now, now.words());
-            if (bound == View.UNKNOWN) {
+            long bound = settled.get(group) ? 0 : oldestFor(group, now);
+            if (bound == Anchors.UNKNOWN) {
                 lacking = group;
             } else {
                 oldest = Math.max(oldest, bound);
@@ -190,27 +209,27 @@ public final class Choice {
         return lacking == Topology.NO_GROUP;
     }
 
-    private boolean isSettled(int group) {
-        return settled != null && settled.get(group) && frame >= oldest;
-    }
-
-    private long oldestFor(int group, View by, OrderReport[] byWords) {
-        long recent = by.acknowledgedBy(group, since);
+    private long oldestFor(int group, View now) {
+        Cover cover = now.cover();
+        long recent = now.anchors().acknowledgedBy(group, cover.wordOf(group), since);
         if (token == 0) {
             return recent;
         }
-        // The token may be from any group. If this one has not heard them all, only a fresh read can be sure.
-        OrderReport word = View.wordOf(group, byWords);
-        return word.groups() >= byWords.length && word.leastHeard(0) >= token
-                ? Math.max(recent, word.mostDoubt())
-                : by.acknowledgedBy(group, arrivedAt);
+
+        // Until every group has vouched for the token's frame, only a fresh read can be sure.
+        return token <= cover.completeUpTo() && cover.wordOf(group).high() >= cover.completeUpTo()
+                ? Math.max(recent, cover.completeFrom())
+                : now.anchors().acknowledgedBy(group, cover.wordOf(group), arrivedAt);
     }
 
-    private int firstBehind(Heights groups, View now) {
-        int group = groups.next(0);
-        while (View.wordOf(group, now.words()).heardOf(groups) >= needed) {
-            group = groups.next(group + 1);
+    private static int furthestBehind(Heights groups, Cover cover) {
+        int worst = groups.next(0);
+        for (int group = worst; group >= 0; group = groups.next(group + 1)) {
+            if (cover.wordOf(group).era() == Era.ALONE) {
+                return group;
+            }
+            worst = cover.wordOf(group).high() < cover.wordOf(worst).high() ? group : worst;
         }
-        return group;
+        return worst;
     }
 }

@@ -5,10 +5,13 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 
-/** A leader's answer to an {@link Ask}: when that was sent, its group had sealed nothing after {@code sealed}. */
-public record Confirmation(long question, long sealed) implements LinkMessage {
+/**
+ * A leader's answer to an {@link Ask}: when that was sent, nothing above {@code stamp} was stored in the era. With no era, it says
+ * that the leader's own group had sealed nothing above it.
+ */
+public record Confirmation(long question, long era, long stamp) implements LinkMessage {
     public static Confirmation read(Decoder in) {
-        return new Confirmation(in.i64(), in.i64());
+        return new Confirmation(in.i64(), in.i64(), in.i64());
     }
 
     @Override
@@ -18,6 +21,6 @@ public record Confirmation(long question, long sealed) implements LinkMessage {
 
     @Override
     public void write(Encoder out) {
-        out.i64(question).i64(sealed);
+        out.i64(question).i64(era).i64(stamp);
     }
 }

@@ -6,49 +6,107 @@ import dev.stillframe.core.runtime.call.Heights;
 /**
  * What a table's words come to, taken together. Nothing in it ever changes.
  *
- * @param bar a group whose word is older than this is left out
+ * <p>The frames from {@code completeFrom} to {@code completeUpTo} are the newest that are known to be in order for every group.
+ * Only they can answer for a token by words alone. A token does not say whose updates its holder has seen, since a client keeps
+ * just the highest of many, and a group that has given no word may be stamping its updates alone.
+ *
+ * @param bar a group whose word is older than this is left out of the stable frame
  * @param live the other groups
  * @param covered the newest frame that their words cover
- * @param heardByAll the same, with no group left out of those words
- * @param liveEarliest the earliest frame at which the live groups are in order
- * @param mostDoubt the latest doubt of any word, or the end of time unless every group is live and knows of every other
  */
 record Cover(
         OrderReport[] words,
+        Heights all,
         long newest,
         long bar,
         Heights live,
         long covered,
-        long heardByAll,
-        long liveEarliest,
-        long mostDoubt) {
-    static final Cover NONE = new Cover(new OrderReport[0], 0, 1, new Heights(0), 0, 0, 0, Long.MAX_VALUE);
+        long completeFrom,
+        long completeUpTo) {
 
-    static Cover of(Topology topology, SealTable table, long silentMicros) {
-        OrderReport[] words = table.copyOfWords();
-        long bar = Math.max(1, table.newest() - silentMicros);
-        Heights live = new Heights(words.length);
-        long covered = table.newest();
-        long heardByAll = covered;
-        long mostDoubt = 0;
-        int whole = 0;
+    static final Cover NONE = new Cover(new OrderReport[0], new Heights(0), 0, 1, new Heights(0), 0, 0, 0);
+
+    Cover next(Topology topology, SealTable table, long silentMicros) {
+        OrderReport[] newWords = table.copyOfWords();
+        long newBar = Math.max(1, table.newest() - silentMicros);
+        Heights newAll = new Heights(newWords.length);
+        Heights newLive = new Heights(newWords.length);
+        long least = table.newest();
         for (int group : topology.groupNumbers()) {
-            if (table.wordSealed(group) >= bar) {
-                live.add(group, 0);
-                covered = Math.min(covered, table.leastHeard(group, bar));
-                heardByAll = Math.min(heardByAll, table.leastHeard(group, 0));
-                mostDoubt = Math.max(mostDoubt, table.mostDoubt(group));
-                whole += words[group].groups() == words.length ? 1 : 0;
+            newAll.add(group, 0);
+            if (newWords[group].high() >= newBar) {
+                newLive.add(group, 0);
+                least = Math.min(least, newWords[group].high());
             }
         }
-        boolean all = whole == topology.groupNumbers().size() && whole > 1;
-        long earliest = all ? mostDoubt : View.earliestInOrder(live, words);
-        return new Cover(
-                words, table.newest(), bar, live, covered, heardByAll, earliest, all ? mostDoubt : Long.MAX_VALUE);
+
+        long upTo = latestInOrder(newWords, newAll, least);
+        long from = 0;
+        boolean complete = true;
+        for (int group : topology.groupNumbers()) {
+            OrderReport word = newWords[group].at(upTo);
+            from = Math.max(from, word.low());
+            complete &= word.high() >= upTo && word.groups() == newWords.length;
+        }
+
+        if (!complete) {
+            from = completeFrom;
+            upTo = newWords.length == words.length ? completeUpTo : 0;
+        }
+        return new Cover(newWords, newAll, table.newest(), newBar, newLive, upTo >= newBar ? upTo : least, from, upTo);
     }
 
-    /** Whether a frame is in order for any groups, and with any token that it has reached. */
-    boolean ordersAll(long frame) {
-        return mostDoubt <= frame && frame <= heardByAll;
+    OrderReport wordOf(int group) {
+        return wordOf(words, group);
+    }
+
+    /** The newest frame up to {@code most} at which these groups' updates are known to be in their true order, or 0. */
+    long latestInOrder(Heights groups, long most) {
+        return latestInOrder(words, groups, most);
+    }
+
+    /** The frame from which these groups will be in order as their words advance, or 0 if they are not in one era. */
+    long earliestInOrder(Heights groups) {
+        long era = wordOf(groups.next(0)).era();
+        long earliest = 0;
+        for (int group = groups.next(0); group >= 0; group = groups.next(group + 1)) {
+            if (era == Era.ALONE || wordOf(group).era() != era) {
+                return 0;
+            }
+            earliest = Math.max(earliest, wordOf(group).low());
+        }
+        return earliest;
+    }
+
+    private static OrderReport wordOf(OrderReport[] words, int group) {
+        return group < words.length ? words[group] : OrderReport.NONE;
+    }
+
+    private static long latestInOrder(OrderReport[] words, Heights groups, long most) {
+        int first = groups.next(0);
+        if (first < 0 || groups.next(first + 1) < 0) {
+            // One group's log is in order by itself.
+            return most;
+        }
+
+        long frame = most;
+        while (frame > 0) {
+            long era = wordOf(words, first).at(frame).era();
+            boolean oneEra = era != Era.ALONE;
+            long high = frame;
+            long low = 0;
+            for (int group = first; group >= 0; group = groups.next(group + 1)) {
+                OrderReport word = wordOf(words, group).at(frame);
+                oneEra &= word.era() == era;
+                high = Math.min(high, word.high());
+                low = Math.max(low, word.low());
+            }
+
+            if (high == frame && oneEra) {
+                return frame;
+            }
+            frame = high < frame ? high : low - 1;
+        }
+        return 0;
     }
 }

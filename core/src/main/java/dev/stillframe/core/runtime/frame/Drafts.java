@@ -5,34 +5,42 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** A leader's {@link OrderReport words} on their way: it drafts one for each round of seals, and its followers confirm it. */
+/**
+ * A leader's {@link OrderReport words} on their way. It drafts what it knows to be stored, and its followers' next echo confirms
+ * that. The echo often comes with a block's acknowledgements, and then costs no message.
+ */
 final class Drafts {
-    private static final int MOST_UNCONFIRMED = 32;
+    private static final int MOST_UNCONFIRMED = 256;
 
     /**
      * @param pulseAt the first pulse after it has at least this time
      * @param questions by asker
-     * @param awaited whether anybody waits for it
      */
-    private record Draft(OrderReport word, long pulseAt, Map<Integer, Long> questions, boolean awaited) {}
+    private record Draft(long spell, long stored, long sealed, long pulseAt, Map<Integer, Long> questions) {}
 
     private final Node node;
     private final Horizon horizon;
-    private final SealTable table;
-    private final Hold hold;
-    private final Pace pace;
+    private final OrderGate gate;
+    private final Pace answers;
     private final ArrayDeque<Draft> unconfirmed = new ArrayDeque<>();
     private Map<Integer, Long> questions = new LinkedHashMap<>();
     private long questionCount;
+    private int answering;
     private boolean hurried;
-    private long number;
+    private long sealed;
 
-    Drafts(Node node, Horizon horizon, Hold hold) {
+    // These are of one spell.
+    private long spell;
+    private long drafted;
+    private long confirmed;
+    private long echoed;
+    private long high;
+
+    Drafts(Node node, Horizon horizon, OrderGate gate) {
         this.node = node;
         this.horizon = horizon;
-        this.table = horizon.table;
-        this.hold = hold;
-        this.pace = new Pace(node.timers());
+        this.gate = gate;
+        this.answers = new Pace(node.timers());
     }
 
     void take(Ask ask) {
@@ -41,54 +49,79 @@ final class Drafts {
         hurried |= ask.kind() == Ask.Kind.CONFIRM;
     }
 
-    /** Returns whether a word that somebody waits for has been confirmed. */
-    boolean turn() {
-        long before = pace.round();
-        long round = Math.min(hold.ownSeal(), table.sealedByAll());
-        boolean awaited = confirm();
-        // Questions that come while one is being confirmed share the next word.
-        if (pace.take(round, table.sealVersion() + questionCount, hurried && !isAnswering())) {
-            draft(table.wanted() > before);
+    /** Returns whether there is a new word that somebody waits for, as they do for any frame up to {@code wanted}. */
+    boolean turn(long ownSeal, long wanted) {
+        if (spell != gate.spell()) {
+            spell = gate.spell();
+            drafted = 0;
+            confirmed = 0;
+            echoed = 0;
+            high = 0;
         }
-        return confirm() || awaited;
+        if (ownSeal > sealed) {
+            sealed = ownSeal;
+            // The followers that feed readers need its certificate.
+            var _ = horizon.beginRound(false);
+        }
+
+        long before = high;
+        confirm();
+        draft();
+        confirm();
+
+        long due = Math.min(sealed, drafted);
+        if (wanted > high && due > Math.max(confirmed, echoed)) {
+            echoed = drafted;
+            var _ = horizon.beginRound(true);
+        }
+        return high > before && wanted > before;
     }
 
-    private boolean isAnswering() {
-        return !unconfirmed.isEmpty() && !unconfirmed.getLast().questions().isEmpty();
+    private void draft() {
+        long stored = gate.isIn() ? horizon.eras.stored() : 0;
+        // Questions that come while one is being confirmed share the next echo.
+        boolean answer = answers.take(0, questionCount, hurried && answering == 0);
+        if (!answer && stored <= drafted) {
+            return;
+        }
+
+        if (unconfirmed.size() == MOST_UNCONFIRMED) {
+            // Its askers ask again.
+            answering -= unconfirmed.removeLast().questions().isEmpty() ? 0 : 1;
+        }
+        drafted = stored;
+        unconfirmed.add(new Draft(spell, stored, sealed, horizon.beginRound(answer), answer ? questions : Map.of()));
+        if (answer) {
+            answering++;
+            questions = new LinkedHashMap<>();
+            hurried = false;
+        }
     }
 
-    private boolean confirm() {
-        boolean awaited = false;
+    private void confirm() {
+        publish();
         while (!unconfirmed.isEmpty()
                 && horizon.isConfirmed(unconfirmed.getFirst().pulseAt())) {
             Draft draft = unconfirmed.removeFirst();
-            table.add(node.group(), draft.word());
-            awaited |= draft.awaited();
+            confirmed = draft.spell() == spell ? draft.stored() : confirmed;
+            publish();
+
+            answering -= draft.questions().isEmpty() ? 0 : 1;
             draft.questions().forEach((asker, question) -> {
-                node.send(asker, table.whole());
-                node.send(asker, new Confirmation(question, draft.word().sealed()));
+                horizon.tell(asker);
+                node.send(asker, new Confirmation(question, Era.ALONE, draft.sealed()));
             });
         }
-        return awaited;
     }
 
-    private void draft(boolean wanted) {
-        OrderReport word = hold.draft(++number);
-        boolean alone = node.topology().groupNumbers().size() == 1;
-        if (alone) {
-            // It says nothing of any other group, so there is nothing to confirm.
-            table.add(node.group(), word);
-        } else if (hurried) {
-            // A word that has heard a later seal than this one will show that it was made after the question.
-            table.want(word.sealed() + 1);
+    private void publish() {
+        long reach = gate.isAlone() ? sealed : gate.isIn() ? Math.min(sealed, confirmed) : 0;
+        if (reach > high && reach >= gate.low()) {
+            high = reach;
+            long era = gate.isAlone() ? Era.ALONE : horizon.eras.inUse().id();
+            horizon.table.add(
+                    node.group(),
+                    new OrderReport(era, gate.low(), high, node.topology().groupBound(), null));
         }
-        if (unconfirmed.size() == MOST_UNCONFIRMED) {
-            Draft replaced = unconfirmed.removeLast();
-            replaced.questions().forEach(questions::putIfAbsent);
-        }
-        boolean echo = !questions.isEmpty() || (wanted && !alone);
-        unconfirmed.add(new Draft(word, horizon.beginRound(echo), questions, wanted || hurried));
-        questions = new LinkedHashMap<>();
-        hurried = false;
     }
 }

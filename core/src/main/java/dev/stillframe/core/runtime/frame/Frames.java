@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** Picks and judges the frames of one node's reads, with or without a group. Each method says which threads may call it. */
 public final class Frames {
-    /** How far a group may trail the newest seal before the stable frame leaves it out. */
+    /** How far a feed may trail its group's word before the stable frame leaves it out. A word may trail at least as far. */
     private static final long SILENT_MICROS = 800_000;
     /** How long a read waits for a frame that suits every group, before it tries one that may suit its own. */
     private static final long PATIENCE_MICROS = 60_000;
@@ -25,8 +25,6 @@ public final class Frames {
     /** For a node whose own leader is silent, or that has none: the age of an anchor that shows it well informed. */
     private static final long PROMPT_MICROS = 2 * Questions.LISTEN_MICROS;
 
-    /** How often a node that runs no reads dates the groups. */
-    private static final long UNREAD_DATING_MICROS = 250_000;
     /** How often the waiting reads' groups are gone through, to find those that should be asked. */
     private static final long ASK_AROUND_MICROS = 2_000;
 
@@ -40,7 +38,6 @@ public final class Frames {
     private final Node node;
     private final Horizon horizon;
     private final SealTable table;
-    private final Anchors anchors;
     private final Questions questions;
     /** The staleness limit, less a part for the drift of this node's clock. */
     private final long stalenessMicros;
@@ -49,18 +46,22 @@ public final class Frames {
 
     private final LastCompleteFrame refuge;
     private final RecentLeast leastWallLead;
+    private final Delayed pastFeeds = new Delayed();
     private final List<Sought> sought = new ArrayList<>();
     private List<Waiting> waiting = new ArrayList<>();
     private Cover cover = Cover.NONE;
     private long coverVersion = -1;
-    private long anchorsVersion = -1;
     private boolean fed;
-    private boolean undated;
-    private boolean stableIsInOrder;
     private boolean stableIsInStore;
-    private boolean feedsKeepUp;
-    private long datedAt;
+
     private long askAroundAt;
+    private long hubCheckedAt;
+    private long fedARoundAgo;
+    private long promptBar;
+
+    /** Whether the prompt frame leaves some group out. */
+    private boolean straggling;
+
     private long wallLeadMicros;
     private long clockOffset;
     /** Whether the stable frame has left the store behind in over a quarter of the groups. */
@@ -69,13 +70,12 @@ public final class Frames {
     private volatile View view = View.NONE;
     private volatile long promptUntil = Long.MIN_VALUE;
     private volatile long demandAt = Long.MIN_VALUE / 2;
-    private volatile long readAt = Long.MIN_VALUE / 2;
 
     public Frames(Node node, Horizon horizon) {
         this.node = node;
         this.horizon = horizon;
         this.table = horizon.table;
-        this.anchors = horizon.anchors;
+
         this.questions = new Questions(node, horizon);
         this.stalenessMicros = node.limits().micros(Limit.STALENESS_MS) / 100 * 99;
         this.followed = new long[node.settings().groupRoom()];
@@ -88,9 +88,7 @@ public final class Frames {
     public Choice choose(long token, boolean fresh) {
         long now = node.host().monotonicMicros();
         noteDemand(now);
-        if (now - readAt > DEMAND_MICROS / 8) {
-            readAt = now;
-        }
+
         View known = view;
         long wallLead = wallLead(now);
         boolean suspended = hasJumped(known.wallLeadMicros(), wallLead);
@@ -106,13 +104,13 @@ public final class Frames {
 
     /** Any thread: the frame that a read with no token would get now, or 0. */
     public long stable() {
-        return view.stable();
+        return view.stable().frame();
     }
 
     /** The replica's thread: the seal in a group's latest word, which most of its replicas have heard of, or 0. */
     public long sealOf(int group) {
         owner.check();
-        return table.wordSealed(group);
+        return table.word(group).high();
     }
 
     /**
@@ -122,11 +120,11 @@ public final class Frames {
      */
     public Verdict orders(long frame, Heights groups) {
         noteDemand(node.host().monotonicMicros());
-        View now = view;
-        if (View.earliestInOrder(groups, now.words()) > frame) {
-            return Verdict.RUN;
+        Cover now = view.cover();
+        if (now.latestInOrder(groups, frame) == frame) {
+            return Verdict.STAND;
         }
-        return View.latestInOrder(groups, now.words()) >= frame ? Verdict.STAND : Verdict.WAIT;
+        return now.earliestInOrder(groups) > frame ? Verdict.RUN : Verdict.WAIT;
     }
 
     /** The replica's thread: works toward a verdict of {@link #orders}, for a while. */
@@ -150,6 +148,7 @@ public final class Frames {
     public void followed(int group, long stamp) {
         owner.check();
         followed[group] = stamp;
+        table.fed(group, stamp);
         fed = true;
     }
 
@@ -176,11 +175,13 @@ public final class Frames {
     public void turn() {
         watchForSuspension();
         refreshView();
-        promptUntil = view.stable() == 0 || (trails && node.settings().isReader())
+        promptUntil = view.stable().frame() == 0 || (trails && node.settings().isReader())
                 ? Long.MIN_VALUE
                 : Math.max(horizon.inTouchUntil(), questions.answeredAt() + PROMPT_MICROS);
         if (node.settings().isReader() || !node.settings().hasGroup() || horizon.isListenedTo() || isInDemand()) {
             questions.listen();
+        } else {
+            questions.keepDated();
         }
         if (!waiting.isEmpty()) {
             List<Waiting> all = waiting;
@@ -190,6 +191,7 @@ public final class Frames {
             all.forEach(read -> review(read, askingAround));
         }
         sought.removeIf(this::isFound);
+        horizon.register().turn();
     }
 
     View view() {
@@ -214,7 +216,7 @@ public final class Frames {
         long offset = node.clock().isSet() ? node.clock().offset() : 0;
         if (hasJumped(wallLeadMicros, wallLead) || (clockOffset != 0 && hasJumped(clockOffset, offset))) {
             node.counters().increment(Counter.CLOCK_JUMPS);
-            anchors.forget(node.now() - 1);
+            horizon.anchors = Anchors.after(node.now() - 1);
             refuge.forget();
             leastWallLead.restart(wallLead, now);
         }
@@ -232,68 +234,59 @@ public final class Frames {
         return Math.abs(lead - leadBefore) > JUMP_MICROS;
     }
 
+    @SuppressWarnings("ReferenceEquality") // Anchors that have not changed are the same object.
     private void refreshView() {
-        boolean read = node.settings().isReader() || node.now() - readAt < DEMAND_MICROS;
+        table.turn();
+        fedARoundAgo = pastFeeds.follow(table.newest(), node.now(), SealTable.STRAGGLER_MICROS);
         long version = table.version() + node.topology().epoch();
         boolean worded = version != coverVersion;
         if (worded) {
             coverVersion = version;
-            cover = Cover.of(node.topology(), table, SILENT_MICROS);
+            // A reader waits for a slow group while the staleness limit allows, so that its reads are older instead of
+            // slower.
+            cover = cover.next(
+                    node.topology(),
+                    table,
+                    Math.max(SILENT_MICROS, node.settings().isReader() ? refuge.mostAgeMicros() : 0));
         }
-        boolean news = worded || anchors.version() != anchorsVersion || (read && undated);
-        long covered = news || fed ? coveredByFeeds() : 0;
-        fed = false;
-        if (news || covered > view.stable()) {
-            anchorsVersion = anchors.version();
-            view = nextView(covered, read || node.now() - datedAt >= UNREAD_DATING_MICROS);
-            refuge.note(view, stableIsInOrder && stableIsInStore);
+
+        boolean news =
+                worded || horizon.anchors != view.anchors() || (table.promptBar() != promptBar && !waiting.isEmpty());
+        if (news || fed) {
+            fed = false;
+            promptBar = table.promptBar();
+            renewView(news);
         }
     }
 
-    /** The newest frame that the words cover and the store has reached, leaving out feeds that are far behind. */
-    private long coveredByFeeds() {
+    /** Each frame is the newest that its groups' words cover and the store has reached, leaving out feeds that are far behind. */
+    private void renewView(boolean news) {
         long covered = cover.covered();
+        long prompt = Long.MAX_VALUE;
         int outrun = 0;
         Heights live = cover.live();
         for (int group = live.next(0); group >= 0; group = live.next(group + 1)) {
-            covered = followed[group] < cover.bar() ? covered : Math.min(covered, followed[group]);
-            outrun += followed[group] < cover.bar() ? 1 : 0;
+            long high = cover.wordOf(group).high();
+            boolean keepsUp = followed[group] > Math.max(0, high - SILENT_MICROS);
+            long reach = keepsUp ? Math.min(high, followed[group]) : high;
+            covered = Math.min(covered, reach);
+            prompt = high < promptBar || reach < table.lateBar() ? prompt : Math.min(prompt, reach);
+            outrun += keepsUp ? 0 : 1;
         }
-        feedsKeepUp = outrun == 0;
         trails = outrun > live.count() / 4;
-        return covered;
-    }
 
-    /** Bounds that are not brought up to date stay true, and only make a read wait for the next turn. */
-    private View nextView(long covered, boolean dating) {
-        View last = view;
-        OrderReport[] words = cover.words();
-        boolean advanced = cover.live().next(0) >= 0 && covered > last.stable();
-        long stable = advanced ? covered : last.stable();
-        stableIsInOrder = advanced ? cover.ordersAll(stable) : stableIsInOrder;
-        stableIsInStore = advanced ? feedsKeepUp : stableIsInStore;
-        undated = !dating;
-        if (dating) {
-            datedAt = node.now();
-            anchors.date(node.topology().groupNumbers(), words, stable);
+        boolean advanced = live.next(0) >= 0 && covered > horizon.stable;
+        horizon.stable = advanced ? covered : horizon.stable;
+        stableIsInStore = advanced ? outrun == 0 : stableIsInStore;
+        prompt = prompt == Long.MAX_VALUE ? horizon.stable : Math.max(prompt, horizon.stable);
+
+        if (news || advanced || prompt != view.prompt().frame()) {
+            Vantage stable = Vantage.of(horizon.stable, cover, horizon.anchors);
+            Vantage ahead = prompt == horizon.stable ? stable : Vantage.of(prompt, cover, horizon.anchors);
+            straggling = !ahead.includes(cover.all());
+            view = new View(stable, ahead, cover, horizon.anchors, wallLeadMicros, leastWallLead.get());
+            refuge.note(stable, stableIsInStore && stable.includes(cover.all()));
         }
-        OrderReport[] stableWords = advanced ? words : last.stableWords();
-        return new View(
-                stable,
-                stableWords,
-                words,
-                Math.min(stable, cover.heardByAll()),
-                cover.newest(),
-                cover.live(),
-                cover.liveEarliest(),
-                anchors.copyOfReached(words.length),
-                anchors.copyOfYoungest(words.length),
-                anchors.last(),
-                dating && stableIsInOrder
-                        ? anchors.reachedByAllAt(node.topology().groupNumbers())
-                        : Long.MIN_VALUE,
-                wallLeadMicros,
-                leastWallLead.get());
     }
 
     private void review(Waiting read, boolean askingAround) {
@@ -311,12 +304,80 @@ public final class Frames {
         waiting.add(read);
         if (touched != null) {
             askAfterRun(read, touched, askingAround);
-        } else if (choice.isFresh() || view.anchor().atMicros() < choice.since || view.heardByAll() < view.stable()) {
+        } else {
+            askBeforeRun(read, askingAround);
+        }
+    }
+
+    /** While every group is prompt, a token's words are most likely on their way, and it needs no anchor of its own. */
+    private void askBeforeRun(Waiting read, boolean askingAround) {
+        Choice choice = read.choice();
+        boolean overdue = node.timers().isDue(read.sinceMicros() + ROUND_MICROS);
+        if (overdue || straggling || choice.isFresh() || view.prompt().vouchedAt() < choice.since) {
+            askForAnchor(read);
+        }
+
+        if (overdue && askingAround && node.now() >= hubCheckedAt + ASK_AROUND_MICROS) {
+            hubCheckedAt = node.now();
+            askPastHubs();
+        }
+    }
+
+    private void askForAnchor(Waiting read) {
+        Choice choice = read.choice();
+        boolean timed = node.topology().groupCount() > 1;
+        if (timed) {
+            questions.round(choice.arrivedAt, choice.earliest(), view.prompt().groups());
+        }
+        if (!timed || node.timers().isDue(read.sinceMicros() + PATIENCE_MICROS / 3)) {
             questions.anchor(choice.arrivedAt, choice.earliest());
-        } else if (node.timers().isDue(read.sinceMicros() + ROUND_MICROS)) {
-            // Its words are most likely on their way, so it is in no hurry until they are well overdue.
-            boolean overdue = node.timers().isDue(read.sinceMicros() + PATIENCE_MICROS / 2);
-            questions.anchor(overdue ? choice.arrivedAt : Long.MIN_VALUE, choice.earliest());
+        }
+    }
+
+    /** If a group's blocks come and its words do not, a hub is late. */
+    private void askPastHubs() {
+        for (int group : node.topology().groupNumbers()) {
+            if (table.word(group).high() < Math.min(followed[group], fedARoundAgo) && questions.hasQuestionsToSpare()) {
+                questions.askAround(group, followed[group]);
+            }
+        }
+    }
+
+    /** For a read that has run. One group is asked at once. For several, one round serves all, unless it is slow to come. */
+    private void askAfterRun(Waiting read, Heights touched, boolean askingAround) {
+        Choice choice = read.choice();
+        int only = touched.onlyGroup();
+        if (only != Topology.NO_GROUP) {
+            if (node.topology().hasGroup(only)) {
+                questions.confirm(only, choice.earliest());
+            }
+            return;
+        }
+
+        if (choice.needed() == 0 || !questions.mayAskAround()) {
+            askForAnchor(read);
+        }
+        long aroundAt = read.sinceMicros() + (choice.needed() == 0 ? PATIENCE_MICROS / 3 : ROUND_MICROS);
+        if (!askingAround || node.now() < aroundAt) {
+            node.timers().wakeAt(Math.max(askAroundAt, aroundAt));
+        } else if (choice.needed() > 0) {
+            askForOrder(touched, choice.needed());
+        } else {
+            for (int group = touched.next(0); group >= 0; group = touched.next(group + 1)) {
+                if (choice.lacksBoundOf(group)) {
+                    questions.askAround(group, choice.earliest());
+                }
+            }
+        }
+    }
+
+    /** Groups of several eras are all asked, since the question tells each of the highest. */
+    private void askForOrder(Heights groups, long frame) {
+        boolean apart = cover.earliestInOrder(groups) == 0;
+        for (int group = groups.next(0); group >= 0; group = groups.next(group + 1)) {
+            if (apart || cover.wordOf(group).high() < frame) {
+                questions.askAround(group, frame);
+            }
         }
     }
 
@@ -334,44 +395,5 @@ public final class Frames {
         }
         askForOrder(wish.groups(), wish.frame());
         return true;
-    }
-
-    /** For a read that has run. One group is asked at once. For several, an anchor serves if the budget does not. */
-    private void askAfterRun(Waiting read, Heights touched, boolean askingAround) {
-        Choice choice = read.choice();
-        int only = touched.onlyGroup();
-        if (only != Topology.NO_GROUP) {
-            if (node.topology().hasGroup(only)) {
-                questions.confirm(only, choice.earliest());
-            }
-        } else if (!askingAround || node.now() < read.sinceMicros() + ROUND_MICROS) {
-            node.timers().wakeAt(Math.max(askAroundAt, read.sinceMicros() + ROUND_MICROS));
-        } else if (!questions.mayAskAround()) {
-            questions.anchor(choice.arrivedAt, choice.earliest());
-        } else if (choice.needed() > 0) {
-            askForOrder(touched, choice.needed());
-        } else {
-            for (int group = touched.next(0); group >= 0; group = touched.next(group + 1)) {
-                if (choice.lacksBoundOf(group)) {
-                    questions.askAround(group, choice.earliest());
-                }
-            }
-        }
-    }
-
-    /** No group can hear a seal that is yet to come, so those who lack it are asked first. */
-    private void askForOrder(Heights groups, long frame) {
-        boolean sealed = true;
-        for (int group = groups.next(0); group >= 0; group = groups.next(group + 1)) {
-            if (node.topology().hasGroup(group) && table.sealed(group) < frame) {
-                sealed = false;
-                questions.askAround(group, frame);
-            }
-        }
-        for (int group = groups.next(0); sealed && group >= 0; group = groups.next(group + 1)) {
-            if (View.wordOf(group, view.words()).heardOf(groups) < frame) {
-                questions.askAround(group, frame);
-            }
-        }
     }
 }

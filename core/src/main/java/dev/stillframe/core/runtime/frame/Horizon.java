@@ -12,9 +12,18 @@ public final class Horizon {
     private static final long IDLE_STEP_MICROS = 130_000;
     private static final long EAGER_MICROS = 2_000_000;
 
+    /** In a larger cluster, a crowd's leaders reach the timekeepers through their hubs. */
+    private static final int MOST_DIRECT_SECTIONS = 2;
+
     final Leaders leaders;
     final SealTable table;
-    final Anchors anchors;
+    final Eras eras = new Eras();
+    Anchors anchors = Anchors.after(Long.MIN_VALUE);
+
+    /** The stable frame, which says which anchors are worth keeping. */
+    long stable;
+
+    private final Register register;
     private final Node node;
     private long contactAt = NEVER;
     private long stepMicros;
@@ -30,8 +39,12 @@ public final class Horizon {
     public Horizon(Node node, Leaders leaders) {
         this.node = node;
         this.leaders = leaders;
-        this.table = new SealTable(node, leaders);
-        this.anchors = new Anchors(node);
+        this.table = new SealTable(node, leaders, eras);
+        this.register = new Register(node, eras);
+    }
+
+    public Register register() {
+        return register;
     }
 
     /** Takes in another node's {@link Bulletin}. */
@@ -53,7 +66,7 @@ public final class Horizon {
     /** Hears that at the monotonic time {@code atMicros}, this node's group had sealed nothing after a stamp. */
     public void anchor(long sealed, long atMicros) {
         table.seal(node.group(), sealed);
-        anchors.add(node.group(), sealed, atMicros);
+        anchors = anchors.withGroup(node.group(), sealed, atMicros, stable);
     }
 
     /** Hears that a majority followed the leader until about this monotonic time. No promise rests on it. */
@@ -130,6 +143,7 @@ public final class Horizon {
 
     public void stopLeading() {
         lead(Topology.NO_NODE, false);
+        eras.lead(false);
     }
 
     /** Returns a time that no pulse so far has had, and that every later one will have reached. */
@@ -150,6 +164,12 @@ public final class Horizon {
     void lead(int ownHub, boolean hasListeners) {
         hub = ownHub;
         listenedTo = hasListeners;
+
+        // Without sharing, each timekeeper would hear from every leader at every tick.
+        Topology topology = node.topology();
+        boolean throughHub =
+                !topology.isHeld(node.self()) && Sections.count(topology) > MOST_DIRECT_SECTIONS && isCrowded();
+        register.shareThrough(throughHub ? ownHub : topology.holderOf(node.self()));
     }
 
     /** The hub that this node reports to, if it leads. */

@@ -2,7 +2,6 @@ package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.runtime.node.Node;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A reader's last frame that was <em>whole</em>: in order for all groups, and in its store. The stable frame moves on
@@ -12,10 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class LastCompleteFrame {
     private final boolean reader;
     private final long mostAgeMicros;
-    private @Nullable View lastWhole;
+    private Vantage lastWhole = Vantage.NONE;
 
-    /** Null while the stable frame is whole itself. */
-    private volatile @Nullable View kept;
+    /** None while the stable frame is whole itself. */
+    private volatile Vantage kept = Vantage.NONE;
 
     LastCompleteFrame(Node node) {
         this.reader = node.settings().isReader();
@@ -24,24 +23,25 @@ final class LastCompleteFrame {
                 node.limits().micros(Limit.STALENESS_MS) / 4 * 3, node.limits().micros(Limit.SNAPSHOT_WINDOW_MS) / 2);
     }
 
-    /** The replica's thread: takes each new view. */
-    void note(View view, boolean whole) {
-        lastWhole = whole && reader ? view : lastWhole;
-        kept = whole ? null : lastWhole;
+    long mostAgeMicros() {
+        return mostAgeMicros;
+    }
+
+    /** The replica's thread: takes each new stable frame. */
+    void note(Vantage stable, boolean whole) {
+        lastWhole = whole && reader ? stable : lastWhole;
+        kept = whole ? Vantage.NONE : lastWhole;
     }
 
     /** The replica's thread: the clock that dated the frame is no longer trusted. */
     void forget() {
-        lastWhole = null;
-        kept = null;
+        lastWhole = Vantage.NONE;
+        kept = Vantage.NONE;
     }
 
-    /** Any thread: the view whose stable frame a read should take instead of the present one's, if there is one. */
-    @Nullable
-    View viewFor(long token, long sinceMicros, long now) {
-        View view = kept;
-        return view != null && token <= view.stable() && view.vouchedAt() >= Math.max(sinceMicros, now - mostAgeMicros)
-                ? view
-                : null;
+    /** Any thread: the frame that a read should take instead of the stable one, if there is one. */
+    Vantage at(long nowMicros) {
+        Vantage whole = kept;
+        return whole.vouchedAt() >= nowMicros - mostAgeMicros ? whole : Vantage.NONE;
     }
 }

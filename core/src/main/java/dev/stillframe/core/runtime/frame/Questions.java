@@ -1,6 +1,7 @@
 package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +18,7 @@ final class Questions {
     private static final long BUDGET_MICROS = 8_000;
 
     private static final int BURST = 32;
+    private static final long ROUND_GAP_MICROS = 2_000;
     /** After this long with another group, a node tries its usual one again. */
     private static final long AWAY_MICROS = 3_000_000;
 
@@ -36,6 +38,7 @@ final class Questions {
     private final long[] tableSentAt;
     private long budgetSpentUntil = NEVER;
     private long lastAnsweredAt = NEVER;
+    private long roundAt = NEVER;
     private long listenAt = NEVER;
     private long listenedAt = NEVER;
     private int listenedTo = Topology.NO_GROUP;
@@ -57,10 +60,16 @@ final class Questions {
     void receive(int from, Confirmation confirmation) {
         long at = confirmation.question() - nonce;
         int group = node.topology().groupOf(from);
-        if (at >= startedAt && at <= node.now() && group != Topology.NO_GROUP) {
+        if (at < startedAt || at > node.now() || group == Topology.NO_GROUP) {
+            return;
+        }
+
+        if (confirmation.era() != Era.ALONE) {
+            horizon.anchors = horizon.anchors.withEra(confirmation.era(), confirmation.stamp(), at);
+        } else {
             answeredAt[group] = Math.max(answeredAt[group], at);
             lastAnsweredAt = Math.max(lastAnsweredAt, at);
-            horizon.anchors.add(group, confirmation.sealed(), at);
+            horizon.anchors = horizon.anchors.withGroup(group, confirmation.stamp(), at, horizon.stable);
         }
     }
 
@@ -72,25 +81,53 @@ final class Questions {
     /** Renews this node's place among some leader's listeners, and finds another leader if that one does not answer. */
     void listen() {
         boolean unanswered = listenedTo != Topology.NO_GROUP && answeredAt[listenedTo] < listenedAt;
-        if (!node.timers().isDue(unanswered ? listenedAt + LISTEN_MICROS / 2 : listenAt)) {
+        boolean deserted = listenedTo != Topology.NO_GROUP
+                && horizon.table.isLate(listenedTo)
+                && node.now() - listenedAt >= UNANSWERED_MICROS
+                && informant() != listenedTo;
+        if (!deserted && !node.timers().isDue(unanswered ? listenedAt + LISTEN_MICROS / 2 : listenAt)) {
             return;
         }
-        if (unanswered) {
+        if (unanswered && !deserted) {
             List<Integer> groups = node.topology().groupNumbers();
             // In turn, since by chance it could go on missing the one that it can reach.
             int last = groups.indexOf(away);
             away = groups.get(last < 0 ? node.host().random().nextInt(groups.size()) : (last + 1) % groups.size());
             awayUntil = node.now() + AWAY_MICROS;
         }
-        int hub = horizon.hub();
-        listenedTo = hub == Topology.NO_NODE ? home() : node.topology().groupOf(hub);
+        listenedTo = informant();
         listenedAt = node.now();
         listenAt = node.now() + LISTEN_MICROS;
         node.timers().wakeIn(LISTEN_MICROS / 2);
         horizon.ask(listenedTo, new Ask(node.self(), Ask.Kind.LISTEN, 0, node.now() + nonce), unanswered);
     }
 
-    /** Asks for an anchor from after a time, which in time dates every group. */
+    /** In place of {@link #listen}: asks its own leader for a round now and then, in a batch that goes there anyway. */
+    void keepDated() {
+        int leader = horizon.leaders.node(node.group());
+        if (node.now() >= roundAt + LISTEN_MICROS / 2
+                && node.topology().groupCount() > 1
+                && leader != Topology.NO_NODE
+                && (leader == node.self() || node.outbox().isOpen(leader))) {
+            roundAt = node.now();
+            node.send(leader, new Ask(node.self(), Ask.Kind.DATE, 0, node.now() + nonce));
+        }
+    }
+
+    /** Asks a prompt group for a round from after a time, which dates every group once their next words come. */
+    void round(long sinceMicros, long stamp, Heights prompt) {
+        if (node.timers().isDue(roundAt + (roundAt < sinceMicros ? ROUND_GAP_MICROS : UNANSWERED_MICROS))) {
+            roundAt = node.now();
+            node.timers().wakeIn(UNANSWERED_MICROS);
+
+            int home = home();
+            int next = prompt.next(home) >= 0 ? prompt.next(home) : prompt.next(0);
+            int group = node.topology().hasGroup(next) ? next : home;
+            horizon.askAgain(group, new Ask(node.self(), Ask.Kind.ROUND, stamp, node.now() + nonce));
+        }
+    }
+
+    /** Asks its own group and its usual one to date themselves, which needs no timekeeper. */
     void anchor(long sinceMicros, long stamp) {
         int own = node.group();
         if (own != Topology.NO_GROUP) {
@@ -112,6 +149,11 @@ final class Questions {
      */
     boolean mayAskAround() {
         return node.timers().isDue(budgetSpentUntil - BURST * BUDGET_MICROS);
+    }
+
+    /** Whether half of that budget is left. */
+    boolean hasQuestionsToSpare() {
+        return node.now() >= budgetSpentUntil - BURST / 2 * BUDGET_MICROS;
     }
 
     /** As {@link #confirm}, within that budget. */
@@ -140,6 +182,10 @@ final class Questions {
             horizon.ask(group, ask, node.now() - unansweredSince[group] >= DOUBT_MICROS);
         }
         return true;
+    }
+
+    private int informant() {
+        return horizon.hub() == Topology.NO_NODE ? home() : node.topology().groupOf(horizon.hub());
     }
 
     /** Its own group, or else a hub's. */

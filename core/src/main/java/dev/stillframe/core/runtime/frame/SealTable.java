@@ -13,18 +13,28 @@ import org.jspecify.annotations.Nullable;
  * tables may travel by any way, in any order, and no promise depends on who passed them on.
  */
 final class SealTable {
-    /** A group that is this far behind the newest seal is left out of a round. It is more than an idle group's step. */
+    /** A group that is this far behind the newest seal lags. It is more than an idle group's step. */
     private static final long LAG_MICROS = 2 * Seals.IDLE_MICROS;
+
+    static final long STRAGGLER_MICROS = 10_000;
+
+    /** It is more than a seal may take by way of two hubs that are in no hurry. */
+    private static final long LATE_MICROS = 80_000;
 
     private final Node node;
     private final Leaders leaders;
     private final long[] sealed;
     private final OrderReport[] words;
 
-    // What each word comes to, so that a look at every group need not visit the words.
-    private final long[] wordSealed;
-    private final long[] leastHeard;
-    private final long[] mostDoubt;
+    private final Eras eras;
+    private final Delayed aRoundAgo = new Delayed();
+    private final Delayed aWhileAgo = new Delayed();
+
+    /** A group whose word is below this is a straggler, and one whose seal is below the other is late. */
+    private long promptBar;
+
+    private long lateBar;
+    private long newestHigh;
 
     private long newest;
     private long wanted;
@@ -35,19 +45,53 @@ final class SealTable {
     private @Nullable Bulletin whole;
     private long wholeVersion;
     private long roundsVersion = -1;
-    private long sealedByAll;
     private long coveredByAll;
     private long oldest;
 
-    SealTable(Node node, Leaders leaders) {
+    SealTable(Node node, Leaders leaders, Eras eras) {
         this.node = node;
         this.leaders = leaders;
         this.sealed = new long[node.settings().groupRoom()];
         this.words = new OrderReport[sealed.length];
         Arrays.fill(words, OrderReport.NONE);
-        this.wordSealed = new long[sealed.length];
-        this.leastHeard = new long[sealed.length];
-        this.mostDoubt = new long[sealed.length];
+        this.eras = eras;
+    }
+
+    /** Notes which groups have fallen behind by now. */
+    void turn() {
+        long bar = aRoundAgo.follow(newestHigh, node.now(), STRAGGLER_MICROS);
+        roundsVersion = bar == promptBar ? roundsVersion : -1;
+        promptBar = bar;
+        lateBar = aWhileAgo.follow(newest, node.now(), LATE_MICROS);
+    }
+
+    /** A word below this trails the quickest by so long that other groups' news no longer waits for it. */
+    long promptBar() {
+        return promptBar;
+    }
+
+    long lateBar() {
+        return lateBar;
+    }
+
+    /** Takes a seal from a feed. It shows who is late when no hub does, and is no news to pass on. */
+    void fed(int group, long stamp) {
+        sealed[group] = Math.max(sealed[group], stamp);
+        newest = Math.max(newest, stamp);
+    }
+
+    boolean isLate(int group) {
+        return sealed[group] < lateBar;
+    }
+
+    /** The frame that the words of all these groups cover, but for stragglers, or 0 if all are. */
+    long coveredBy(List<Integer> groups) {
+        long least = Long.MAX_VALUE;
+        for (int group : groups) {
+            long high = words[group].high();
+            least = high < promptBar ? least : Math.min(least, high);
+        }
+        return least == Long.MAX_VALUE ? 0 : least;
     }
 
     long sealed(int group) {
@@ -56,19 +100,6 @@ final class SealTable {
 
     OrderReport word(int group) {
         return words[group];
-    }
-
-    long wordSealed(int group) {
-        return wordSealed[group];
-    }
-
-    /** As {@link OrderReport#leastHeard}. */
-    long leastHeard(int group, long bar) {
-        return leastHeard[group] >= bar ? leastHeard[group] : words[group].leastHeard(bar);
-    }
-
-    long mostDoubt(int group) {
-        return mostDoubt[group];
     }
 
     OrderReport[] copyOfWords() {
@@ -104,21 +135,6 @@ final class SealTable {
         return sealed[group] < newest - LAG_MICROS;
     }
 
-    /** The stamp that all of these groups have sealed, but for those that lag. */
-    long sealedBy(List<Integer> groups) {
-        long least = newest;
-        for (int group : groups) {
-            least = isLagging(group) ? least : Math.min(least, sealed[group]);
-        }
-        return least;
-    }
-
-    /** The same for all groups, which a leader wants several times in each turn. */
-    long sealedByAll() {
-        refreshRounds();
-        return sealedByAll;
-    }
-
     long coveredByAll() {
         refreshRounds();
         return coveredByAll;
@@ -135,22 +151,13 @@ final class SealTable {
         if (version != roundsVersion) {
             roundsVersion = version;
             List<Integer> groups = node.topology().groupNumbers();
-            sealedByAll = sealedBy(groups);
+
             coveredByAll = coveredBy(groups);
             oldest = newest;
             for (int group : groups) {
                 oldest = Math.min(oldest, sealed[group]);
             }
         }
-    }
-
-    /** The frame that the words of all these groups cover, but for those that lag. */
-    long coveredBy(List<Integer> groups) {
-        long least = newest;
-        for (int group : groups) {
-            least = isLagging(group) ? least : Math.min(least, leastHeard(group, newest - LAG_MICROS));
-        }
-        return least;
     }
 
     void seal(int group, long stamp) {
@@ -163,11 +170,9 @@ final class SealTable {
 
     void add(int group, OrderReport word) {
         if (word.isAfter(words[group])) {
-            words[group] = word;
-            wordSealed[group] = word.sealed();
-            leastHeard[group] = word.leastHeard(0);
-            mostDoubt[group] = word.mostDoubt();
-            seal(group, word.sealed());
+            words[group] = word.following(words[group]);
+            newestHigh = Math.max(newestHigh, word.high());
+            seal(group, word.high());
             otherChanges++;
         }
     }
@@ -189,25 +194,24 @@ final class SealTable {
     }
 
     Bulletin whole() {
-        if (whole == null || wholeVersion != version()) {
+        long version = version() + eras.stored() + eras.inUse().id();
+        if (whole == null || wholeVersion != version) {
             whole = rowsOf(node.topology().groupNumbers());
-            wholeVersion = version();
+            wholeVersion = version;
         }
         return whole;
     }
 
     Bulletin rowsOf(List<Integer> groups) {
-        Encoder out = new Encoder(32 + 16 * groups.size())
-                .i64(wanted)
-                .i64(crowdedUntil)
-                .i64(newest)
-                .varint(groups.size());
+        Encoder out = new Encoder(96 + 16 * groups.size());
+        eras.inUse().write(out);
+        out.i64(eras.stored()).i64(wanted).i64(crowdedUntil).i64(newest).varint(groups.size());
         for (int group : groups) {
             out.varint(group)
                     .varint(node.topology().replicaOf(leaders.node(group)))
                     .varint(leaders.term(group))
                     .varint(newest - sealed[group]);
-            words[group].write(out, sealed[group]);
+            words[group].write(out, sealed[group], eras.inUse().id());
         }
         return new Bulletin(out.toBytes());
     }
@@ -215,6 +219,8 @@ final class SealTable {
     /** Takes in a {@link Bulletin}. */
     void merge(Decoder in) {
         Topology topology = node.topology();
+        Era era = Era.read(in);
+        eras.hear(era, in.i64());
         othersWanted = Math.max(othersWanted, in.i64());
         want(othersWanted);
         crowd(in.i64());
@@ -224,9 +230,8 @@ final class SealTable {
             int leader = in.below(Topology.MOST_REPLICAS);
             long term = in.varint();
             long stamp = base - in.varint();
-            boolean present = topology.hasGroup(group);
-            OrderReport word = OrderReport.read(in, stamp, present ? words[group] : OrderReport.NONE);
-            if (present) {
+            OrderReport word = OrderReport.read(in, stamp, era.id());
+            if (topology.hasGroup(group)) {
                 if (term >= leaders.term(group)) {
                     leaders.learn(topology.node(group, leader), term);
                 }

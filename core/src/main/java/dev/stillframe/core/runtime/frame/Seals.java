@@ -1,96 +1,128 @@
 package dev.stillframe.core.runtime.frame;
 
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.stream.Stream;
 
 /**
- * A leader's exchange with the other groups, for one term. Each round of blocks has two steps. First every leader tells
- * its {@link Sections hub} of its seal and hears of all the others, which releases replies. Then it has its followers
- * confirm a {@link OrderReport}, and the words go by way of the hubs to the nodes that serve reads.
+ * A leader's part in the order of all groups' updates, for one term. Its {@link OrderGate} says when work may begin and replies may
+ * go, which needs only the timekeepers. Its {@link OrderReport words} go by way of the {@link Sections hubs} to the nodes that serve
+ * reads. So do its wishes that other groups seal its stamps, which only reads wait for.
  */
 public final class Seals {
     /** How often a group with nothing to do seals. */
     public static final long IDLE_MICROS = 250_000;
 
-    /** A wish is <em>lone</em> if no group has had one for this long. */
-    private static final long QUIET_MICROS = 45_000;
-
-    private static final int INTERVALS_AHEAD = 2;
+    private record Deferred(Runnable action, long stamp) {}
 
     private final Node node;
     private final Horizon horizon;
     private final SealTable table;
-    private final Hold hold;
+    private final OrderGate gate;
+    private final EraSearch search;
+    private final Stores stores;
     private final Drafts drafts;
+    private final Dating dating;
     private final Audience audience;
-    private final Chase chase;
-    private final Pace toSection;
-    private final Pace toHubs;
+    private final Exchange exchange;
+    private final ArrayDeque<Deferred> deferred = new ArrayDeque<>();
+    private final Delayed pastSeal = new Delayed();
+    private long ownSeal;
+
+    /** A group that has not sealed this is silent. */
+    private long overdue;
+
+    /** The newest stamp that this leader's own work waits for, and the newest that it has asked the others to seal. */
     private long needed;
 
-    private boolean lone;
-    private long toldWanted;
-    private long toldSeal;
-    private int toldHub = Topology.NO_NODE;
-    private long sectionCovered;
-    private long settledWish;
+    private long wished;
 
     /** {@code inherited} is the stamp of the term's first block. */
     public Seals(Node node, Horizon horizon, long inherited) {
         this.node = node;
         this.horizon = horizon;
         this.table = horizon.table;
-        this.hold = new Hold(node, table, inherited);
-        this.drafts = new Drafts(node, horizon, hold);
+        this.ownSeal = inherited;
+        this.gate = new OrderGate(node, horizon, inherited);
+        this.search = new EraSearch(node, horizon);
+        this.stores = new Stores(node, horizon, gate);
+        this.drafts = new Drafts(node, horizon, gate);
+        this.dating = new Dating(node, horizon, gate);
         this.audience = new Audience(node, table, horizon.leaders);
-        this.chase = new Chase(node, horizon);
-        this.toSection = new Pace(node.timers());
-        this.toHubs = new Pace(node.timers());
-        // No frame before this one is safe by this leader's words.
-        want(inherited);
+        this.exchange = new Exchange(node, horizon);
+        horizon.eras.lead(true);
     }
 
     /** Runs something once every later block may hold what has arrived by now. */
     public void admit(Runnable start) {
-        start.run();
+        gate.admit(start);
+    }
+
+    /** How much work has yet to be admitted. */
+    public int waitingCount() {
+        return gate.waitingCount();
     }
 
     /** Hears how long it is until the next block could be cut. */
-    public void prepareCut(long inMicros) {}
+    public void prepareCut(long inMicros) {
+        gate.prepareCut(inMicros);
+    }
 
-    /** Whether a block that is due should wait a moment. */
+    /** Whether a block that is due should wait a moment, for work whose round is about to return. */
     public boolean holdsCut() {
-        return false;
+        return gate.holdsCut();
     }
 
-    /** The stamp for a block that may hold all that has been admitted. */
+    /** The stamp for a block that may hold all that has been admitted. It is the tick, unless another group has stored that. */
     public long stampFor(long tick) {
-        return tick;
+        return gate.stampFor(Math.max(tick, Math.min(table.wanted(), horizon.eras.stored())));
     }
 
+    /** Takes the newest certified stamp, before the turn's replies are released. */
     public void certified(long stamp) {
-        hold.turn(stamp);
+        ownSeal = Math.max(ownSeal, stamp);
+        table.seal(node.group(), ownSeal);
+        overdue = pastSeal.follow(ownSeal, node.now(), node.limits().micros(Limit.HOLD_MS));
+
+        if (node.topology().groupCount() > 1) {
+            search.turn(gate.silentSince(), exchange.isLastHub());
+        }
+        stores.note(ownSeal, needed);
+        gate.turn(ownSeal, stores.heldSince());
     }
 
+    /** Returns whether the reply of an update with this stamp may go out, and then takes it as gone. */
     public boolean release(long stamp) {
-        return hold.release(stamp);
+        boolean released = stamp <= ownSeal && gate.mayRelease(stamp);
+        if (released && isAstray()) {
+            node.counters().increment(Counter.HOLDS_BY_CLOCK);
+        }
+        return released;
     }
 
+    /** Runs something once a reply with this certified stamp could go out, if the term lasts that long. */
     public void whenReleased(Runnable action, long stamp) {
-        hold.releaseUnheld(stamp);
-        action.run();
+        want(stamp);
+        deferred.add(new Deferred(action, stamp));
+        node.timers().wakeIn(0);
     }
 
+    /** Whether a group has yet to seal what this one had sealed {@code hold_ms} ago. */
     public boolean isSilent(int group) {
-        return hold.isSilent(group);
+        return table.sealed(group) < overdue;
     }
 
     public Stream<String> warnings() {
-        return hold.silentGroups()
-                .mapToObj(group -> "it does not hear " + Topology.groupName(group)
-                        + ", so replies do not wait for it, and reads that touch both may be refused");
+        Stream<String> silent = node.topology().groupNumbers().stream()
+                .filter(this::isSilent)
+                .map(group ->
+                        "it does not hear " + Topology.groupName(group) + ", so reads that touch both may be refused");
+        String astray =
+                "it reaches no timekeepers, so reads that touch both it and another group are refused: check its links";
+        return isAstray() ? Stream.concat(silent, Stream.of(astray)) : silent;
     }
 
     /** The newest stamp that a group is known to have sealed, or 0. */
@@ -100,112 +132,62 @@ public final class Seals {
 
     /** The stamp that this group should reach, with empty blocks if need be. */
     public long wanted() {
-        return table.wanted();
+        return Math.max(needed, table.wanted());
     }
 
-    /**
-     * Asks every group to seal a stamp. In a crowded cluster it asks for the next few stamps as well, so that wishes ride on
-     * seals and all groups cut their blocks together.
-     */
+    /** Has a stamp stored, and asks every group to seal it. */
     public void want(long stamp) {
-        if (stamp > needed) {
-            needed = stamp;
-            lone |= stamp - table.wanted() > QUIET_MICROS;
-            table.want(stamp + (horizon.isCrowded() ? INTERVALS_AHEAD * horizon.blockIntervalMicros() : 0));
-        }
+        needed = Math.max(needed, stamp);
     }
 
     public void receive(Ask ask) {
         table.want(ask.stamp());
-        if (ask.stamp() > hold.ownSeal()) {
-            audience.await(ask.asker(), ask.stamp());
-        }
         switch (ask.kind()) {
-            case SEAL -> {
-                if (ask.stamp() <= hold.ownSeal()) {
-                    node.send(ask.asker(), table.whole());
-                }
-            }
+            case SEAL -> audience.await(ask.asker(), ask.stamp());
             case LISTEN -> {
-                audience.listen(ask.asker());
+                dating.answer(ask, audience.listen(ask.asker()));
                 drafts.take(ask);
             }
-            case CONFIRM -> drafts.take(ask);
+            case DATE -> dating.answerLater(ask);
+            case ROUND -> dating.answer(ask, true);
+            case CONFIRM -> {
+                audience.follow(ask.asker());
+                drafts.take(ask);
+            }
         }
     }
 
-    /** Tells the others what is new. It follows the hold's turn, and the replies that this released. */
+    /** Tells the others what is new. It follows the turn's replies. */
     public void turn() {
-        Topology topology = node.topology();
-        boolean worded = drafts.turn();
-        List<Integer> section = Sections.around(node.group(), topology);
-        int hubGroup = Sections.hubOf(section, table);
-        int hub = horizon.leaders.node(hubGroup);
-        if (hub != node.self()) {
-            toldWanted = Math.max(toldWanted, table.othersWanted());
+        while (!deferred.isEmpty() && release(deferred.element().stamp())) {
+            deferred.remove().action().run();
         }
-        // A wish that has been told and is still to come will be followed by a seal, which carries the next.
-        boolean wish = table.wanted() > toldWanted && toldWanted < node.clock().now();
-        long covered = table.coveredByAll();
-        if (lone) {
-            askSection(section);
+        if (gate.isIn()) {
+            // No earlier frame is in order by this spell's words.
+            want(gate.low());
         }
-        if (hub == node.self()) {
-            gather(section, covered, wish || hub != toldHub);
-        } else if (hold.ownSeal() > toldSeal || worded || hub != toldHub || wish) {
-            node.send(hub, table.rowsOf(List.of(node.group())));
-            toldSeal = hold.ownSeal();
-            toldWanted = table.wanted();
-        }
-        toldHub = hub;
-        audience.turn(hold.ownSeal(), covered);
-        chase.turn(needed, hubGroup);
+        wish();
+
+        boolean worded = drafts.turn(ownSeal, wanted());
+        int hub = exchange.turn(worded, wished);
+        stores.turn(needed, hub == node.self());
+        dating.turn(ownSeal);
+        audience.turn(ownSeal, table.coveredByAll());
         horizon.lead(hub, audience.hasListeners());
     }
 
-    /** One update in a quiet cluster need not wait for the steps to the hub and back. */
-    private void askSection(List<Integer> section) {
-        lone = false;
-        Bulletin own = table.rowsOf(List.of(node.group()));
-        for (int group : section) {
-            if (group != node.group()) {
-                node.send(horizon.leaders.node(group), own);
-                node.send(horizon.leaders.node(group), new Ask(node.self(), Ask.Kind.SEAL, needed, 0));
-            }
+    /**
+     * A wish that goes out once its stamp is stored lets each group's block confirm its word too. A crowd asks for the next
+     * few stamps at once instead, so that all groups cut their blocks together.
+     */
+    private void wish() {
+        if (needed > wished && (horizon.isCrowded() || !gate.isIn() || needed <= horizon.eras.stored())) {
+            wished = needed;
+            exchange.wish(needed);
         }
     }
 
-    private void gather(List<Integer> section, long covered, boolean urgent) {
-        Topology topology = node.topology();
-        // The last round that was wanted has no next one to carry its words. Readers listen for them.
-        boolean last = covered >= table.wanted()
-                && settledWish < table.wanted()
-                && topology.readers().isEmpty();
-        settledWish = last ? table.wanted() : settledWish;
-        if (toSection.take(table.sealedByAll(), table.sealVersion(), urgent || last)) {
-            toldWanted = table.wanted();
-            section.stream()
-                    .filter(group -> group != node.group())
-                    .forEach(group -> node.send(horizon.leaders.node(group), table.whole()));
-        }
-        if (Sections.count(topology) > 1) {
-            tellHubs(section, urgent);
-        }
-    }
-
-    private void tellHubs(List<Integer> section, boolean urgent) {
-        long covered = table.coveredBy(section);
-        boolean worded = covered > sectionCovered && table.wanted() > sectionCovered;
-        long seals = section.stream().mapToLong(table::sealed).sum();
-        if (toHubs.take(table.sealedBy(section), seals, urgent || worded)) {
-            sectionCovered = covered;
-            Bulletin rows = table.rowsOf(section);
-            for (int other = 0; other < Sections.count(node.topology()); other++) {
-                int group = Sections.hubOf(Sections.groupsOf(other, node.topology()), table);
-                if (group != node.group()) {
-                    node.send(horizon.leaders.node(group), rows);
-                }
-            }
-        }
+    private boolean isAstray() {
+        return gate.isAlone() && node.topology().groupCount() > 1;
     }
 }

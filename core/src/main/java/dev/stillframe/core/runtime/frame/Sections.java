@@ -33,15 +33,19 @@ final class Sections {
     }
 
     /**
-     * The group whose leader is a section's hub. Replies wait for that leader's own seal anyway, so its failure stalls
-     * nothing more. It is the last that keeps up, because services with one shard fill the first groups.
+     * The group whose leader is a section's hub. It is the last that keeps up, because services with one shard fill the first groups.
+     * If news of the whole section is late, the last to have been heard of lately will do.
      */
     static int hubOf(List<Integer> section, SealTable table) {
+        int heard = Topology.NO_GROUP;
         for (int group : section.reversed()) {
             if (!table.isLagging(group)) {
-                return group;
+                if (!table.isLate(group)) {
+                    return group;
+                }
+                heard = Math.max(heard, group);
             }
         }
-        return section.getLast();
+        return heard == Topology.NO_GROUP ? section.getLast() : heard;
     }
 }

@@ -10,6 +10,8 @@ public enum Tag {
     BULLETIN,
     ASK,
     CONFIRMATION,
+    RAISE,
+    RAISED,
     SUBSCRIBE,
     BLOCKS,
     ASK_TABLES,

@@ -96,7 +96,8 @@ final class Admission {
         Quota quota = quotas.isEmpty() ? null : quotas.get(MethodLine.Method.of(update));
         boolean overQuota = quota != null && quota.waiting + quota.coming >= sizeOf(quota);
         // Consensus comes first, and cannot wait for a trial.
-        boolean swamped = (leftOver >= MOST_QUOTA && node.load().isSaturated())
+        boolean swamped = (leftOver + leading.seals().waitingCount() >= MOST_QUOTA
+                        && node.load().isSaturated())
                 || leading.replies().unfinishedCount() >= Proposer.MOST_COMMANDS - MOST_QUOTA;
         if ((overQuota || swamped)
                 && !leading.replies().mayHaveRun(ticket)

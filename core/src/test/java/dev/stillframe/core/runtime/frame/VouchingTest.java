@@ -2,137 +2,168 @@ package dev.stillframe.core.runtime.frame;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Settings;
-import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.group.checkpoint.ManualHost;
 import dev.stillframe.core.runtime.call.Heights;
-import dev.stillframe.core.runtime.frame.Anchors.Bound;
-import dev.stillframe.core.runtime.node.Node;
-import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * {@link View#vouchesFor} may pass only what the rules of {@link Choice} would. Each case breaks one rule and keeps the
- * rest, which a whole cluster seldom does. The node is of g0, beside g1, and stamps are in milliseconds.
+ * Which frames a read may take. Each case breaks one rule and keeps the rest, which a whole cluster seldom does. The node is
+ * of g0, beside g1 and g2, and stamps are in milliseconds.
  */
 class VouchingTest {
     private static final long MS = 1_000;
+    private static final long ERA = 1;
+    private static final long OTHER_ERA = 2;
 
-    private static final class Clock extends ManualHost {
-        Clock() {
-            super(null, 1);
-        }
+    private final Bench.Run process = new Bench(3).get(0);
+    private final Horizon horizon = process.horizon;
+    private final Frames frames = new Frames(process.node, horizon);
 
-        void pass(long millis) {
-            nowMicros += millis * MS;
-        }
+    /** All groups have vouched for the frame 1,000, and this node has an anchor from just before that. */
+    @BeforeEach
+    void hearAll() {
+        process.pass(10_000);
+        IntStream.range(0, 3).forEach(group -> word(group, ERA, 500, 1_000));
+        anchor(ERA, 900);
     }
 
-    private final Clock host = new Clock();
-    private final Node node =
-            Node.of(new Settings(new Topology(2, 1), 0, Limits.DEFAULTS, new byte[1], new byte[1], 1 << 20), host);
-    private final Horizon horizon = new Horizon(node, new Leaders(node.settings()));
-    private final Frames frames = new Frames(node, horizon);
+    @Test
+    void aFrameThatOneErasWordsCoverStands() {
+        Choice choice = begin(1_000);
+
+        assertThat(choice.frame()).isEqualTo(1_000 * MS);
+        assertThat(choice.judge(groups(0, 1, 2))).isEqualTo(Verdict.STAND);
+    }
 
     @Test
-    void aStableFrameThatIsInOrderAndRecentIsVouchedFor() {
-        Choice choice = begin(word(1_000, 2, 1_000, 0));
-        View view = frames.view();
+    void aGroupThatThisNodeDoesNotKnowOfDoesNot() {
+        assertThat(begin(0).judge(groups(0, 3))).isEqualTo(Verdict.WAIT);
+    }
 
-        assertThat(view.vouchesFor(choice.frame(), view.stableWords(), choice.since, groups(0, 1)))
-                .isTrue();
+    @Test
+    void wordsOfTwoErasDoNotCombine() {
+        process.pass(3_000);
+        word(0, ERA, 500, 4_000);
+        word(1, OTHER_ERA, 1_500, 4_000);
+        anchor(ERA, 3_900);
+        anchor(OTHER_ERA, 3_900);
+
+        assertThat(begin(0).judge(groups(1))).isEqualTo(Verdict.STAND);
+        assertThat(begin(0).judge(groups(0, 1))).isEqualTo(Verdict.WAIT);
+    }
+
+    @Test
+    void groupsThatAreAloneDoNotCombine() {
+        word(0, Era.ALONE, 1_001, 2_000);
+        word(1, Era.ALONE, 1_001, 2_000);
+
+        assertThat(frames.orders(2_000 * MS, groups(0, 1))).isEqualTo(Verdict.WAIT);
+    }
+
+    @Test
+    void aFrameBetweenTwoSpellsIsNeverInOrder() {
+        word(0, ERA, 500, 2_000);
+        word(1, ERA, 1_500, 2_000);
+
+        assertThat(frames.orders(1_000 * MS, groups(0, 1))).isEqualTo(Verdict.STAND);
+        assertThat(frames.orders(1_200 * MS, groups(0, 1))).isEqualTo(Verdict.RUN);
+        assertThat(frames.orders(1_500 * MS, groups(0, 1))).isEqualTo(Verdict.STAND);
+        assertThat(frames.orders(2_001 * MS, groups(0, 1))).isEqualTo(Verdict.WAIT);
+    }
+
+    @Test
+    void aReadStepsDownToTheFrameOfALateGroup() {
+        word(0, ERA, 500, 3_000);
+        word(1, ERA, 500, 3_000);
+        Choice choice = begin(0);
+        assertThat(choice.frame()).isEqualTo(3_000 * MS);
+
+        assertThat(choice.judge(groups(0, 2))).isEqualTo(Verdict.RUN);
+        assertThat(choice.frame()).isEqualTo(1_000 * MS);
+        assertThat(choice.judge(groups(0, 2))).isEqualTo(Verdict.STAND);
+    }
+
+    @Test
+    void aFreshReadNeedsAFrameStrictlyAboveARoundOfItsEra() {
+        process.pass(1);
+        Choice choice = frames.choose(0, true);
+        anchor(OTHER_ERA, 900);
+        anchor(ERA, 1_000);
+        assertThat(choice.begin()).isEqualTo(Verdict.WAIT);
+        assertThat(choice.guess(frames.view())).isEqualTo(Verdict.RUN);
+        assertThat(choice.judge(groups(1))).isEqualTo(Verdict.WAIT);
+
+        word(1, ERA, 500, 1_005);
+        assertThat(choice.judge(groups(1))).isEqualTo(Verdict.STAND);
+    }
+
+    @Test
+    void aTokenThatSomeGroupHasNotVouchedForMakesAReadFresh() {
+        word(0, ERA, 500, 3_000);
+        word(1, ERA, 500, 3_000);
+        anchor(ERA, 2_900);
+        process.pass(1);
+        Choice choice = frames.choose(2_000 * MS, false);
+        assertThat(choice.begin()).isEqualTo(Verdict.WAIT);
+        assertThat(choice.guess(frames.view())).isEqualTo(Verdict.RUN);
+        assertThat(choice.judge(groups(0, 1))).isEqualTo(Verdict.WAIT);
+
+        anchor(ERA, 2_950);
         assertThat(choice.judge(groups(0, 1))).isEqualTo(Verdict.STAND);
     }
 
     @Test
-    void aDoubtBeyondTheFrameIsNot() {
-        assertOnlyOneGroupStands(word(1_200, 2, 1_000, 1_100));
-    }
-
-    @Test
-    void aGroupThatHasLongNotHeardAnotherIsNot() {
-        assertOnlyOneGroupStands(word(1_000, 2, 1_000, 0, new OrderReport.Lag(1, 100 * MS, 0)));
-    }
-
-    @Test
-    void aGroupThatDoesNotKnowOfAnotherIsNot() {
-        assertOnlyOneGroupStands(word(1_000, 1, 1_000, 0));
-    }
-
-    @Test
-    void aGroupThatThisNodeDoesNotKnowOfIsNot() {
-        assertThat(begin(word(1_000, 2, 1_000, 0)).judge(groups(0, 2))).isEqualTo(Verdict.WAIT);
-    }
-
-    @Test
-    void aLiveGroupThatHasNoWordInTheFrameIsNot() {
-        assertThat(vouchesAmong(groups(0, 1, 2), groups(0, 1))).isTrue();
-        assertThat(vouchesAmong(groups(0, 1, 2), groups(0, 2))).isFalse();
-    }
-
-    @Test
-    void aGroupThatHasBeenLeftOutIsNot() {
-        assertThat(vouchesAmong(groups(0), groups(0))).isTrue();
-        assertThat(vouchesAmong(groups(0), groups(0, 1))).isFalse();
-    }
-
-    @Test
-    void aLaterFrameIsNot() {
-        Choice choice = begin(word(1_200, 2, 1_000, 0));
-
-        assertThat(choice.moveOn()).isTrue();
-
-        assertThat(choice.judge(groups(0, 1))).isEqualTo(Verdict.WAIT);
-    }
-
-    @Test
-    void aGroupThatWasLastDatedBeforeTheStalenessLimitIsNot() {
-        begin(word(1_000, 2, 1_000, 0));
-        host.pass(3_000);
-        anchor(1_000);
-
-        assertThat(begin().judge(groups(0))).isEqualTo(Verdict.STAND);
-        assertThat(begin().judge(groups(1))).isEqualTo(Verdict.WAIT);
-    }
-
-    /** For a stable frame that has the words of g0 and g1. */
-    private static boolean vouchesAmong(Heights live, Heights touched) {
-        OrderReport[] words = {word(1_000, 2, 1_000, 0), word(1_000, 2, 1_000, 0)};
-        Bound[] dates = {Bound.NONE, Bound.NONE};
-        long frame = 1_000 * MS;
-        return new View(frame, words, words, frame, frame, live, 0, dates, dates, Bound.NONE, 0, 0, 0)
-                .vouchesFor(frame, words, 0, touched);
-    }
-
-    private void assertOnlyOneGroupStands(OrderReport ofG0) {
-        assertThat(begin(ofG0).judge(groups(0))).isEqualTo(Verdict.STAND);
-        assertThat(begin().judge(groups(0, 1))).isEqualTo(Verdict.WAIT);
-    }
-
-    /** Both groups are dated by an anchor of just now, and g1 has no doubt. */
-    private Choice begin(OrderReport ofG0) {
-        host.pass(10_000);
-        horizon.table.add(0, ofG0);
-        horizon.table.add(1, word(1_000, 2, 1_000, 0));
-        anchor(900);
-        return begin();
-    }
-
-    private Choice begin() {
-        Choice choice = frames.choose(0, false);
+    void soDoesOneThatALeaderWithAnotherListOfGroupsHasVouchedFor() {
+        word(0, ERA, 500, 2_000);
+        word(1, ERA, 500, 2_000);
+        horizon.table.add(2, new OrderReport(ERA, 500 * MS, 2_000 * MS, 4, null));
+        process.pass(1);
         frames.turn();
+
+        assertThat(frames.choose(2_000 * MS, false).begin()).isEqualTo(Verdict.WAIT);
+    }
+
+    @Test
+    void aTokenFromBeforeAGroupReturnedNeedsAFrameFromAfterThat() {
+        frames.followed(0, 1_300 * MS);
+        word(0, ERA, 500, 2_000);
+        word(1, ERA, 500, 2_000);
+        word(2, ERA, 1_500, 2_000);
+        process.pass(1);
+        Choice choice = frames.choose(1_200 * MS, false);
+        assertThat(choice.begin()).isEqualTo(Verdict.WAIT);
+        assertThat(choice.guess(frames.view())).isEqualTo(Verdict.RUN);
+
+        assertThat(choice.judge(groups(0))).isEqualTo(Verdict.RUN);
+        assertThat(choice.frame()).isEqualTo(1_500 * MS);
+    }
+
+    @Test
+    void pastTheStalenessLimitOnlyAGroupThatHasDatedItselfStands() {
+        process.pass(3_000);
+        horizon.anchor(1_000 * MS, process.monotonicMicros());
+        frames.turn();
+
+        assertThat(begin(0).judge(groups(0))).isEqualTo(Verdict.STAND);
+        assertThat(begin(0).judge(groups(1))).isEqualTo(Verdict.WAIT);
+    }
+
+    private Choice begin(long token) {
+        Choice choice = frames.choose(token * MS, false);
         assertThat(choice.begin()).isEqualTo(Verdict.RUN);
-        assertThat(choice.frame()).isEqualTo(1_000 * MS);
         return choice;
     }
 
-    private void anchor(long sealed) {
-        horizon.anchor(sealed * MS, host.monotonicMicros());
+    private void anchor(long era, long stored) {
+        process.pass(1);
+        horizon.anchors = horizon.anchors.withEra(era, stored * MS, process.monotonicMicros());
+        frames.turn();
     }
 
-    private static OrderReport word(long sealed, int groups, long heard, long doubt, OrderReport.Lag... lags) {
-        return new OrderReport(sealed * MS, 1, groups, heard * MS, doubt * MS, List.of(lags));
+    private void word(int group, long era, long low, long high) {
+        horizon.table.add(group, new OrderReport(era, low * MS, high * MS, 3, null));
+        frames.turn();
     }
 
     private static Heights groups(int... numbers) {

@@ -1,0 +1,123 @@
+package dev.stillframe.core.runtime.frame;
+
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One search for timekeepers. It asks processes for their runs, and picks from those that answer. */
+final class Canvass {
+    private static final int WAVE = 8;
+
+    final long beganAt;
+    private final Node node;
+    private final long question;
+    private final Set<Integer> asked = new HashSet<>();
+
+    /** The quickest first. */
+    private final List<Era.Keeper> answers = new ArrayList<>();
+
+    Canvass(Node node, long question) {
+        this.node = node;
+        this.question = question;
+        this.beganAt = node.now();
+    }
+
+    void ask(int process) {
+        asked.add(process);
+        node.send(process, new Raise(question, 0, Era.NONE));
+    }
+
+    /** Asks a few that it has not asked yet, of as many groups as it can. Each may cost a new link. */
+    void askMore() {
+        List<Integer> others = new ArrayList<>(node.topology().processes());
+        others.removeAll(asked);
+        Collections.shuffle(others, node.host().random());
+        spread(others, WAVE).forEach(this::ask);
+    }
+
+    void receive(long answered, Era.Keeper keeper) {
+        if (answered == question && answers.stream().noneMatch(other -> other.node() == keeper.node())) {
+            answers.add(keeper);
+        }
+    }
+
+    boolean haveAllAnswered() {
+        return answers.size() >= asked.size();
+    }
+
+    boolean haveMostAnswered() {
+        return 2 * answers.size() > asked.size();
+    }
+
+    /** Whether a process with no replica of this group has answered. */
+    boolean hasStranger() {
+        Topology topology = node.topology();
+        List<Integer> own =
+                topology.nodesOf(node.group()).stream().map(topology::holderOf).toList();
+        return answers.stream().anyMatch(keeper -> !own.contains(keeper.node()));
+    }
+
+    List<Era.Keeper> pick() {
+        List<Integer> chosen =
+                keepersAmong(answers.stream().map(Era.Keeper::node).toList());
+        return answers.stream().filter(keeper -> chosen.contains(keeper.node())).toList();
+    }
+
+    /** Whether the answers give better timekeepers than those of an era that have answered. */
+    boolean improvesOn(Era era) {
+        return worthOf(pick().stream().map(Era.Keeper::node).toList()) > worthOf(era);
+    }
+
+    /** Whether all the timekeepers of an era have answered, and the cluster has no better ones. */
+    boolean bearsOut(Era era) {
+        return worthOf(era) >= worthOf(keepersAmong(node.topology().processes()));
+    }
+
+    /** Two would both be needed, which is worse than one. */
+    private List<Integer> keepersAmong(List<Integer> processes) {
+        return spread(processes, processes.size() < Era.MOST_KEEPERS ? 1 : Era.MOST_KEEPERS);
+    }
+
+    private long worthOf(Era era) {
+        return worthOf(era.keepers().stream()
+                .filter(answers::contains)
+                .map(Era.Keeper::node)
+                .toList());
+    }
+
+    private long worthOf(List<Integer> processes) {
+        return processes.size()
+                + processes.stream().map(this::circleOf).distinct().count();
+    }
+
+    /** The first so many, taking a second of any group only once each has one, and the busiest kinds of node last. */
+    private List<Integer> spread(List<Integer> processes, int most) {
+        List<Integer> sorted = new ArrayList<>(processes);
+        sorted.sort(Comparator.comparingInt(this::businessOf));
+
+        Map<Integer, Integer> taken = new HashMap<>();
+        Map<Integer, Integer> ranks = new HashMap<>();
+        sorted.forEach(process -> ranks.put(process, taken.merge(circleOf(process), 1, Integer::sum)));
+        sorted.sort(Comparator.comparingInt(process -> ranks.getOrDefault(process, 0)));
+        return sorted.subList(0, Math.min(most, sorted.size()));
+    }
+
+    private int businessOf(int process) {
+        Topology topology = node.topology();
+        boolean leads = topology.isVoter(process)
+                && topology.replicaOf(process) == topology.preferredLeader(topology.groupOf(process));
+        return topology.isReader(process) ? 2 : leads ? 1 : 0;
+    }
+
+    /** What one group's trouble may strike together. */
+    private int circleOf(int process) {
+        return node.topology().isVoter(process) ? node.topology().groupOf(process) : ~process;
+    }
+}

@@ -1,0 +1,131 @@
+package dev.stillframe.core.runtime.frame;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Node 0 leads from the stamp 100, node 1 stands for all other groups, and nodes 2, 3 and 4 are the timekeepers. */
+class SealsTest {
+    private static final int[] KEEPERS = {2, 3, 4};
+
+    private final Bench bench = new Bench(5);
+    private final Era era = bench.eraOf(1, KEEPERS);
+    private final Bench.Run leader = bench.get(0);
+    private final Seals seals = new Seals(leader.node, leader.horizon, 100);
+    private final List<String> done = new ArrayList<>();
+    private long sealed = 100;
+
+    @BeforeEach
+    void enter() {
+        leader.horizon.eras.hear(era, 0);
+        run(10);
+    }
+
+    @Test
+    void workIsStampedAboveWhatWasStoredBeforeItArrived() {
+        storeElsewhere(900);
+        seals.admit(() -> done.add("work"));
+        assertThat(done).isEmpty();
+
+        run(10);
+        assertThat(done).containsExactly("work");
+        assertThat(seals.stampFor(200)).isEqualTo(901);
+    }
+
+    @Test
+    void aRoundDoesNotServeWorkThatArrivesAfterItBegan() {
+        seals.admit(() -> done.add("early"));
+        leader.pass(10);
+        turn();
+        bench.flush();
+        seals.admit(() -> done.add("late"));
+
+        bench.deliver();
+        turn();
+        assertThat(done).containsExactly("early");
+    }
+
+    @Test
+    void aReplyAHandoverAndAWordWaitForTheStore() {
+        commit(200);
+        seals.whenReleased(() -> done.add("handover"), 200);
+        run(10, KEEPERS);
+        assertThat(seals.release(200)).isFalse();
+        assertThat(done).isEmpty();
+        assertThat(word().high()).isEqualTo(100);
+
+        run(50);
+        assertThat(seals.release(200)).isTrue();
+        assertThat(done).containsExactly("handover");
+        assertThat(word().high()).isEqualTo(200);
+    }
+
+    @Test
+    void aNewLeaderVouchesForNothingOfTheLast() {
+        assertThat(word().era()).isEqualTo(era.id());
+        assertThat(word().low()).isEqualTo(100);
+    }
+
+    @Test
+    void p8WithoutTimekeepersItGoesOnAloneAndVouchesForNothing() {
+        goAlone();
+
+        assertThat(done).containsExactly("work");
+        assertThat(seals.release(200)).isTrue();
+        assertThat(word().era()).isEqualTo(Era.ALONE);
+        assertThat(seals.warnings()).anyMatch(warning -> warning.contains("no timekeepers"));
+    }
+
+    @Test
+    void itReturnsAboveAllThatItHasMissed() {
+        goAlone();
+        storeElsewhere(900);
+        run(100);
+        run(10);
+        commit(1_000);
+        run(10);
+
+        assertThat(word().low()).isEqualTo(901);
+    }
+
+    private void goAlone() {
+        seals.admit(() -> done.add("work"));
+        for (int step = 0; step < 8; step++) {
+            run(100, 1, 2, 3, 4);
+        }
+        commit(200);
+    }
+
+    private void storeElsewhere(long stamp) {
+        bench.get(1).horizon.register().raise(era, stamp, (_, _) -> {});
+        bench.deliver(0);
+    }
+
+    private void commit(long tick) {
+        sealed = seals.stampFor(tick);
+        seals.want(sealed);
+        turn();
+    }
+
+    private void run(long millis, int... absent) {
+        leader.pass(millis);
+        for (int step = 0; step < 2; step++) {
+            turn();
+            bench.deliver(absent);
+        }
+        turn();
+    }
+
+    private void turn() {
+        seals.prepareCut(0);
+        seals.certified(sealed);
+        seals.turn();
+    }
+
+    private OrderReport word() {
+        return leader.horizon.table.word(0);
+    }
+}
