@@ -8,6 +8,20 @@ final class SharedNodeBugs {
 
     static final List<ScriptedBug> ALL = List.of(
             bug(
+                    "leads stay scattered",
+                    "group/consensus/Handover",
+                    "(member.isHeld() &&",
+                    "(!member.isHeld() &&",
+                    SCENARIO,
+                    "leadsAndReproducersThatFaultsHaveScatteredGatherAgain"),
+            bug(
+                    "reproducers stay scattered",
+                    "updates/reproduce/Panel",
+                    "sampled |= beginTrial(proposal);",
+                    "",
+                    SCENARIO,
+                    "leadsAndReproducersThatFaultsHaveScatteredGatherAgain"),
+            bug(
                     "a reader's role is lost when its replicas move",
                     "base/cluster/NextEpoch",
                     "for (int reader : now.readers())",

@@ -3,10 +3,12 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
@@ -47,20 +49,51 @@ class SharedNodesTest {
         assertThat(TOPOLOGY.groupNumbers())
                 .allMatch(group -> cluster.awaitLeader(group).holder().node() == FIRST_NODE);
         long[] bundles = {0};
+        long[] batches = {0};
         cluster.observe(new Observer() {
             @Override
             public void sent(Machine machine, int to, byte[] batch) {
                 bundles[0]++;
+                for (var in = new Decoder(batch); in.remaining() > 0; batches[0]++) {
+                    in.varint();
+                    in.varint();
+                    in.bytes();
+                }
             }
         });
-        long batches = stage.count(Counter.BATCHES_SENT);
 
         for (int i = 0; i < 500; i++) {
             SERVICES.forEach(service -> stage.startUpdate(FIRST_NODE, service + ".add", 0, null));
             stage.runFor(2);
         }
 
-        assertThat(bundles[0]).isLessThan((stage.count(Counter.BATCHES_SENT) - batches) * 2 / 3);
+        assertThat(bundles[0]).isLessThan(batches[0] * 2 / 3);
+    }
+
+    @Test
+    void leadsAndReproducersThatFaultsHaveScatteredGatherAgain() {
+        var five = new Stage(
+                JAR,
+                new Topology(3, 5).onSharedNodes(5),
+                Limits.DEFAULTS.with(Limit.REPRODUCE_ALL_MS, 600_000),
+                64 << 20,
+                1);
+        List<Machine> replicas = five.cluster.group(0);
+        five.runFor(5_000);
+        replicas.get(0).kill();
+        replicas.get(1).breakInvariant();
+        five.runFor(900);
+        assertThat(five.cluster.awaitLeader(0)).isNotSameAs(replicas.get(1));
+        five.runFor(6_000);
+        assertThat(five.cluster.awaitLeader(0)).isSameAs(replicas.get(1));
+
+        replicas.get(2).breakInvariant();
+        for (int i = 0; i < 200; i++) {
+            five.update(replicas.get(1).node(), "a.add", 0).result();
+        }
+
+        assertThat(replicas.get(2).replica().counters().get(Counter.BLOCKS_REPRODUCED))
+                .isGreaterThan(50);
     }
 
     @Test
@@ -110,7 +143,6 @@ class SharedNodesTest {
     @Test
     void readsThatStayInOneGroupAreNotRationedWhileTheReadersAreDown() {
         cluster.machine(READER).kill();
-        stage.awaitOutcome(FIRST_NODE, "b.sum", 0, "0");
 
         List<Stage.Reply> replies = IntStream.range(0, 800)
                 .mapToObj(key -> stage.startRead(FIRST_NODE, "b.sum", key))

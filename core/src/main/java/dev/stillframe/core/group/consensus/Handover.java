@@ -72,13 +72,17 @@ final class Handover {
         }
     }
 
-    /** The preferred replica if it is willing, or else, in a reader's place, any willing one that is no reader. */
+    /**
+     * The preferred replica if it is willing, or else, in a reader's place, any willing one that is no reader. On shared nodes it
+     * is the first in line that is willing, so that the leads which elections have scattered gather on one node again.
+     */
     private @Nullable Progress better() {
         Progress found = null;
         for (Progress follower : followers) {
             boolean suits = member.isReader(member.self)
                     ? !member.isReader(follower.replica)
-                    : follower.replica == member.preferred();
+                    : follower.replica == member.preferred()
+                            || (member.isHeld() && member.rank(follower.replica) < member.rank(member.self));
             if (suits
                     && follower.readiness() == Readiness.WILLING
                     && (found == null || member.rank(follower.replica) < member.rank(found.replica))) {

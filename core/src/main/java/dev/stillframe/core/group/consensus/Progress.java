@@ -49,6 +49,7 @@ final class Progress {
     private long awaitedIndex = NOT_AWAITED;
 
     private long awaitedMicros;
+    private long gatherUntilMicros = Long.MIN_VALUE;
     private long announcedIndex = NONE;
     private long patientUntilMicros;
 
@@ -211,7 +212,7 @@ final class Progress {
     private boolean mayGather() {
         return standing == Standing.JOINED
                 && hasEntriesToSend()
-                && member.nowMicros() - sentMicros < Timing.BATCH_MICROS
+                && member.nowMicros() < gatherUntilMicros
                 && entries.bytesBetween(sentIndex, entries.lastIndex()) < member.budget.appendBytes() / 2;
     }
 
@@ -259,6 +260,11 @@ final class Progress {
                 new Append(member.term(), round, member.commitIndex, welcome, compacted, patienceMicros, slice),
                 standing != Standing.JOINED || matchIndex < member.joins.highestIndex());
         sentMicros = member.nowMicros();
+        // The groups of a shared node keep to one grid, so that a late follower's node wakes and syncs once for all of
+        // them.
+        gatherUntilMicros = sentMicros
+                + Timing.BATCH_MICROS
+                - (member.isHeld() ? member.monotonicMicros() % Timing.BATCH_MICROS : 0);
     }
 
     private boolean hasEarnedWelcome() {

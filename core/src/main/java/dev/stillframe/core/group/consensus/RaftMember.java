@@ -193,6 +193,11 @@ final class RaftMember {
         }
     }
 
+    /** Whether it shares its node with other groups' replicas. */
+    boolean isHeld() {
+        return settings.topology().isHeld(settings.self());
+    }
+
     boolean isDiskStalled() {
         return log.isWriting() && nowMicros - writeStartedMicros > Timing.SLOW_WRITE_MICROS;
     }

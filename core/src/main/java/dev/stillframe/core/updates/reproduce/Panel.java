@@ -36,6 +36,9 @@ public final class Panel {
     /** A crowd's blocks are fuller, so its samples are this many times rarer. Each goes to one follower in turn, and to the one that must be warm after a failover. */
     private static final int CROWD_FACTOR = 4;
 
+    /** How often a held leader tries the followers that come before its usual one in line. */
+    private static final long TRIAL_MICROS = 1_000_000;
+
     /** What is to become of a block. */
     public sealed interface Decision {}
 
@@ -78,6 +81,8 @@ public final class Panel {
     private long usualMicros;
     private long samplesSpentUntil;
     private int lastSampled;
+    private long trialAt;
+    private byte[] trialDigest = {};
 
     public Panel(Node node) {
         this.node = node;
@@ -103,6 +108,7 @@ public final class Panel {
         // Whoever is asked needs the blocks before, so a sample waits until those are in the log.
         int sampled =
                 open.size() > 1 || !takeSample(crowded) ? 0 : crowded ? 1 << after(usual) | 1 << nextToSample() : -1;
+        sampled |= beginTrial(proposal);
         for (int replica = 0; replica < node.topology().voting(); replica++) {
             if (replica == usual
                     || (sampled & 1 << replica) != 0
@@ -112,7 +118,37 @@ public final class Panel {
         }
     }
 
+    /**
+     * Returns whom to ask on trial, a bit for each. The groups of a shared node all come back to the first follower in line that
+     * is quick, so that one bundle carries all their blocks, and one node's JVM compiles their code.
+     */
+    private int beginTrial(Proposal proposal) {
+        if (open.size() > 1
+                || node.now() - trialAt < TRIAL_MICROS
+                || !node.topology().isHeld(node.self())) {
+            return 0;
+        }
+        trialAt = node.now();
+        trialDigest = proposal.digest();
+        return IntStream.range(0, node.topology().voting())
+                .filter(this::comesBeforeUsual)
+                .map(replica -> 1 << replica)
+                .sum();
+    }
+
+    private boolean comesBeforeUsual(int replica) {
+        int first = node.settings().replica() + 1;
+        int voting = node.topology().voting();
+        return !isReader(replica) && Math.floorMod(replica - first, voting) < Math.floorMod(usual - first, voting);
+    }
+
     public void receive(int replica, Finding finding) {
+        if (finding.kind() == Finding.Kind.SAME
+                && node.now() - trialAt < LEAST_PATIENCE_MICROS
+                && Arrays.equals(finding.digest(), trialDigest)
+                && comesBeforeUsual(replica)) {
+            usual = replica;
+        }
         for (Hearing hearing : open) {
             if (!hearing.reproduced && Arrays.equals(hearing.proposal.digest(), finding.digest())) {
                 record(hearing, replica, finding);
