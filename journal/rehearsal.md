@@ -28,6 +28,11 @@ repeated 128 reads. `-Xlog:deoptimization` then named about 45 methods in the fi
 first handshake, the first unknown head, the first queue of 64, and the first token, since samples have none. `RehearsalCaller` now does all of those, with up to 512 reads. About 25 methods were left, most of them
 in the sort, in the collection of metrics, and in counters that had not yet met a second lane.
 
+With two lanes in the rehearsal, the optimising compiler then worked for 0.6 s after the reader was ready, where it had worked for 2 s or more. That is one run, on a machine too crowded to compare rates.
+
+On two crowded cores every rehearsal used its whole 10 s. So a cluster's only reader, killed under `bench` at 4,000 pages a second, served its pages again after about 23 s, against 15 and 19 s with no rehearsal.
+What a rehearsal buys is that pages are refused or served elsewhere meanwhile, and do not wait at a cold reader.
+
 ## What did not help
 
 | Tried on a reader with no rehearsal | Result |

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Four groups of three, whose only reader comes back while a voter stands in for it. */
+/** Four groups of three, whose readers are all down. One comes back while a voter stands in for them. */
 class RehearsalSamplesTest {
     private static final int STAND_IN = 0;
     private static final int READER = 12;
@@ -26,9 +26,11 @@ class RehearsalSamplesTest {
 
     @Test
     void aReaderRehearsesWhatTheStandInsHaveTurnedAwayAndIsReadyOnlyThen() {
-        var stage = new Stage(JAR, new Topology(4, 3).withReadersApart(1), Limits.DEFAULTS, 1 << 30, 1);
+        var stage = new Stage(JAR, new Topology(4, 3).withReadersApart(12), Limits.DEFAULTS, 1 << 30, 1);
         Machine reader = stage.cluster.machine(READER);
-        reader.kill();
+        stage.cluster.machines().stream()
+                .filter(machine -> machine.node() >= READER)
+                .forEach(Machine::kill);
         for (int key = 0; key < 4_500; key++) {
             stage.startRead(STAND_IN, "prices.price", key);
         }
