@@ -41,10 +41,10 @@ record Act(Stage stage, int group, Random random) {
         return stage.nodesOf(group);
     }
 
-    /** The status of this group's replica on one of its nodes. */
-    NodeStatus statusOn(Member node) {
-        return stage.admin.status(stage.config.topology().node(group, members().indexOf(node)));
-    }
+    /** The folder of this group's replica on one of its nodes. */
+Disk replicaDiskOn(Member node) {
+return stage.diskOf(stage.config.membersOf(group).get(members().indexOf(node)));
+}
 
     Member anyMember() {
         return members().get(random.nextInt(members().size()));

@@ -1,5 +1,6 @@
 package dev.stillframe.drill;
 
+import dev.stillframe.cluster.ClusterException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.Faults.DiskFaults;
@@ -68,13 +69,15 @@ final class CrashScenarios {
                     source.node(), Faults.delay(Map.of(receiver.getFirst().id(), LINK_DELAY_MS)));
         }
         for (List<Member> victims : List.of(receiver, sources)) {
-            stage.revive(receiver);
-            stage.await(
-                    "a state transfer",
-                    () -> act.statusOn(receiver.getFirst()).warnings().stream()
-                            .anyMatch(warning -> warning.contains("taking its group's state")));
-            Time.pass(Duration.ofMillis(3 * LINK_DELAY_MS));
-            stage.kill(victims);
+            // The copy may end before the receiver opens its port, so only its disk shows it.
+long sinceMs = System.currentTimeMillis();
+Disk disk = act.replicaDiskOn(receiver.getFirst());
+stage.revive(receiver);
+stage.await("a state transfer", () -> disk.pageBytesSince(sinceMs) > 4L * BALLAST.length());
+stage.kill(victims);
+if (disk.pageBytesSince(sinceMs) >= (long) BALLAST_ROWS * BALLAST.length()) {
+throw new ClusterException("the kill came only after the state transfer");
+}
         }
         stage.heal(act.members());
     }

@@ -1,5 +1,6 @@
 package dev.stillframe.drill;
 
+import java.io.File;
 import dev.stillframe.cluster.ClusterFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +25,13 @@ record Disk(Path path) {
         }
     }
 
-    /** Every file's contents, by its path in the folder. */
+    /** The size of the page files that have been written since a time of the wall clock. */
+long pageBytesSince(long ms) {
+File[] files = path.toFile().listFiles(file -> file.getName().startsWith("pages-") && file.lastModified() > ms);
+return files == null ? 0 : Stream.of(files).mapToLong(File::length).sum();
+}
+
+/** Every file's contents, by its path in the folder. */
     Map<String, byte[]> copy() {
         Map<String, byte[]> copy = new TreeMap<>();
         try (Stream<Path> files = Files.walk(path)) {
