@@ -8,6 +8,31 @@ death is an election in each group that it led. So `init` and `bench` need a def
 Shared nodes are the default wherever a node would hold two replicas. Clusters of up to 36 replicas on loopback keep a node for each, since outside
 programs rely on folders such as `g0-r0` there.
 
+Both layouts ran in turn, three times each, with TLS and one reader apart. They had four cores of a busy AMD EPYC machine, which the generator shared. No page
+was wrong. Separate nodes filled those cores, so their times show a shortage of CPU, and not what a fault costs by itself. The runs are short, so compiling counts for much.
+
+| 6 groups of 3, 500 updates a second | 3 shared nodes | 18 separate nodes |
+|---|---|---|
+| Voters' cores | 1.26, 1.39, 1.46 | 3.36, 3.14, 3.09 |
+| Updates' p99, ms | 79, 37, 38 | Unanswered, 1,868, 1,188 |
+| Peak memory, GiB | 3.6, 3.9, 4.0 | 7.5, 7.3, 7.6 |
+| Runs that passed | 3 | 0 |
+
+`bench workloads/updates.toml --groups 6 --replicas 3 --readers 1 --readers-apart --tls --scale 0.01 --rate 5000 --warmup 30 --seconds 15 --layout LAYOUT`
+
+| 4 groups of 3, 1,000 pages a second, with every leader struck | 3 shared nodes | 12 separate nodes |
+|---|---|---|
+| Voters' cores | 1.19, 1.18, 1.05 | 2.81, 2.72, 2.84 |
+| Updates resumed after a kill, ms | 301, 327, 243 | 786, 1,286, 615 |
+| The same after a freeze | 489, 388, 361 | 805, 776, 1,323 |
+| Calls that failed at other nodes | 0, 0, 0 | 0, 2, 22 |
+| Runs that passed | 3 | 1 |
+
+That is `faults.toml` cut to 50 s, with two faults of 5 s in place of its own: `kill` at 5 s and `pause` at 30 s, each with `who = "leader"` and `group = "all"`.
+So both layouts lose one replica of every group. The death of one separate node, which costs only its own group, was not compared.
+
+On a quiet machine with 32 cores, 12 groups of 7 at 60,000 pages a second took 3.1 to 3.7 cores for shared voters, and 8 to 9 for separate ones.
+
 ## Sets
 
 Shared nodes come in sets, with one node for each replica number, and a group lives on one set. Any placement would do for consensus, as in TiKV. Sets were chosen

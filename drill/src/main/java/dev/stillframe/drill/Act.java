@@ -1,7 +1,6 @@
 package dev.stillframe.drill;
 
 import dev.stillframe.cluster.Member;
-import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.history.Span;
 import java.time.Duration;
 import java.util.List;
@@ -42,9 +41,9 @@ record Act(Stage stage, int group, Random random) {
     }
 
     /** The folder of this group's replica on one of its nodes. */
-Disk replicaDiskOn(Member node) {
-return stage.diskOf(stage.config.membersOf(group).get(members().indexOf(node)));
-}
+    Disk replicaDiskOn(Member node) {
+        return stage.diskOf(stage.config.membersOf(group).get(members().indexOf(node)));
+    }
 
     Member anyMember() {
         return members().get(random.nextInt(members().size()));

@@ -1,7 +1,7 @@
 package dev.stillframe.drill;
 
-import dev.stillframe.cluster.ClusterException;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.Faults.DiskFaults;
 import dev.stillframe.cluster.Installation;
@@ -70,14 +70,14 @@ final class CrashScenarios {
         }
         for (List<Member> victims : List.of(receiver, sources)) {
             // The copy may end before the receiver opens its port, so only its disk shows it.
-long sinceMs = System.currentTimeMillis();
-Disk disk = act.replicaDiskOn(receiver.getFirst());
-stage.revive(receiver);
-stage.await("a state transfer", () -> disk.pageBytesSince(sinceMs) > 4L * BALLAST.length());
-stage.kill(victims);
-if (disk.pageBytesSince(sinceMs) >= (long) BALLAST_ROWS * BALLAST.length()) {
-throw new ClusterException("the kill came only after the state transfer");
-}
+            long sinceMs = System.currentTimeMillis();
+            Disk disk = act.replicaDiskOn(receiver.getFirst());
+            stage.revive(receiver);
+            stage.await("a state transfer", () -> disk.pageBytesSince(sinceMs) > 4L * BALLAST.length());
+            stage.kill(victims);
+            if (disk.pageBytesSince(sinceMs) >= (long) BALLAST_ROWS * BALLAST.length()) {
+                throw new ClusterException("the kill came only after the state transfer");
+            }
         }
         stage.heal(act.members());
     }

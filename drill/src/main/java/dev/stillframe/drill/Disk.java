@@ -1,7 +1,7 @@
 package dev.stillframe.drill;
 
-import java.io.File;
 import dev.stillframe.cluster.ClusterFolder;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -26,12 +26,12 @@ record Disk(Path path) {
     }
 
     /** The size of the page files that have been written since a time of the wall clock. */
-long pageBytesSince(long ms) {
-File[] files = path.toFile().listFiles(file -> file.getName().startsWith("pages-") && file.lastModified() > ms);
-return files == null ? 0 : Stream.of(files).mapToLong(File::length).sum();
-}
+    long pageBytesSince(long ms) {
+        File[] files = path.toFile().listFiles(file -> file.getName().startsWith("pages-") && file.lastModified() > ms);
+        return files == null ? 0 : Stream.of(files).mapToLong(File::length).sum();
+    }
 
-/** Every file's contents, by its path in the folder. */
+    /** Every file's contents, by its path in the folder. */
     Map<String, byte[]> copy() {
         Map<String, byte[]> copy = new TreeMap<>();
         try (Stream<Path> files = Files.walk(path)) {
