@@ -1,5 +1,7 @@
 # Frames: one state for a read that crosses groups
 
+[A register](register.md) has since replaced the hold that is described below.
+
 ## The problem
 
 A Quillmarket page is about 87 calls through up to 12 groups, and each group runs its own consensus. To be cheap, each

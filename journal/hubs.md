@@ -1,5 +1,7 @@
 # Seals by way of hubs, and the end of the grid
 
+No reply waits for seals or hubs any more, since [a register](register.md) has replaced the hold. Hubs still carry the words.
+
 ## The problem
 
 Every leader told every other of each seal: 11 batches for each block of a group at 12 groups, and 119 at 120. [Words](order.md) would

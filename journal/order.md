@@ -1,5 +1,7 @@
 # Order without wall clocks
 
+The hold, the doubts and the anchors below are those of 0.2.0 and 0.3.0. [A register](register.md) has replaced them.
+
 ## The problem
 
 A reply waits until every group has sealed its stamp, so the next update is stamped later anywhere. But a silent group must

@@ -16,14 +16,6 @@ final class FrameBugs {
                     "aLeaderWhoseClocksLeapBetweenPollsFiresNoTimerEarly"),
             new ScriptedBug(
                     new PlantedBug(
-                            "Late group: reads leave the last whole frame at once",
-                            "runtime/frame/LastCompleteFrame.java",
-                            "kept = whole ? Vantage.NONE : lastWhole;",
-                            "kept = Vantage.NONE;"),
-                    "LateGroupTest",
-                    "readsKeepToTheLastWholeFrameButNotAgainstATokenOrForLong"),
-            new ScriptedBug(
-                    new PlantedBug(
                             "Late group: reads keep to the last whole frame for the whole staleness limit",
                             "runtime/frame/LastCompleteFrame.java",
                             "nowMicros - mostAgeMicros",

@@ -173,8 +173,8 @@ final class OrderBugs {
             bug(
                     "a token needs no word of a silent group",
                     "Cover",
-                    "word.high() >= upTo &&",
-                    "",
+                    "least, from, upTo)",
+                    "least, from, least)",
                     VOUCHING,
                     "aTokenThatSomeGroupHasNotVouchedForMakesAReadFresh"),
             bug(

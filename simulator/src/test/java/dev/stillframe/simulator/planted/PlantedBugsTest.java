@@ -236,8 +236,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "Order: a token needs no word of a silent group",
                     "runtime/frame/Cover.java",
-                    "word.high() >= upTo &&",
-                    ""),
+                    "least, from, upTo)",
+                    "least, from, least)"),
             new PlantedBug(
                     "A word is not confirmed by a majority",
                     "runtime/frame/Horizon.java",

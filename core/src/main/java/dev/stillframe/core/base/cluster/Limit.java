@@ -10,7 +10,7 @@ public enum Limit {
     UPDATE_DEADLINE_MS(5_000, "time for an update whose caller names none"),
     MAX_DEADLINE_MS(5_000, "the most time that a caller may ask for"),
     STALENESS_MS(2_000, "the age of the oldest frame that a read may use"),
-    HOLD_MS(500, "how long a silent group holds up other groups' replies"),
+    HOLD_MS(500, "how long a group or the timekeepers may be silent"),
     CLOCK_MARGIN_MS(100, "a starting node takes the time from a peer that answers within half of this"),
     SNAPSHOT_WINDOW_MS(10_000, "how long a snapshot is kept"),
     SNAPSHOT_HEAP_PERCENT(10, "the share of the heap for old snapshots"),
