@@ -45,6 +45,9 @@ final class Applier {
     /** A state that takes more of the heap than this leaves no room for a peer's beside it. */
     private static final int KEPT_STATE_PERCENT = 30;
 
+    /** A checkpoint of a height further back than this frees little of what has been changed. */
+    private static final long RECENT_HEIGHTS = 8;
+
     private static final long DEPOSED_MICROS = 1_000_000;
 
     /** A new leader that has a majority without its laggard has committed well within this time. */
@@ -387,11 +390,20 @@ final class Applier {
         }
     }
 
-    /** The log is in memory, and nothing shortens it while the state is being repaired or its disk is behind. Either may take minutes. */
+    /** The log is in memory, and nothing shortens it while the state is being repaired, or its pages hold it back. Either may last for minutes. */
     private void boundLog() {
         Settings settings = node.settings();
         raft.ignoreEntries(raft.logBytes() > settings.checkpointDistanceBytes() + settings.repairBytes()
-                && (diverged || checkpoints.cache().isSaveFarBehind()));
+                && (diverged || isHeldBackByPages()));
+    }
+
+    private boolean isHeldBackByPages() {
+        long height = ledger.tip().height();
+        return !isRebuilding()
+                && !replayPutOff
+                && ledger.newestState().hasPagesOnDisk()
+                && height < raft.commitIndex()
+                && height + 1 >= raft.firstIndex();
     }
 
     /** Until a checkpoint is saved, it keeps what has been overwritten since, and the log cannot drop what it covers. */
@@ -450,7 +462,13 @@ final class Applier {
             return;
         }
         AppliedBlock block = soundBlock();
-        if (block != null && block.height() >= Math.max(raft.firstIndex(), checkpoints.savedHeight())) {
+        boolean usable = block != null && block.height() >= Math.max(raft.firstIndex(), checkpoints.savedHeight());
+        long appliedHeight = ledger.tip().height() - ledger.unappliedHeights();
+        if (checkpoints.cache().wantsSave()
+                && (block == null || !usable || block.height() + RECENT_HEIGHTS < appliedHeight)) {
+            // A replay runs far ahead of certification, and would fill the heap with changed pages.
+            checkpoints.spill(ledger.newestState(), appliedHeight);
+        } else if (block != null && usable) {
             loggedBytes = 0;
             saving = ledger.pin(block);
             commandLog.saving(block.header());

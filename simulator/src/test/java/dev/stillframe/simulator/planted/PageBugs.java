@@ -11,6 +11,22 @@ final class PageBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Pages: each slice of a save moves the same pages",
+                            "group/state/PageWriter.java",
+                            "inner.keep(i, (Subtree) part);",
+                            ""),
+                    FILES,
+                    "aSaveEndsEvenIfItMustMoveMoreThanASliceOutOfDeletedFiles"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Pages: a replay keeps all that it changes",
+                            "replica/Applier.java",
+                            "checkpoints.spill(ledger.newestState(), appliedHeight);",
+                            ""),
+                    "LongReplayTest",
+                    "pagesThatAReplayChangesAreEvictedBeforeAnyHeightIsCertified"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Pages: a damaged replica keeps its entries from the others",
                             "group/consensus/RaftMember.java",
                             "abstaining ? self < voting() :",

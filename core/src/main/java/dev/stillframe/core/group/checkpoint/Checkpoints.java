@@ -47,8 +47,8 @@ public final class Checkpoints {
     private final PageCache cache;
     private final StateFiles files;
 
-    /** The first is running. A replica starts no periodic save while {@link #isSaving}, so few wait. */
-    private final ArrayDeque<Save> saves = new ArrayDeque<>();
+    /** What begins each save. The first is running. A replica starts no periodic save while {@link #isSaving}, so few wait. */
+    private final ArrayDeque<Runnable> saves = new ArrayDeque<>();
 
     /** The last one that was saved, with none of its state in memory. */
     private @Nullable Checkpoint last;
@@ -128,10 +128,12 @@ public final class Checkpoints {
      * @param scrub whether to hash each page again as it is written, for a replica that has no peer to repair it from
      */
     public void save(Checkpoint checkpoint, boolean scrub, Runnable durable) {
-        saves.add(new Save(checkpoint, scrub, durable));
-        if (saves.size() == 1) {
-            begin(saves.element());
-        }
+        enqueue(() -> begin(new Save(checkpoint, scrub, durable)));
+    }
+
+    /** Writes the pages of a state that is not certified, only so that they can be evicted. A start deletes them. */
+    public void spill(Snapshot state, long height) {
+        enqueue(() -> worker.submit(() -> files.pages.beginSpill(state, height, !hasPeers()), this::spillMore));
     }
 
     public boolean isSaving() {
@@ -191,17 +193,38 @@ public final class Checkpoints {
         worker.<Optional<Snapshot>>submit(
                 () -> files.saveSlice(checkpoint, writer) ? Optional.of(files.pages.savedTree()) : Optional.empty(),
                 tree -> tree.ifPresentOrElse(
-                        saved -> finish(new Checkpoint(checkpoint.height(), checkpoint.header(), saved)),
+                        saved -> finish(save, new Checkpoint(checkpoint.height(), checkpoint.header(), saved)),
                         () -> goOn(save, writer)));
     }
 
-    private void finish(Checkpoint saved) {
+    private void finish(Save save, Checkpoint saved) {
         setLast(saved);
-        Save finished = saves.remove();
-        Save next = saves.peek();
-        finished.durable().run();
+        dequeue(save.durable());
+    }
+
+    private void spillMore(PageWriter writer) {
+        worker.submit(() -> files.pages.spillSlice(writer), done -> {
+            if (done) {
+                dequeue(() -> {});
+            } else {
+                spillMore(writer);
+            }
+        });
+    }
+
+    private void enqueue(Runnable beginning) {
+        saves.add(beginning);
+        if (saves.size() == 1) {
+            beginning.run();
+        }
+    }
+
+    private void dequeue(Runnable callback) {
+        saves.remove();
+        Runnable next = saves.peek();
+        callback.run();
         if (next != null) {
-            begin(next);
+            next.run();
         }
     }
 

@@ -84,6 +84,16 @@ final class Inner extends Subtree {
         return false;
     }
 
+    /** Keeps one of the objects that {@link #parts} made. */
+    void keep(int index, Subtree child) {
+        @Nullable Pageable[] slots = loadedParts();
+        synchronized (slots) {
+            if (slots.length > 0 && slots[index] instanceof StoredChildren) {
+                slots[index] = released(child);
+            }
+        }
+    }
+
     /** Takes those children from its own new record, since the old one keeps older files open. */
     void renew(StoredChildren written) {
         @Nullable Pageable[] slots = loadedParts();

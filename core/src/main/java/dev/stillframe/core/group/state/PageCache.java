@@ -73,8 +73,9 @@ public final class PageCache {
         newestAddedBytes = state.addedBytes;
     }
 
+    /** A cache that evicts makes garbage of old objects all the time, so it leaves a third of its share to the collector. */
     public long budgetBytes() {
-        return budgetBytes.getAsLong();
+        return hasEvicted ? budgetBytes.getAsLong() / 3 * 2 : budgetBytes.getAsLong();
     }
 
     /** About the heap that the newest state takes. */
@@ -144,7 +145,7 @@ public final class PageCache {
     synchronized void opened(Subtree root) {
         newest = root;
         hasPagesOnDisk = true;
-        hasEvicted = false;
+        hasEvicted = root.bytes() > budgetBytes.getAsLong();
     }
 
     /** A thread that loads faster than the page worker sweeps must sweep itself. */

@@ -139,6 +139,21 @@ public final class PageFiles {
         return new PageWriter(this, height, goal, scrub).saving(state);
     }
 
+    /** The same with no cleaning, for a state that no checkpoint will name. Its pages can then be evicted. */
+    public PageWriter beginSpill(Snapshot state, long height, boolean scrub) {
+        cache.saving();
+        return new PageWriter(this, height, 0, scrub).saving(state);
+    }
+
+    /** Returns whether that was all. */
+    public boolean spillSlice(PageWriter writer) throws IOException {
+        boolean done = writer.writeSlice();
+        if (done) {
+            cache.saved(false);
+        }
+        return done;
+    }
+
     /** Appends a whole state, which stays as it is, so that other disks may be given it too. */
     public PageWriter writeWhole(Snapshot state, long height) throws IOException {
         return new PageWriter(this, height, 0, false).writeWhole(state);

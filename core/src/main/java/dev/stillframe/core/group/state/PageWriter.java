@@ -123,9 +123,14 @@ public final class PageWriter {
         for (int i = 0; i < parts.length; i++) {
             Pageable part = parts[i];
             if (part != null) {
+                long movedBefore = movedBytes;
                 places[i] = write(part, small);
                 if (places[i] == null) {
                     return null;
+                }
+                if (movedBytes > movedBefore && page instanceof Inner inner) {
+                    // If the slice ends before this node is written, the next must not move the same child again.
+                    inner.keep(i, (Subtree) part);
                 }
             }
         }

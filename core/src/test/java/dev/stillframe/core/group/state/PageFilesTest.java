@@ -45,7 +45,9 @@ class PageFilesTest {
                             .isEqualTo(inMemory.getLast().rootHash());
                     RandomScan scan = RandomScan.draw(random);
                     assertThat(DiskWaits.allowed(() -> scan.on(paged.state))).isEqualTo(scan.on(inMemory.getLast()));
-                    if (!paged.step()) {
+                    if (random.nextInt(20) == 0) {
+                        paged.checkpoints.spill(paged.state, paged.height);
+                    } else if (!paged.step()) {
                         long height = paged.height;
                         paged.beginSave(() -> durableHeight[0] = height);
                     }
@@ -108,6 +110,21 @@ class PageFilesTest {
 
         assertThat(saves).isGreaterThan(5);
         assertThat(paged.bytesOnDisk()).isLessThan(500 * 1_016 * 5 / 2);
+    }
+
+    @Test
+    void aSaveEndsEvenIfItMustMoveMoreThanASliceOutOfDeletedFiles() throws IOException {
+        new PagedState(disk).write(rows(0, 5_000, 50)).save();
+        var paged = new PagedState(disk);
+        Snapshot stale = PagedState.after(paged.state, rows(4_999, 5_000, 50));
+        paged.write(rows(0, 5_000, 40)).save().state = stale;
+
+        paged.beginSave(() -> {});
+
+        for (int steps = 0; paged.step(); steps++) {
+            assertThat(steps).isLessThan(100);
+        }
+        assertSame(new PagedState(disk).state, stale);
     }
 
     @Test

@@ -36,7 +36,7 @@ final class PagedState extends ManualHost {
     PagedState(Disk disk, int replica) throws IOException {
         super(disk, replica);
         Limits limits = Limits.DEFAULTS
-                .with(Limit.PAGE_CACHE_KIB, CACHE_BYTES >> 10)
+                .with(Limit.PAGE_CACHE_KIB, (CACHE_BYTES / 2 * 3) >> 10)
                 .with(Limit.CHECKPOINT_BYTES, 8 * FILE_BYTES);
         settings = new Settings(new Topology(1, 3), replica, limits, new byte[32], new byte[32], 1 << 30);
         checkpoints = new Checkpoints(settings, this, RESIDENT);
