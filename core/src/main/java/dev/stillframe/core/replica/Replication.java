@@ -281,7 +281,7 @@ final class Replication implements Raft.Events {
             leaders.learn(node.sibling(raft.leader()), raft.term());
         }
         if (certifier != null && !(raft.isLeader() && raft.term() == ledTerm)) {
-            LOG.info("no longer leads after term {}", ledTerm);
+            LOG.info("{} no longer leads after term {}", node.topology().nodeName(node.self()), ledTerm);
             if (proposer != null) {
                 proposer.abdicate();
             }
@@ -294,7 +294,7 @@ final class Replication implements Raft.Events {
             ledTerm = raft.term();
             certifier = new Certifier(node, ledger, horizon, ledTerm);
             node.counters().increment(Counter.ELECTIONS_WON);
-            LOG.info("leads term {}", ledTerm);
+            LOG.info("{} leads term {}", node.topology().nodeName(node.self()), ledTerm);
         }
     }
 
