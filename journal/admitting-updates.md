@@ -28,7 +28,7 @@ A random sample cannot be misled by the order of arrival. The estimate is its me
 ## A loop that it fed
 
 Under a flood of logins, 11% of a leader's samples were in `ReceiptBatch.find`. A sender repeats an update after 100 to 300 ms, and a copy that crosses its reply is answered from its receipt.
-That decoded every earlier reply of a block of up to 2,000. So a late leader got more copies, and grew later. The search now skips those replies, and took under 1% in the next profile.
+That decoded every earlier reply of a block of up to 2,000. So a late leader got more copies, and grew later. The search now skips those replies, and took 1.1% in a later profile of an overloaded leader.
 
 ## What is left
 
