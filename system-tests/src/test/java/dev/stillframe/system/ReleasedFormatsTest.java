@@ -18,6 +18,7 @@ import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.server.conversion.FileFormats;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Path;
@@ -163,7 +164,9 @@ class ReleasedFormatsTest {
                 node.signingKey(),
                 1 << 30);
         var responses = new ArrayList<Response>();
-        try (DataFolder data = DataFolder.lock(node.data())) {
+        try (DataFolder old = DataFolder.lock(node.data());
+                DataFolder data = DataFolder.lock(dir.resolve("converted"))) {
+            FileFormats.convert(old, data);
             long frame = Backup.open(released.resolve("backup")).frame();
             var host = new LoneHost(data, frame);
             Replica replica = Replica.start(settings, host);

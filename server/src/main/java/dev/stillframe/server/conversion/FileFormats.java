@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * same vote and the same entries as the old, committed or not, and any damage must still show. To consensus a conversion is then
  * only a restart, and nodes may convert at any time and in any order.
  */
-final class FileFormats {
+public final class FileFormats {
     private static final Logger LOG = LoggerFactory.getLogger(FileFormats.class);
     private static final Pattern OLD_NAMES =
             Pattern.compile("vote|first-vote|end-of-log|log-[0-9]+(\\.damaged)?|checkpoint-[0-9]+");
@@ -30,7 +30,7 @@ final class FileFormats {
     }
 
     /** Changes nothing on {@code old}. All that it writes is synced. The vote and the log keep their formats. */
-    static void convert(Disk old, Disk fresh) throws IOException {
+    public static void convert(Disk old, Disk fresh) throws IOException {
         List<String> checkpoints = StateFiles.checkpointNames(old);
         pageLastIntact(checkpoints, old, fresh);
         for (String name : oldFiles(old)) {
