@@ -72,7 +72,7 @@ final class SocketStages {
         var budget = new HttpBudget(CONNECTIONS, 64 << 20);
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.find(1));
         Route page = Route.withSmallBody((_, done) -> done.accept(Reply.json(PAGE)));
-        server = new HttpServer(lane, tls, budget, _ -> page);
+        server = new HttpServer(lane, tls, budget, _ -> page.repeatedBy(_ -> page));
         new HttpListener(address, List.of(server), () -> 1, budget).listen();
         try (var bare = ServerSocketChannel.open().bind(new InetSocketAddress(address.getAddress(), 0))) {
             for (int i = 0; i < CONNECTIONS; i++) {
