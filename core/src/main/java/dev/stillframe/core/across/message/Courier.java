@@ -253,7 +253,10 @@ public final class Courier {
     }
 
     private void lookAtFirst(Channel channel, Progress progress, long upTo) {
-        try {
+        if (progress.firstStamp != Long.MAX_VALUE) {
+return;
+}
+try {
             channel.outgoing(committed(), progress.delivered, upTo, 0).forEach(progress::sawFirst);
         } catch (PageMiss miss) {
             await(miss, progress, () -> lookAtFirst(channel, progress, upTo));
@@ -291,7 +294,8 @@ public final class Courier {
         Channel.Backlog backlog = channel.backlog(state);
         progress.checkedHeight = ledger.certified().height();
         progress.group = homes.groupOf(channel.to(), backlog.group());
-        progress.delivered = Math.max(progress.delivered, backlog.pruned());
+        progress.firstStamp = backlog.pruned() > progress.delivered ? Long.MAX_VALUE : progress.firstStamp;
+progress.delivered = Math.max(progress.delivered, backlog.pruned());
         progress.sent = Math.max(progress.sent, progress.delivered);
         long window = Math.clamp(windowBytes * backlog.count() / Math.max(1, backlog.bytes()), 1, WINDOW_MESSAGES);
         long upTo = progress.delivered + (progress.cause == null ? window : 1);

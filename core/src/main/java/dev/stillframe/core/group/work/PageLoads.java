@@ -17,6 +17,7 @@ import java.util.List;
  */
 public final class PageLoads {
     private static final long QUIET_MICROS = 500_000;
+private static final int FEW_LOADS = 2;
 
     /** One job loads at most this part of the room, since several run at once. */
     private static final int JOB_PART = 16;
@@ -25,14 +26,22 @@ public final class PageLoads {
     private final Node node;
     private final long roomBytes;
     private final long mostBytes;
+private final int mostRunning;
+private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
     private final ArrayDeque<HeldPages> held = new ArrayDeque<>();
     private long heldBytes;
     private int running;
     private long quietAt;
     private boolean closed;
 
-    /** It loads about {@code mostBytes} of one scan at most. */
+    /** For work whose reads are bounded, but may be of large values. Few run at once, so that their pages fit the room. */
     public PageLoads(Node node, long mostBytes) {
+        this(node, mostBytes, FEW_LOADS);
+    }
+
+    /** It loads about {@code mostBytes} of one scan at most, and for so many callers at once. Each may have one load waiting. */
+public PageLoads(Node node, long mostBytes, int mostRunning) {
+this.mostRunning = mostRunning;
         this.node = node;
         this.roomBytes = HeapShare.HELD_PAGES.of(node.settings().heapBytes());
         this.mostBytes = mostBytes;
@@ -51,6 +60,17 @@ public final class PageLoads {
     public void load(List<PageMiss> misses, Runnable then) {
         owner.check();
         node.counters().add(Counter.ROWS_AWAITED, misses.size());
+        queued.add(() -> start(misses, then));
+        startQueued();
+    }
+
+    private void startQueued() {
+        while (running < mostRunning && !queued.isEmpty()) {
+            queued.remove().run();
+        }
+    }
+
+    private void start(List<PageMiss> misses, Runnable then) {
         running++;
         ReadAhead.inParts(node.host(), misses, this::loadAll, pages -> pages.forEach(this::hold), () -> {
             running--;
@@ -61,7 +81,9 @@ public final class PageLoads {
         });
     }
 
-    public void turn() {
+    /** Loads that had to wait start here, so that the callers of the last have had a turn before their pages make way. */
+public void turn() {
+startQueued();
         if (!held.isEmpty() && running == 0 && node.timers().isDue(quietAt)) {
             releaseDownTo(0, -1);
         }
@@ -69,6 +91,7 @@ public final class PageLoads {
 
     public void close() {
         closed = true;
+queued.clear();
         releaseDownTo(0, -1);
     }
 
