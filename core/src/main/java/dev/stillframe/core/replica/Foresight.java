@@ -6,8 +6,10 @@ import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.group.work.ReadAhead;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.ReceiptTable;
+import dev.stillframe.core.updates.reproduce.MissedRows;
 
 /**
  * Reads from the disk what a replica's next blocks are known to need, so that no block waits for it: the rows that its leader has
@@ -21,11 +23,23 @@ final class Foresight {
     private final Node node;
     private final Ledger ledger;
 
+    private int readingRows;
     private long dueAt;
 
     Foresight(Node node, Ledger ledger) {
         this.node = node;
         this.ledger = ledger;
+    }
+
+    void receive(MissedRows missed) {
+        if (readingRows < MOST_ROWS) {
+            readingRows += missed.ranges().size();
+            ReadAhead.read(
+                    node.host(),
+                    ledger.newestState(),
+                    missed.ranges(),
+                    () -> readingRows -= missed.ranges().size());
+        }
     }
 
     void turn() {

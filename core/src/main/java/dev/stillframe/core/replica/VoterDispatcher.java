@@ -11,6 +11,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.certify.Ping;
 import dev.stillframe.core.group.certify.Pulse;
 import dev.stillframe.core.group.certify.Report;
+import dev.stillframe.core.group.ledger.DiskRoom;
 import dev.stillframe.core.reads.export.AskExport;
 import dev.stillframe.core.reads.feed.AskPiece;
 import dev.stillframe.core.reads.feed.Subscribe;
@@ -23,6 +24,7 @@ import dev.stillframe.core.runtime.time.Hello;
 import dev.stillframe.core.runtime.time.WallReading;
 import dev.stillframe.core.updates.propose.Proposer;
 import dev.stillframe.core.updates.reproduce.Finding;
+import dev.stillframe.core.updates.reproduce.MissedRows;
 import dev.stillframe.core.updates.reproduce.Proposal;
 import dev.stillframe.core.updates.submit.Forward;
 
@@ -54,6 +56,8 @@ final class VoterDispatcher {
             case PING -> replication.roundTrips.receive(from, Ping.read(in));
             case ASK -> replication.receive(from, Ask.read(in, topology));
             case PROPOSAL -> replication.reproducer.receive(from, Proposal.read(in));
+            case MISSED_ROWS -> replication.foresight.receive(MissedRows.read(in));
+            case SHORTAGE -> replication.room.receive(from, DiskRoom.Shortage.read(in));
             case FINDING -> {
                 if (proposer != null) {
                     proposer.receive(topology.replicaOf(from), Finding.read(in));

@@ -7,7 +7,15 @@ final class RowBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
-                            "Room: a run that missed a row is committed",
+                            "The followers' disks do not count",
+                            "group/ledger/DiskRoom.java",
+                            "Math.min(ownBytes, ofMajority)",
+                            "Math.max(ownBytes, ofMajority)"),
+                    "DiskRoomTest",
+                    "theDisksOfAMajorityCountAndThatOfOneFollowerDoesNot"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A run that missed a row is committed",
                             "updates/lead/ColdRows.java",
                             "if (view.misses.isEmpty())",
                             "if (view.misses.size() < 3)"),
@@ -15,7 +23,7 @@ final class RowBugs {
                     "aRunThatMissedARowCountsForNothingAndAnUpdateBehindItGoesFirst"),
             new ScriptedBug(
                     new PlantedBug(
-                            "Room: an update never waits for the disk",
+                            "An update never waits for the disk",
                             "updates/lead/RowsAtHand.java",
                             "if (waits > 0)",
                             "if (waits < 0)"),
@@ -23,7 +31,7 @@ final class RowBugs {
                     "anUpdateWhoseRowsEachNameTheNextEndsInTime"),
             new ScriptedBug(
                     new PlantedBug(
-                            "Room: a chore that missed a row is forgotten",
+                            "A chore that missed a row is forgotten",
                             "updates/propose/ColdChores.java",
                             "waiting.remove(cold);",
                             "waiting.contains(cold);"),
@@ -31,7 +39,7 @@ final class RowBugs {
                     "anOperatorCancelsTimersThatLieOnDisk"),
             new ScriptedBug(
                     new PlantedBug(
-                            "Room: a handler waits for the queues",
+                            "A handler waits for the queues",
                             "updates/lead/StateQuota.java",
                             "new Failure(Code.OVER_BUDGET, noRoomInQueues())",
                             "new Failure(Code.OVERLOADED, noRoomInQueues())"),
@@ -39,7 +47,7 @@ final class RowBugs {
                     "aHandlerThatFindsNoRoomInTheQueuesFailsAndIsKept"),
             new ScriptedBug(
                     new PlantedBug(
-                            "Room: the updates of one block pass a table's limit",
+                            "The updates of one block pass a table's limit",
                             "updates/lead/LimitedTables.java",
                             "count.bytes += growth;",
                             "count.bytes += 0;"),

@@ -54,12 +54,18 @@ class ColdRowsTest {
 
     @Test
     void aRunThatMissedARowCountsForNothingAndAnUpdateBehindItGoesFirst() {
-        Stage.Reply cold = stage.startUpdate(0, "stock.sell", "{'store':1,'item':700}", null);
-        Stage.Reply warm = stage.startUpdate(0, "stock.nothing", 1, null);
+        // A quick disk may bring the row before the second update has even arrived.
+        int home = stage.cluster.awaitLeader(0).replica().status().gauges().get("data_bytes") > 100_000 ? 0 : 1;
+        int leader = stage.cluster.awaitLeader(home).node();
+        stage.cluster.machine(leader).drive().slowBy(200_000);
+        Stage.Reply cold = stage.startUpdate(leader, "stock.sell", "{'store':1,'item':700}", null);
+        Stage.Reply warm = stage.startUpdate(leader, "stock.nothing", 1, null);
         assertThat(stage.await(cold).outcome()).isEqualTo("1317");
-        assertThat(stage.await(warm).body().get("frame").asLong())
-                .isLessThan(cold.body().get("frame").asLong());
         assertThat(stage.count(Counter.ROWS_AWAITED)).isPositive();
+        assertThat(stage.await(warm).body().get("heights").get("g" + home).asLong())
+                .as("%s %s", warm.body(), cold.body())
+                .isLessThan(cold.body().get("heights").get("g" + home).asLong());
+        stage.cluster.machine(leader).drive().slowBy(0);
         assertSold(1);
     }
 

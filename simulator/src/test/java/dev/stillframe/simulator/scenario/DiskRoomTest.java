@@ -56,6 +56,25 @@ class DiskRoomTest {
     }
 
     @Test
+    void theDisksOfAMajorityCountAndThatOfOneFollowerDoesNot() {
+        Stage stage = onDisksOf(1L << 40);
+        Machine leader = stage.cluster.awaitLeader(0);
+        List<Machine> followers = stage.cluster.group(0).stream()
+                .filter(machine -> machine != leader)
+                .toList();
+        followers.getFirst().drive().resize(0);
+        stage.runFor(2_000);
+        assertThat(stage.update(0, "front.add", 0).code()).isEqualTo("ok");
+        followers.getLast().drive().resize(0);
+        stage.runFor(2_000);
+        assertThat(stage.update(0, "front.add", 1).code()).isEqualTo("overloaded");
+        assertThat(stage.update(0, "front.take", 1).code()).isEqualTo("ok");
+        followers.getLast().drive().resize(1L << 40);
+        stage.runFor(5_000);
+        assertThat(stage.update(0, "front.add", 1).code()).isEqualTo("ok");
+    }
+
+    @Test
     void messagesForAGroupThatIsDownHoldBackTheirClientsAndLeaveTheRoomForRows() {
         Stage stage = onDisksOf(SMALL_DISK_BYTES);
         stage.cluster.group(1).forEach(Machine::kill);

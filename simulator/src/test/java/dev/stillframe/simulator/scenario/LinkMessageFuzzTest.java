@@ -13,12 +13,14 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.work.Suspicion;
 import dev.stillframe.core.reads.read.Samples;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.link.Tag;
+import dev.stillframe.core.updates.reproduce.MissedRows;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
@@ -138,6 +140,13 @@ class LinkMessageFuzzTest {
         // Nor is any node busy enough to have reads for a rehearsal.
         var samples = new Encoder();
         new Samples(List.of(Request.read("back", "peek", new byte[] {'1'}, null))).write(samples);
+        Encoder missed = new Encoder();
+        new MissedRows(List.of(Range.of(new byte[] {-1, 2}))).write(missed);
+        recent.put(Tag.MISSED_ROWS, new ArrayDeque<>(List.of(new Sent(0, 1, missed.toBytes()))));
+        recent.put(
+                Tag.SHORTAGE,
+                new ArrayDeque<>(
+                        List.of(new Sent(1, 0, new Encoder().i64(1L << 30).toBytes()))));
         recent.put(Tag.SAMPLES, new ArrayDeque<>(List.of(new Sent(4, 5, samples.toBytes()))));
         // Nor does any queue stall.
         var stalled = new Encoder();

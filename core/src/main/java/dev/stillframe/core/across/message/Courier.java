@@ -254,9 +254,9 @@ public final class Courier {
 
     private void lookAtFirst(Channel channel, Progress progress, long upTo) {
         if (progress.firstStamp != Long.MAX_VALUE) {
-return;
-}
-try {
+            return;
+        }
+        try {
             channel.outgoing(committed(), progress.delivered, upTo, 0).forEach(progress::sawFirst);
         } catch (PageMiss miss) {
             await(miss, progress, () -> lookAtFirst(channel, progress, upTo));
@@ -295,7 +295,7 @@ try {
         progress.checkedHeight = ledger.certified().height();
         progress.group = homes.groupOf(channel.to(), backlog.group());
         progress.firstStamp = backlog.pruned() > progress.delivered ? Long.MAX_VALUE : progress.firstStamp;
-progress.delivered = Math.max(progress.delivered, backlog.pruned());
+        progress.delivered = Math.max(progress.delivered, backlog.pruned());
         progress.sent = Math.max(progress.sent, progress.delivered);
         long window = Math.clamp(windowBytes * backlog.count() / Math.max(1, backlog.bytes()), 1, WINDOW_MESSAGES);
         long upTo = progress.delivered + (progress.cause == null ? window : 1);

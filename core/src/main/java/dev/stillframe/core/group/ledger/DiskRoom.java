@@ -1,7 +1,11 @@
 package dev.stillframe.core.group.ledger;
 
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.runtime.link.LinkMessage;
+import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.node.Node;
 import java.io.IOException;
 import java.util.HashMap;
@@ -26,7 +30,21 @@ public final class DiskRoom {
     private static final long FORGET_MICROS = 6 * LOOK_MICROS;
 
     /** A follower's room for rows. */
-    public record Shortage(long rowBytes) {}
+    public record Shortage(long rowBytes) implements LinkMessage {
+        public static Shortage read(Decoder in) {
+            return new Shortage(Math.max(0, in.i64()));
+        }
+
+        @Override
+        public Tag tag() {
+            return Tag.SHORTAGE;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.i64(rowBytes);
+        }
+    }
 
     private record Heard(long rowBytes, long atMicros) {}
 
@@ -96,6 +114,9 @@ public final class DiskRoom {
                 lookAt = node.now() + LOOK_MICROS;
                 measured(capacityBytes);
             });
+        }
+        if (leader >= 0 && node.sibling(leader) != node.self() && ownBytes / 8 < stateBytes + SPARE_BYTES) {
+            node.send(node.sibling(leader), new Shortage(ownBytes));
         }
     }
 

@@ -17,7 +17,7 @@ import java.util.List;
  */
 public final class PageLoads {
     private static final long QUIET_MICROS = 500_000;
-private static final int FEW_LOADS = 2;
+    private static final int FEW_LOADS = 2;
 
     /** One job loads at most this part of the room, since several run at once. */
     private static final int JOB_PART = 16;
@@ -26,8 +26,8 @@ private static final int FEW_LOADS = 2;
     private final Node node;
     private final long roomBytes;
     private final long mostBytes;
-private final int mostRunning;
-private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
+    private final int mostRunning;
+    private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
     private final ArrayDeque<HeldPages> held = new ArrayDeque<>();
     private long heldBytes;
     private int running;
@@ -40,8 +40,8 @@ private final ArrayDeque<Runnable> queued = new ArrayDeque<>();
     }
 
     /** It loads about {@code mostBytes} of one scan at most, and for so many callers at once. Each may have one load waiting. */
-public PageLoads(Node node, long mostBytes, int mostRunning) {
-this.mostRunning = mostRunning;
+    public PageLoads(Node node, long mostBytes, int mostRunning) {
+        this.mostRunning = mostRunning;
         this.node = node;
         this.roomBytes = HeapShare.HELD_PAGES.of(node.settings().heapBytes());
         this.mostBytes = mostBytes;
@@ -82,8 +82,8 @@ this.mostRunning = mostRunning;
     }
 
     /** Loads that had to wait start here, so that the callers of the last have had a turn before their pages make way. */
-public void turn() {
-startQueued();
+    public void turn() {
+        startQueued();
         if (!held.isEmpty() && running == 0 && node.timers().isDue(quietAt)) {
             releaseDownTo(0, -1);
         }
@@ -91,7 +91,7 @@ startQueued();
 
     public void close() {
         closed = true;
-queued.clear();
+        queued.clear();
         releaseDownTo(0, -1);
     }
 

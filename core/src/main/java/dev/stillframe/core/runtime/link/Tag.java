@@ -22,6 +22,8 @@ public enum Tag {
     EXPORTED,
     PROPOSAL,
     FINDING,
+    MISSED_ROWS,
+    SHORTAGE,
     SUSPICION,
     FETCH,
     FETCHED,

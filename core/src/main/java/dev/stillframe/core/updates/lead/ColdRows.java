@@ -23,8 +23,8 @@ public final class ColdRows {
     /** What is loaded of one scan. */
     private static final long MOST_SCAN_BYTES = 1 << 20;
 
-/** Any load may bring the largest value. */
-private static final long HEAP_PER_LOAD = 12 << 20;
+    /** Any load may bring the largest value. */
+    private static final long HEAP_PER_LOAD = 12 << 20;
 
     /**
      * An update that has been put off this often follows a chain of rows, each found by the last. It may then wait for the disk, twice
@@ -37,7 +37,8 @@ private static final long HEAP_PER_LOAD = 12 << 20;
     private volatile Snapshot newest = Snapshot.EMPTY;
 
     public ColdRows(Node node) {
-        this.loads = new PageLoads(node, MOST_SCAN_BYTES, Math.clamp(node.settings().heapBytes() / HEAP_PER_LOAD, 8, 256));
+        this.loads =
+                new PageLoads(node, MOST_SCAN_BYTES, Math.clamp(node.settings().heapBytes() / HEAP_PER_LOAD, 8, 256));
     }
 
     /** For the replica's thread: takes the newest state, and returns what has been missed since the last turn. */

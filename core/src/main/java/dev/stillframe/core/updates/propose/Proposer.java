@@ -61,6 +61,7 @@ import dev.stillframe.core.updates.lead.WorkerHandoff;
 import dev.stillframe.core.updates.mail.Mail;
 import dev.stillframe.core.updates.mail.TimerJob;
 import dev.stillframe.core.updates.reproduce.Finding;
+import dev.stillframe.core.updates.reproduce.MissedRows;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Forward;
 import dev.stillframe.core.updates.submit.Submissions;
@@ -391,7 +392,7 @@ public final class Proposer {
         leading.seals().turn();
         leading.acknowledgements().turn(ownSeal);
         leading.loads().turn();
-        var _ = leading.coldRows().turn(ledger.newestState());
+        new MissedRows(leading.coldRows().turn(ledger.newestState())).sendTo(node, reproducers());
         if (!rejoiner.isApart()) {
             mover.turn();
             resharder.turn();
