@@ -112,11 +112,6 @@ final class LaneSource implements Source {
     }
 
     @Override
-    public Cursor cursor() {
-        return cursor;
-    }
-
-    @Override
     public void expect(int group, byte[] key, int length) {
         cursor.expect(group, key, length);
     }
