@@ -3,6 +3,7 @@ package dev.stillframe.core.replica;
 import dev.stillframe.core.base.cluster.MemoryLedger;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.ledger.DiskLedger;
 import dev.stillframe.core.group.log.LogWriter;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
@@ -40,6 +41,7 @@ public final class NodeReplicas {
 
     final ClusterClock.Offset clock = new ClusterClock.Offset();
     final MemoryLedger memory = new MemoryLedger();
+    final DiskLedger disk = new DiskLedger();
     final SharedPrograms programs = new SharedPrograms();
     final Host host;
     final Bundles bundles;
@@ -299,6 +301,7 @@ public final class NodeReplicas {
             }
             bySeat[life.seat()] = null;
             if (!holds(life.seat())) {
+                disk.forget(life.seat());
                 logs.forget(nodeHost.hostOf(life.seat()).disk(), () -> nodeHost.release(life.seat()));
             }
         }

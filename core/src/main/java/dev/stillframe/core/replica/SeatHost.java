@@ -3,6 +3,7 @@ package dev.stillframe.core.replica;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.MemoryLedger;
+import dev.stillframe.core.group.ledger.DiskLedger;
 import dev.stillframe.core.group.log.LogWriter;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.Disk;
@@ -20,7 +21,7 @@ import java.util.random.RandomGenerator;
  * The host that one life of a node's seat sees. Its batches and its code go through the node, and the end or failure of
  * each of its jobs is an event of that life alone.
  */
-final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing {
+final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedger.Sharing {
     private final HostedReplica life;
     private final Host host;
     private final NodeReplicas node;
@@ -51,6 +52,11 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing {
     @Override
     public MemoryLedger memoryLedger() {
         return node.memory;
+    }
+
+    @Override
+    public DiskLedger diskLedger() {
+        return node.disk;
     }
 
     @Override

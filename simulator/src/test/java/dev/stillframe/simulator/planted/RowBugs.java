@@ -7,6 +7,14 @@ final class RowBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "A neighbour's rows do not count against a shared disk",
+                            "group/ledger/DiskLedger.java",
+                            "Math.max(sureBytes, use.stateBytes())",
+                            "Math.min(sureBytes, sureBytes + use.stateBytes())"),
+                    "DiskRoomTest",
+                    "groupsOnSharedNodesDivideOneRoomAndAFullOneLeavesTheOtherAPart"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "The followers' disks do not count",
                             "group/ledger/DiskRoom.java",
                             "Math.min(ownBytes, ofMajority)",

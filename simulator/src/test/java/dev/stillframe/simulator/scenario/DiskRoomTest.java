@@ -38,6 +38,8 @@ class DiskRoomTest {
                 @Exposed public static void flood(Update cx) { for (int i = 0; i < 100; i++) { cx.send(Front::post, i); } }
             }
             @Service(name = "back") class Back {
+                static final Table<Integer, String> ROWS = Table.of("rows", Integer.class, String.class);
+                @Exposed public static void add(Update cx, int key) { cx.put(ROWS, key, "x".repeat(100_000)); }
                 public static void hear(Update cx, String text) {}
             }
             """);
@@ -53,6 +55,15 @@ class DiskRoomTest {
         assertThat(keyed(stage, "front.take", 100)).containsOnly("ok");
         stage.runFor(10_000);
         assertThat(gauge(stage, "refuses_for_room")).isZero();
+    }
+
+    @Test
+    void groupsOnSharedNodesDivideOneRoomAndAFullOneLeavesTheOtherAPart() {
+        Stage stage = onDisksOf(SMALL_DISK_BYTES, new Topology(2, 3).onSharedNodes(3));
+        assertThat(repeatUntilRefused(stage, "front.add")).contains("(6 MiB, its part of a third of the disk)");
+        stage.runFor(2_000);
+        assertThat(stage.update(0, "back.add", 0).code()).isEqualTo("ok");
+        assertThat(repeatUntilRefused(stage, "back.add")).contains("(2 MiB, its part of a third of the disk)");
     }
 
     @Test
@@ -118,7 +129,11 @@ class DiskRoomTest {
     }
 
     private static Stage onDisksOf(long bytes) {
-        var cluster = new SimulatedCluster(new Topology(2, 3), Limits.DEFAULTS, 64 << 20, 1);
+        return onDisksOf(bytes, new Topology(2, 3));
+    }
+
+    private static Stage onDisksOf(long bytes, Topology topology) {
+        var cluster = new SimulatedCluster(topology, Limits.DEFAULTS, 64 << 20, 1);
         cluster.machines().forEach(machine -> machine.drive().resize(bytes));
         cluster.machines().forEach(Machine::start);
         cluster.awaitReady();

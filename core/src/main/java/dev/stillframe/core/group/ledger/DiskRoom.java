@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.node.Node;
@@ -14,7 +15,8 @@ import java.util.function.ToLongFunction;
 
 /**
  * How much data a replica may hold. The pages of a state take up to 2.3 times its size. So rows get a third of the disk and queues
- * a twelfth, and what is left over is always enough to log deletes and to clean after them.
+ * a twelfth, and what is left over is always enough to log deletes and to clean after them. The replicas of a shared node
+ * divide that room by its {@link DiskLedger}.
  *
  * <p>Only a leader refuses anything, so replicas with other disks still agree. It goes by its own disk, or by that of a majority if
  * that is smaller: a follower that is short of room says so. The replica's thread owns this, and any may read the limits.
@@ -46,20 +48,29 @@ public final class DiskRoom {
         }
     }
 
+    private record Look(long capacityBytes, long fileBytes) {
+        static Look at(Disk disk) throws IOException {
+            return new Look(disk.capacityBytes(), disk.fileBytes());
+        }
+    }
+
     private record Heard(long rowBytes, long atMicros) {}
 
     private final Node node;
     private final boolean bounded;
     private final Map<Integer, Heard> followers = new HashMap<>();
+    private final DiskLedger ledger;
     private long ownBytes;
     private long lookAt;
+    private long stateBytes;
     private volatile long groupBytes;
 
     public DiskRoom(Node node) throws IOException {
-        long capacityBytes = node.host().disk().capacityBytes();
+        Look look = Look.at(node.host().disk());
         this.node = node;
-        this.bounded = capacityBytes < Long.MAX_VALUE;
-        measured(capacityBytes);
+        this.ledger = DiskLedger.of(node.host());
+        this.bounded = look.capacityBytes() < Long.MAX_VALUE;
+        measured(look);
     }
 
     /** The most for rows, timers, jars and failed messages. */
@@ -77,7 +88,7 @@ public final class DiskRoom {
     public String describe() {
         return rowBytes() < groupBytes
                 ? node.limits().describe(Limit.DATA_MIB)
-                : (groupBytes >> 20) + " MiB, a third of the disk";
+                : (groupBytes >> 20) + " MiB, " + (ledger.isShared() ? "its part of " : "") + "a third of the disk";
     }
 
     /** What of a state counts against {@link #queueBytes}, given the size of each space. */
@@ -104,15 +115,17 @@ public final class DiskRoom {
 
     /** {@code leader} is a replica's number, or negative. */
     public void turn(long stateBytes, int leader) {
+        this.stateBytes = stateBytes;
         if (node.now() < lookAt) {
             return;
         }
         combine();
         lookAt = bounded ? Long.MAX_VALUE : node.now() + LOOK_MICROS;
         if (bounded) {
-            node.host().pageWorker().submit(node.host().disk()::capacityBytes, capacityBytes -> {
+            Disk disk = node.host().disk();
+            node.host().pageWorker().submit(() -> Look.at(disk), look -> {
                 lookAt = node.now() + LOOK_MICROS;
-                measured(capacityBytes);
+                measured(look);
             });
         }
         if (leader >= 0 && node.sibling(leader) != node.self() && ownBytes / 8 < stateBytes + SPARE_BYTES) {
@@ -120,8 +133,10 @@ public final class DiskRoom {
         }
     }
 
-    private void measured(long capacityBytes) {
-        ownBytes = Math.max(capacityBytes / 2, capacityBytes - SPARE_BYTES) / DISK_PER_ROW_BYTE;
+    private void measured(Look look) {
+        ledger.note(node.self(), look.fileBytes(), stateBytes);
+        long diskBytes = look.capacityBytes() + ledger.fileBytesBeside(node.self());
+        ownBytes = ledger.partOf(node.self(), Math.max(diskBytes / 2, diskBytes - SPARE_BYTES) / DISK_PER_ROW_BYTE);
         combine();
     }
 

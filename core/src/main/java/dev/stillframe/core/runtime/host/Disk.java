@@ -23,4 +23,9 @@ public interface Disk {
     default long capacityBytes() throws IOException {
         return Long.MAX_VALUE;
     }
+
+    /** The part of {@link #capacityBytes} that its files take now, or 0 for a disk that is never full. */
+    default long fileBytes() throws IOException {
+        return 0;
+    }
 }

@@ -50,6 +50,11 @@ public abstract class FallibleDisk implements Disk {
         return disk().capacityBytes();
     }
 
+    @Override
+    public long fileBytes() throws IOException {
+        return disk().fileBytes();
+    }
+
     private final class OpenFile implements DiskFile {
         private final DiskFile file;
 
