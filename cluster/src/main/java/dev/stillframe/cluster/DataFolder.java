@@ -122,7 +122,10 @@ public final class DataFolder implements Disk, Closeable {
         return names.stream().sorted().toList();
     }
 
-    /** A folder that has been moved is taken to have the free space that it last had. */
+    /**
+     * {@link DeletedFiles} count as free, and are made so if the disk is short of room. A folder that has been moved is taken to have
+     * the free space that it last had.
+     */
     @Override
     public long capacityBytes() throws IOException {
         try {
@@ -130,7 +133,8 @@ public final class DataFolder implements Disk, Closeable {
         } catch (NoSuchFileException _) {
             // The store knows the folder only by its path.
         }
-        long bytes = freeBytes;
+        DeletedFiles.makeRoom(freeBytes);
+        long bytes = freeBytes + DeletedFiles.bytes();
         for (String name : list()) {
             BasicFileAttributes found = attributesOf(name);
             bytes += found == null ? 0 : found.size();

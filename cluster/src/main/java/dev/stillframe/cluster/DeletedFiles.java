@@ -12,18 +12,20 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The files that this process has deleted, and that old snapshots may still read. Each is closed, which frees its room on the
  * disk, once the collector finds it out of reach. A heap with room to spare is seldom collected, so when they add up this asks
- * for a collection, and spends at most a twentieth of the time on those.
+ * for a collection, and spends at most a twentieth of the time on those. It does not wait for that if a disk is short of room.
  */
 public final class DeletedFiles {
     private static final long WORTH_COLLECTING_BYTES = 256 << 20;
     private static final long WORTH_COLLECTING_FILES = 200;
     private static final long LEAST_WAIT_MILLIS = 3_000;
     private static final int WAIT_PER_COLLECTION = 20;
+    private static final int FREE_PER_DELETED_BYTE = 4;
 
     private static final Cleaner CLEANER = Cleaner.create();
     private static final AtomicLong BYTES = new AtomicLong();
     private static final AtomicLong FILES = new AtomicLong();
     private static final AtomicBoolean COLLECTING = new AtomicBoolean();
+    private static final AtomicBoolean HURRYING = new AtomicBoolean();
     private static volatile long waitMillis = LEAST_WAIT_MILLIS;
 
     private DeletedFiles() {}
@@ -40,6 +42,17 @@ public final class DeletedFiles {
         FILES.incrementAndGet();
         CLEANER.register(file, () -> close(channel, size));
         collectLater();
+    }
+
+    /** Asks for a collection at once, if they take much of what a disk has left. */
+    static void makeRoom(long freeBytes) {
+        if (BYTES.get() > freeBytes / FREE_PER_DELETED_BYTE && HURRYING.compareAndSet(false, true)) {
+            Thread.ofPlatform().daemon().name("deleted-files").start(() -> {
+                // A backup may hold them for minutes, so the collector then rests for as long as it has run.
+                CompletableFuture.delayedExecutor(timedCollection(), TimeUnit.MILLISECONDS)
+                        .execute(() -> HURRYING.set(false));
+            });
+        }
     }
 
     private static void close(FileChannel channel, long size) {
@@ -62,12 +75,16 @@ public final class DeletedFiles {
         }
     }
 
+    /** Returns its milliseconds. */
+    private static long timedCollection() {
+        long began = System.nanoTime();
+        System.gc();
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+    }
+
     private static void collect() {
         if (areWorthCollecting()) {
-            long began = System.nanoTime();
-            System.gc();
-            long tookMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
-            waitMillis = Math.max(LEAST_WAIT_MILLIS, WAIT_PER_COLLECTION * tookMillis);
+            waitMillis = Math.max(LEAST_WAIT_MILLIS, WAIT_PER_COLLECTION * timedCollection());
         }
         COLLECTING.set(false);
         collectLater();

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataFolderTest {
@@ -34,6 +35,28 @@ class DataFolderTest {
             assertThat(disk.list()).containsExactly("old");
         }
         assertThat(read).startsWith(Arrays.copyOfRange(written, 3, written.length));
+    }
+
+    @Test
+    @Timeout(60)
+    void aDeletedFileGivesItsRoomBackOnceTheDiskIsShortOfIt(@TempDir Path dir) throws Exception {
+        try (DataFolder disk = DataFolder.lock(dir.resolve("data"))) {
+            deleteWhileOpen(disk);
+            while (DeletedFiles.bytes() > 0) {
+                DeletedFiles.makeRoom(2_000);
+                Thread.sleep(10);
+            }
+            assertThat(disk.list()).isEmpty();
+        }
+    }
+
+    private static void deleteWhileOpen(DataFolder disk) throws IOException {
+        DiskFile file = disk.open("pages");
+        file.write(0, new byte[1_000], 0, 1_000);
+        disk.delete("pages");
+        file.closeWhenUnreachable();
+        assertThat(DeletedFiles.bytes()).isGreaterThanOrEqualTo(1_000);
+        file.read(0, new byte[1_000], 0, 1_000);
     }
 
     @Test
