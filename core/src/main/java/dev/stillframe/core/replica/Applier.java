@@ -118,7 +118,7 @@ final class Applier {
         this.raft = raft;
         this.upkeep = new Upkeep(node, ledger, jobs);
         this.pages = new PageUpkeep(node, ledger, checkpoints, this::repair);
-        this.schedule = new CheckpointSchedule(node, checkpoints);
+        this.schedule = new CheckpointSchedule(node, ledger, checkpoints);
         this.late = new LateApplier(node, ledger, jobs);
         this.rebuilt = rebuilt;
         this.transfer = new Transfer(node.settings(), node.host(), checkpoints, new Transfer.Events() {

@@ -1,5 +1,7 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.runtime.node.Node;
 
@@ -11,19 +13,26 @@ final class CheckpointSchedule {
     private static final long LEAST_REST_MICROS = 200_000;
 
     private final Node node;
+    private final Ledger ledger;
     private final Checkpoints checkpoints;
     private long beganAt;
     private long restUntil;
 
-    CheckpointSchedule(Node node, Checkpoints checkpoints) {
+    CheckpointSchedule(Node node, Ledger ledger, Checkpoints checkpoints) {
         this.node = node;
+        this.ledger = ledger;
         this.checkpoints = checkpoints;
     }
 
     boolean isDue(long loggedBytes) {
         return loggedBytes >= node.settings().checkpointDistanceBytes()
                 || checkpoints.cache().wantsSave()
-                || (node.now() >= restUntil && checkpoints.pages().wantsCleaning());
+                || (node.now() >= restUntil && wantsCleaning());
+    }
+
+    private boolean wantsCleaning() {
+        AppliedBlock block = ledger.certifiedWithState();
+        return checkpoints.pages().wantsCleaning() || (block != null && checkpoints.hasNewDiscards(block.state()));
     }
 
     void began() {

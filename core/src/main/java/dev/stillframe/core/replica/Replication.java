@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.group.catalog.Discards;
 import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalogs;
@@ -65,7 +66,7 @@ final class Replication implements Raft.Events {
     private boolean abstaining;
 
     Replication(Node node, ServiceJobs jobs, Leaders leaders, Horizon horizon, Frames frames) throws IOException {
-        Checkpoints checkpoints = new Checkpoints(node.settings(), node.host(), StateKeys.RESIDENT);
+        Checkpoints checkpoints = new Checkpoints(node.settings(), node.host(), StateKeys.RESIDENT, Discards::count);
         AppliedBlock base = Applier.blockOf(checkpoints.recover(), checkpoints);
         this.node = node;
         this.jobs = jobs;

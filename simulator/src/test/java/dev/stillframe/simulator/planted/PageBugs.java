@@ -11,6 +11,14 @@ final class PageBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Pages: a restart forgets which files have erased values",
+                            "group/state/PageFiles.java",
+                            ".varint(condemnedBelow)",
+                            ".varint(0)"),
+                    FILES,
+                    "aDiscardReplacesEveryFileOnceInLittleRoomAndThroughRestarts"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Pages: each slice of a save moves the same pages",
                             "group/state/PageWriter.java",
                             "inner.keep(i, (Subtree) part);",

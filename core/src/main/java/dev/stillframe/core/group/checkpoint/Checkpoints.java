@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.checkpoint;
 
+import java.util.function.ToLongFunction;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.thread.DiskWaits;
@@ -46,6 +47,7 @@ public final class Checkpoints {
     private final Worker worker;
     private final PageCache cache;
     private final StateFiles files;
+    private final ToLongFunction<Snapshot> discardsIn;
 
     /** What begins each save. The first is running. A replica starts no periodic save while {@link #isSaving}, so few wait. */
     private final ArrayDeque<Runnable> saves = new ArrayDeque<>();
@@ -56,7 +58,12 @@ public final class Checkpoints {
     private SharedPast sound = SharedPast.NONE;
     private boolean foundDamaged;
 
-    public Checkpoints(Settings settings, Host host, ResidentKeys resident) {
+    /** As of the last state that was loaded, or whose save has begun. The worker writes it. */
+    private volatile long discards;
+
+    /** @param discardsIn a number that changes whenever data has been deleted that must not stay in the page files */
+    public Checkpoints(Settings settings, Host host, ResidentKeys resident, ToLongFunction<Snapshot> discardsIn) {
+        this.discardsIn = discardsIn;
         this.settings = settings;
         disk = host.disk();
         worker = host.bulkWorker();
@@ -140,6 +147,11 @@ public final class Checkpoints {
         return !saves.isEmpty();
     }
 
+    /** Whether a save of this state would begin to rid the page files of discarded data. */
+    public boolean hasNewDiscards(Snapshot state) {
+        return discardsIn.applyAsLong(state) != discards;
+    }
+
     /** The height of the last one that was saved, or -1. */
     public long savedHeight() {
         return last == null ? -1 : last.height();
@@ -173,6 +185,7 @@ public final class Checkpoints {
 
     private Checkpoint load(Checkpoint saved) {
         Snapshot state = files.pages.savedState();
+        discards = discardsIn.applyAsLong(state);
         if (cache.hasRoomForAllOf(state) && state.bytes() <= LOADED_AT_ONCE_BYTES) {
             var _ = cache.warm(state, KeyRange.ALL.from(), Long.MAX_VALUE);
         }
@@ -185,7 +198,16 @@ public final class Checkpoints {
     }
 
     private void begin(Save save) {
-        worker.submit(() -> files.beginSave(save.checkpoint(), save.scrub()), writer -> goOn(save, writer));
+        worker.submit(() -> writerFor(save), writer -> goOn(save, writer));
+    }
+
+    private PageWriter writerFor(Save save) throws IOException {
+        long count = discardsIn.applyAsLong(save.checkpoint().state());
+        if (count != discards) {
+            discards = count;
+            files.pages.condemnFilesBefore(save.checkpoint().state());
+        }
+        return files.beginSave(save.checkpoint(), save.scrub());
     }
 
     private void goOn(Save save, PageWriter writer) {

@@ -49,7 +49,8 @@ public final class StateKeys {
         SKEW,
         RESERVATION,
         SETBACK,
-        SWEEP;
+        SWEEP,
+        DISCARDS;
 
         /** The start of a key in this space. */
         public Encoder key() {

@@ -30,12 +30,14 @@ public final class PageFiles {
     private static final long MOST_FILE_BYTES = 1 << 30;
     private static final long MOST_FREE_MOVE_BYTES = 16 << 20;
 
-    // The files' size in percent of the live pages': where cleaning begins, how much of them it leaves alone, and where
-    // it
-    // goes on even if no update pays for it.
+    // The files' size in percent of the live pages': where cleaning begins, how much of them it leaves alone, and
+    // where it goes on even if no update pays for it.
     private static final int CLEAN_AT_PERCENT = 170;
     private static final int LEFT_PERCENT = 140;
     private static final int HURRY_AT_PERCENT = 200;
+
+    /** Condemned files are emptied so many at a time, since none of those is deleted until nearly all are empty. */
+    private static final int CONDEMNED_STEP_PERCENT = 25;
 
     final PageCache cache;
     final long leastFileBytes;
@@ -63,6 +65,9 @@ public final class PageFiles {
 
     /** It must empty those below this, since one has a damaged page that memory still has. */
     private volatile long soundFrom;
+
+    /** The files below this number may have data that was deleted for good. Each checkpoint records it. */
+    private volatile long condemnedBelow;
 
     /** The files after this one hold only what the last copy from a peer wrote, or -1. */
     private long beforeCopy = -1;
@@ -96,6 +101,7 @@ public final class PageFiles {
         }
         setFiles(listed);
         reference = in.bytes();
+        condemnedBelow = in.varint();
         liveBytes = Objects.requireNonNull(savedRoot().place()).storedBytes();
     }
 
@@ -127,11 +133,9 @@ public final class PageFiles {
         cache.saving();
         goal = Math.max(goal, soundFrom);
         if (goal <= firstNumber() && isOver(CLEAN_AT_PERCENT)) {
-            long excessBytes = diskBytes() - liveBytes * LEFT_PERCENT / 100;
-            for (int i = 0; i < files.length && excessBytes > 0; i++) {
-                excessBytes -= files[i].size();
-                goal = files[i].number + 1;
-            }
+            goal = numberAfter(diskBytes() - liveBytes * LEFT_PERCENT / 100);
+        } else if (goal <= firstNumber() && condemnedBelow > firstNumber()) {
+            goal = Math.min(condemnedBelow, numberAfter(leastFileBytes + liveBytes * CONDEMNED_STEP_PERCENT / 100));
         }
         if (open != null && open.number < goal) {
             seal();
@@ -182,7 +186,7 @@ public final class PageFiles {
         out.list(
                 List.of(finished.span().files),
                 (file, to) -> to.varint(file.number).varint(file.size()));
-        out.bytes(finished.reference());
+        out.bytes(finished.reference()).varint(condemnedBelow);
     }
 
     /** Hears that such a checkpoint is durable, and that no older one is left. */
@@ -226,7 +230,14 @@ public final class PageFiles {
 
     /** Whether a checkpoint is due only so that it cleans, as after many rows were deleted. Any thread may ask. */
     public boolean wantsCleaning() {
-        return isOver(HURRY_AT_PERCENT) || soundFrom > firstNumber();
+        return isOver(HURRY_AT_PERCENT) || Math.max(soundFrom, condemnedBelow) > firstNumber();
+    }
+
+    /** Has cleaning empty every file that an earlier state than this one has written, starting with this one's save. */
+    public void condemnFilesBefore(Snapshot state) throws IOException {
+        boolean copied = state.cache != cache && beforeCopy >= 0;
+        seal();
+        condemnedBelow = (copied ? beforeCopy : lastNumber()) + 1;
     }
 
     /** Has cleaning write again what a scrub found damaged on disk, but whole in memory. One other thread may call this. */
@@ -302,6 +313,17 @@ public final class PageFiles {
 
     private Subtree savedRoot() {
         return reference == null ? Leaf.EMPTY : PageRecord.readReference(new Decoder(reference), files);
+    }
+
+    /** The number after the oldest files that have so many bytes together. */
+    private long numberAfter(long bytes) {
+        long number = 0;
+        long left = bytes;
+        for (int i = 0; i < files.length && left > 0; i++) {
+            left -= files[i].size();
+            number = files[i].number + 1;
+        }
+        return number;
     }
 
     private boolean isOver(int percent) {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.deploy;
 
+import dev.stillframe.core.group.catalog.Discards;
 import dev.stillframe.core.across.message.Courier;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -84,6 +85,7 @@ public final class DropJob implements Job {
         cut.add(new Item.Purge(table.prefix(), ROWS_PER_BLOCK));
         if (!table.hasRows(state)) {
             cut.add(new Item.Leave(leftovers.without(table)));
+            Discards.add(cut.writes());
         }
         return true;
     }
@@ -110,6 +112,7 @@ public final class DropJob implements Job {
                 }
                 return late;
             }
+            Discards.add(cut.writes());
         }
         Condemned.remove(cut.writes(), name);
         cut.reply(ticket, new Answer(new byte[0]));

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.deploy;
 
+import dev.stillframe.core.group.catalog.Discards;
 import dev.stillframe.core.across.message.Courier;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -48,6 +49,7 @@ public final class LostDropJob implements Job {
         if (!mail.advanceAlone(cut)) {
             return false;
         }
+        Discards.add(cut.writes());
         Condemned.remove(cut.writes(), name);
         return true;
     }

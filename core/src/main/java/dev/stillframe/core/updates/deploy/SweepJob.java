@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.deploy;
 
+import dev.stillframe.core.group.catalog.Discards;
 import dev.stillframe.core.across.message.FailedMessage;
 import dev.stillframe.core.across.message.FailedMessages;
 import dev.stillframe.core.across.message.Letter;
@@ -69,6 +70,7 @@ public final class SweepJob implements Job {
             }
         }
         Sweep.end(state);
+        Discards.add(state);
         return true;
     }
 

@@ -59,7 +59,7 @@ public class ManualHost implements Host, Worker {
     }
 
     Checkpoints checkpoints() {
-        return new Checkpoints(settings(3, 0), this, ResidentKeys.NONE);
+        return new Checkpoints(settings(3, 0), this, ResidentKeys.NONE, _ -> 0);
     }
 
     static Settings settings(int replicas, int self) {

@@ -113,6 +113,24 @@ class PageFilesTest {
     }
 
     @Test
+    void aDiscardReplacesEveryFileOnceInLittleRoomAndThroughRestarts() throws IOException {
+        var paged = new PagedState(disk).write(rows(0, 10_000, 50)).save();
+        List<String> oldFiles = paged.pageFiles();
+        long oldBytes = paged.bytesOnDisk();
+        paged.write(rows -> rows.put(PagedState.DISCARDED, new byte[1]));
+        List<String> expected = PagedState.allRows(paged.state);
+
+        for (int saves = 0; paged.save().checkpoints.pages().wantsCleaning(); saves++) {
+            assertThat(saves).isLessThan(100);
+            assertThat(paged.bytesOnDisk()).isLessThan(oldBytes * 3 / 2);
+            paged = new PagedState(disk);
+        }
+
+        assertThat(paged.pageFiles()).doesNotContainAnyElementsOf(oldFiles);
+        assertThat(PagedState.allRows(new PagedState(disk).state)).isEqualTo(expected);
+    }
+
+    @Test
     void aSaveEndsEvenIfItMustMoveMoreThanASliceOutOfDeletedFiles() throws IOException {
         new PagedState(disk).write(rows(0, 5_000, 50)).save();
         var paged = new PagedState(disk);

@@ -24,6 +24,9 @@ final class PagedState extends ManualHost {
     /** Keys that start with 0 and 1. */
     static final ResidentKeys RESIDENT = new ResidentKeys(1 << 1);
 
+    /** A state with this row has deleted something for good. */
+    static final byte[] DISCARDED = {0, 1, 9, 9, 9};
+
     final Settings settings;
     final Checkpoints checkpoints;
     Snapshot state;
@@ -39,7 +42,7 @@ final class PagedState extends ManualHost {
                 .with(Limit.PAGE_CACHE_KIB, (CACHE_BYTES / 2 * 3) >> 10)
                 .with(Limit.CHECKPOINT_BYTES, 8 * FILE_BYTES);
         settings = new Settings(new Topology(1, 3), replica, limits, new byte[32], new byte[32], 1 << 30);
-        checkpoints = new Checkpoints(settings, this, RESIDENT);
+        checkpoints = new Checkpoints(settings, this, RESIDENT, rows -> rows.get(DISCARDED) == null ? 0 : 1);
         Checkpoint saved = checkpoints.recover();
         state = saved == null ? checkpoints.cache().emptyState() : saved.state();
         height = saved == null ? 0 : saved.height();
