@@ -32,7 +32,7 @@ class CheckpointsTest {
         Checkpoint saved = checkpoint(7, 9 << 20);
         checkpoints.save(saved, false, () -> disk.crash(random));
         assertThat(checkpoints.isSaving()).isTrue();
-        assertThat(host.runJobs()).isGreaterThanOrEqualTo(3);
+        assertThat(host.runJobs()).isEqualTo(3);
         assertThat(checkpoints.isSaving()).isFalse();
         assertSame(host.checkpoints().recover(), saved);
     }
@@ -57,6 +57,7 @@ class CheckpointsTest {
     void aCrashAtAnyStepLeavesTheOldCheckpointOrTheNew() throws IOException {
         Checkpoint old = checkpoint(9, 0);
         save(old);
+        List<String> oldFiles = disk.list();
         boolean durable = false;
         for (int steps = 0; !durable; steps++) {
             for (int round = 0; round < 10; round++) {
@@ -68,6 +69,10 @@ class CheckpointsTest {
                 Checkpoint recovered = new ManualHost(copy, 1).checkpoints().recover();
                 assertSame(recovered, durable || recovered.height() == next.height() ? next : old);
                 assertThat(StateFiles.checkpointNames(copy)).hasSize(1);
+                assertThat(copy.list()).doesNotContain("checkpoint-unfinished");
+                if (recovered.height() == old.height()) {
+                    assertThat(copy.list()).isEqualTo(oldFiles);
+                }
             }
         }
     }
