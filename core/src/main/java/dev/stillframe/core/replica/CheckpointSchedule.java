@@ -1,8 +1,8 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
-import dev.stillframe.core.group.checkpoint.Checkpoints;
 import dev.stillframe.core.runtime.node.Node;
 
 /**

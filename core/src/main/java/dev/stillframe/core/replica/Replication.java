@@ -1,9 +1,9 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.group.catalog.Discards;
 import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Discards;
 import dev.stillframe.core.group.certify.Certifier;
 import dev.stillframe.core.group.certify.Report;
 import dev.stillframe.core.group.certify.Reporter;

@@ -1,6 +1,5 @@
 package dev.stillframe.core.group.checkpoint;
 
-import java.util.function.ToLongFunction;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.thread.DiskWaits;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,8 +1,8 @@
 package dev.stillframe.core.updates.deploy;
 
-import dev.stillframe.core.group.catalog.Discards;
 import dev.stillframe.core.across.message.Courier;
 import dev.stillframe.core.group.catalog.Condemned;
+import dev.stillframe.core.group.catalog.Discards;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.node.Node;

@@ -1,6 +1,5 @@
 package dev.stillframe.core.updates.deploy;
 
-import dev.stillframe.core.group.catalog.Discards;
 import dev.stillframe.core.across.message.FailedMessage;
 import dev.stillframe.core.across.message.FailedMessages;
 import dev.stillframe.core.across.message.Letter;
@@ -10,6 +9,7 @@ import dev.stillframe.core.app.StoredType;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Discards;
 import dev.stillframe.core.group.catalog.Erasures;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
