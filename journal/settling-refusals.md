@@ -28,7 +28,7 @@ bars the call in each of its shards. A service that does not exist is barred in 
 
 | Question | Answer |
 |---|---|
-| Was there a proxy? | Yes, unless the refusal names [both ends of the client's own connection](bug-553-proxy-at-a-nodes-address.md) |
+| Was there a proxy? | Yes, unless the refusal names [both ends of the client's own connection](bug-553-proxy-at-a-nodes-address.md) and [the URL that it called](bug-640-equal-ends-on-two-machines.md) |
 | A wrong key cannot settle | A client checks its key before its first update of a service. A key that is revoked later gives `outcome_unknown` once, and is then checked again. So does one that [a proxy adds](bug-551-proxys-key-denies-commit.md) |
 | A malformed request cannot either | If the settle request gets the same 400, 404, 414 or 431, every node refuses every try alike |
 | A body that is too large | It is settled without the body, since nodes' limits can differ during a restart |

@@ -8,7 +8,7 @@ import { parse } from "./json.js";
 const MAX_ANSWER_BYTES = 256 << 20;
 /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
 const VERDICT = "stillframe-verdict";
-/** On every refusal, a node names in this the two ends of the connection that the request came by. */
+/** On every refusal, a node names in this the two ends of the connection that the request came by, and its own URL. */
 const KEEP_ALIVE = "keep-alive";
 
 /** What a client has seen: a frame in decimal, and the text by which the cluster vouches for it. */
@@ -125,7 +125,7 @@ export class Transport {
       );
       request.on("error", (error) => lose("unavailable", String(error)));
       request.on("response", (response) => {
-        const direct = isDirect(response);
+        const direct = isDirect(url, response);
         const chunks: Buffer[] = [];
         let size = 0;
         response.on("error", (error) => lose("unavailable", String(error)));
@@ -196,14 +196,20 @@ function interpret(direct: boolean, { statusCode, headers }: http.IncomingMessag
   };
 }
 
-/** Whether the node took the request from this very connection. A proxy's has other ends. */
-function isDirect({ headers, socket }: http.IncomingMessage): boolean {
-  const named = /^from="(.*)", to="(.*)"$/.exec(`${headers[KEEP_ALIVE]}`);
+/** Whether the node took the request from this very connection. A proxy's has other ends, or is on another machine. */
+function isDirect(url: string, { headers, socket }: http.IncomingMessage): boolean {
+  const named = /^from="(.*)", to="(.*)", node="(.*)"$/.exec(`${headers[KEEP_ALIVE]}`);
   return (
     named !== null &&
     isEnd(`${named[1]}`, `${socket.localAddress}`, socket.localPort) &&
-    isEnd(`${named[2]}`, `${socket.remoteAddress}`, socket.remotePort)
+    isEnd(`${named[2]}`, `${socket.remoteAddress}`, socket.remotePort) &&
+    URL.canParse(`${named[3]}`) &&
+    originOf(`${named[3]}`) === originOf(url)
   );
+}
+
+function originOf(url: string): string {
+  return new URL(url).origin.replace("//localhost:", "//127.0.0.1:");
 }
 
 /** A URL gives each address one spelling. */

@@ -8,7 +8,10 @@ const BAD = verdict({ error: { code: "bad_request", message: "no such field" } }
 const TOO_LARGE = verdict({ error: { code: "bad_request", message: "too large" } }, 413);
 const DENIED = verdict({ error: { code: "unauthorized", message: "no such key" } }, 401);
 const REJECTED = verdict({ error: { code: "rejected", message: "taken" }, frame: "12", token: "t12" });
-const PASSED_ON: Step = (response) => BAD(response.setHeader("Keep-Alive", ends(response.req.socket, 1)));
+const PASSED_ON: Step = (response) =>
+  BAD(response.setHeader("Keep-Alive", ends(response.req.socket, `http://${response.req.headers.host}`, 1)));
+const EQUAL_ENDS: Step = (response) =>
+  BAD(response.setHeader("Keep-Alive", ends(response.req.socket, "https://db1:7000")));
 const BUSY: Step = (response) => (response.req.url?.includes("settle") ? NOT_RUN : refuse("overloaded"))(response);
 
 async function behindProxy(t: TestContext, script: Step[], key = "secret") {
@@ -30,6 +33,7 @@ const CASES: [string, Step[], string][] = [
   ["for overload", [BUSY], "overloaded"],
   ["that every node gives alike", [BAD], "bad_request"],
   ["with the name of the node behind it", [PASSED_ON, answer(7, "1")], "1"],
+  ["with equal ends on another machine", [EQUAL_ENDS, answer(7, "1")], "1"],
 ];
 
 for (const [name, script, outcome] of CASES) {

@@ -58,7 +58,7 @@ export async function mockNode(t: TestContext, script: Step[], tls?: https.Serve
       return;
     }
     if (node.direct) {
-      response.setHeader("Keep-Alive", ends(request.socket));
+      response.setHeader("Keep-Alive", ends(request.socket, node.url));
     }
     seen.push({ path: request.url, headers: request.headers, body: await text(request) });
     script[Math.min(seen.length, script.length) - 1]?.(response);
@@ -86,7 +86,7 @@ async function listen(server: http.Server): Promise<number> {
   }
 }
 
-/** What a node says of a connection, or of one from another port. */
-export function ends(socket: http.IncomingMessage["socket"], fromPort = socket.remotePort): string {
-  return `from="${socket.remoteAddress}:${fromPort}", to="${socket.localAddress}:${socket.localPort}"`;
+/** What the node with this URL says of a connection, or of one from another port. */
+export function ends(socket: http.IncomingMessage["socket"], url: string, fromPort = socket.remotePort): string {
+  return `from="${socket.remoteAddress}:${fromPort}", to="${socket.localAddress}:${socket.localPort}", node="${url}"`;
 }

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Locale;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -57,7 +58,8 @@ final class Connection implements AutoCloseable {
         Socket plain = channel.socket();
         plain.setTcpNoDelay(true);
         plain.connect(new InetSocketAddress(url.getHost(), port));
-        ends = "from=\"" + text(channel.getLocalAddress()) + "\", to=\"" + text(channel.getRemoteAddress()) + "\"";
+        ends = "from=\"" + text(channel.getLocalAddress()) + "\", to=\"" + text(channel.getRemoteAddress())
+                + "\", node=\"" + url.getScheme() + "://" + url.getHost() + ":" + port + "\"";
         http.bind(secure ? secured(plain, url.getHost(), tls) : plain);
     }
 
@@ -75,6 +77,10 @@ final class Connection implements AutoCloseable {
         var address = (InetSocketAddress) end;
         String host = address.getAddress().getHostAddress().replaceFirst("%.*", "");
         return (address.getAddress() instanceof Inet6Address ? "[" + host + "]" : host) + ":" + address.getPort();
+    }
+
+    private static String oneSpelling(String ends) {
+        return ends.toLowerCase(Locale.ROOT).replace("//localhost:", "//127.0.0.1:");
     }
 
     /** With no body it is a GET. {@code heard} runs as each part of the answer comes. */
@@ -96,8 +102,8 @@ final class Connection implements AutoCloseable {
             close();
         }
         idleSinceNanos = System.nanoTime();
-        boolean direct =
-                Arrays.stream(response.getHeaders("Keep-Alive")).anyMatch(named -> ends.equals(named.getValue()));
+        boolean direct = Arrays.stream(response.getHeaders("Keep-Alive"))
+                .anyMatch(named -> oneSpelling(ends).equals(oneSpelling(named.getValue())));
         return new Reply(response.getCode(), text, response.containsHeader(VERDICT), direct);
     }
 

@@ -73,7 +73,7 @@ final class MockNode implements AutoCloseable {
                 }
                 if (direct) {
                     exchange.getResponseHeaders()
-                            .add("Keep-Alive", ends(exchange.getRemoteAddress().getPort(), exchange));
+                            .add("Keep-Alive", ends(exchange.getRemoteAddress().getPort(), exchange, url()));
                 }
                 seen.add(new Seen(exchange.getRequestURI().toString(), exchange.getRequestHeaders(), body));
                 script[Math.min(seen.size(), script.length) - 1].run(exchange);
@@ -84,14 +84,15 @@ final class MockNode implements AutoCloseable {
         server.start();
     }
 
-    /** What a node says of a connection from that port. */
-    static String ends(int fromPort, HttpExchange exchange) {
-        return "from=\"%s:%d\", to=\"%s:%d\""
+    /** What the node with this URL says of a connection from that port. */
+    static String ends(int fromPort, HttpExchange exchange, String url) {
+        return "from=\"%s:%d\", to=\"%s:%d\", node=\"%s\""
                 .formatted(
                         exchange.getRemoteAddress().getAddress().getHostAddress(),
                         fromPort,
                         exchange.getLocalAddress().getAddress().getHostAddress(),
-                        exchange.getLocalAddress().getPort());
+                        exchange.getLocalAddress().getPort(),
+                        url);
     }
 
     private void bind() throws IOException {

@@ -125,7 +125,18 @@ class ResendingGatewayTest {
     void aProxyAtTheNodesAddressThatPassesOnEveryHeaderIsNotTakenForIt() throws IOException {
         Step named = exchange -> {
             exchange.getResponseHeaders()
-                    .add("Keep-Alive", MockNode.ends(exchange.getRemoteAddress().getPort() + 1, exchange));
+                    .add("Keep-Alive", MockNode.ends(exchange.getRemoteAddress().getPort() + 1, exchange, proxy.url()));
+            BAD.run(exchange);
+        };
+        start(true, named, answer(7, "1"));
+        assertThat(update()).isEqualTo("1");
+    }
+
+    @Test
+    void equalEndsOnAnotherMachineAreNotTakenForItsOwnConnection() throws IOException {
+        Step named = exchange -> {
+            int port = exchange.getRemoteAddress().getPort();
+            exchange.getResponseHeaders().add("Keep-Alive", MockNode.ends(port, exchange, "https://db1:7000"));
             BAD.run(exchange);
         };
         start(true, named, answer(7, "1"));

@@ -191,6 +191,7 @@ final class NodeLoop {
                 address(self, self.httpPort()),
                 httpBudget,
                 new Lanes.Setup(
+                        config.url(self),
                         tls,
                         replica,
                         loop::wake,

@@ -313,7 +313,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         String hop = reply.status() < 400
                 ? exchange.connectionHeader()
-                : exchange.connectionHeader() + Ends.headerOf(channel);
+                : exchange.connectionHeader() + Ends.headerOf(channel, server.ownUrl());
         ByteBuf bytes = reply.encode(channel.alloc(), exchange.wantsBody(), hop);
         unsentReplies++;
         channel.write(bytes).addListener(_ -> {

@@ -25,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,7 @@ class LanesTest {
         replica = Replica.start(
                 new Settings(new Topology(1, 1), 0, limits, new byte[32], new byte[32], 256 << 20), new LoneHost());
         var setup = new Lanes.Setup(
+                URI.create("http://127.0.0.1"),
                 new Tls.Off(),
                 replica,
                 () -> {},
