@@ -134,7 +134,12 @@ public final class DataFolder implements Disk, Closeable {
             // The store knows the folder only by its path.
         }
         DeletedFiles.makeRoom(freeBytes);
-        long bytes = freeBytes + DeletedFiles.bytes();
+        return freeBytes + DeletedFiles.bytes() + fileBytes();
+    }
+
+    @Override
+    public long fileBytes() throws IOException {
+        long bytes = 0;
         for (String name : list()) {
             BasicFileAttributes found = attributesOf(name);
             bytes += found == null ? 0 : found.size();
