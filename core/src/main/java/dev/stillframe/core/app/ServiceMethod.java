@@ -42,11 +42,14 @@ public final class ServiceMethod {
      */
     record Key(String component, KeyCodec codec, boolean isWhole, boolean assigned) {}
 
+    /** The code that the engine of reads has compiled for it, kept here so that finding that is one load. */
+    public @Nullable Object compiled;
+
     private final ServiceType service;
 
     private final Entry entry;
     private final String name;
-    private final int bit;
+    private final int number;
     private final Kind kind;
     private final boolean exposed;
     private final boolean adminOnly;
@@ -69,7 +72,7 @@ public final class ServiceMethod {
         this.service = service;
 
         this.entry = entry;
-        this.bit = 1 << (number % Integer.SIZE);
+        this.number = number;
         this.name = signature.name();
         this.kind = signature.kind();
         this.exposed = exposure != null;
@@ -136,6 +139,16 @@ public final class ServiceMethod {
         return service;
     }
 
+    /** The way into its code, for a caller that has a run of the meter under way. */
+    public Entry entry() {
+        return entry;
+    }
+
+    /** For what {@link Entry#shardKey} gives. Null if it has no shard key. */
+    public @Nullable KeyCodec shardKeyCodec() {
+        return key == null ? null : key.codec();
+    }
+
     /** The Java name in snake case. */
     public String name() {
         return name;
@@ -143,7 +156,12 @@ public final class ServiceMethod {
 
     /** One bit, which few of its application's other reads share. */
     public int bit() {
-        return bit;
+        return 1 << (number % Integer.SIZE);
+    }
+
+    /** An application's reads are numbered from 0. */
+    public int number() {
+        return number;
     }
 
     public Kind kind() {

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A table that a service declares. Its name identifies it across versions of the application; its index does not. */
 public final class TableType {
+    /** As {@link ServiceMethod#compiled}. */
+    public @Nullable Object compiled;
+
     final Table<?, ?> declared;
     private final ServiceType service;
     private final int index;

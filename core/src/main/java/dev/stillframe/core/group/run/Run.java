@@ -89,11 +89,11 @@ public abstract class Run {
         return type.shardOf(type.shardHash(key), shards(service));
     }
 
-    public final <A, R> R call(ReadMethod<A, R> read, A argument) {
+    public <A, R> R call(ReadMethod<A, R> read, A argument) {
         return ask(read, argument).get();
     }
 
-    public final <A, R> Pending<R> ask(ReadMethod<A, R> read, A argument) {
+    public <A, R> Pending<R> ask(ReadMethod<A, R> read, A argument) {
         ServiceMethod target = ServiceMethod.of(read);
         return cast(start(Callees.byKey(shard, target, argument), target, argument, false));
     }
@@ -103,7 +103,7 @@ public abstract class Run {
         return cast(start(Callees.byIndex(shard, target, index, argument), target, argument, true));
     }
 
-    public final <A, R> Pending<List<R>> askEach(ReadMethod<A, R> read, List<? extends A> arguments) {
+    public <A, R> Pending<List<R>> askEach(ReadMethod<A, R> read, List<? extends A> arguments) {
         List<Pending<?>> calls = new ArrayList<>();
         gather();
         try {
@@ -144,7 +144,7 @@ public abstract class Run {
                         : rows);
     }
 
-    public final void log(String line) {
+    public void log(String line) {
         proceed();
         if (logged == null) {
             logged = new ArrayList<>();

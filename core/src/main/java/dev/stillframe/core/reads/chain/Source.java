@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.reads.store.Cursor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,13 @@ public interface Source {
     /** The most that a scan brings from another node, before its call would rather go there. */
     long REMOTE_SCAN_BYTES = 256 << 10;
 
+    /** What a cursor has just found, as {@link #find} returns it. */
+    static @Nullable Decoder rowOf(Cursor cursor, Cursor.Found found) {
+        return found == Cursor.Found.FOUND
+                ? new Decoder(cursor.buffer(), cursor.offset(), cursor.length())
+                : found == Cursor.Found.ABSENT ? NO_ROW : null;
+    }
+
     /** A group's height and code in a frame, or null if they are not at hand. */
     @Nullable
     GroupState stateOf(int group, long frame);
@@ -27,6 +35,11 @@ public interface Source {
 
     /** Gives what {@link Range#scan} would return, or returns false if that is not at hand. */
     boolean scan(int group, Range range, long frame, long maxBytes, ScannedRows into);
+
+    /** The store in which {@link #find} and {@link #scan} look first. Without one, no read runs as compiled code. */
+    default @Nullable Cursor cursor() {
+        return null;
+    }
 
     /** Names a row that is likely to be read soon. */
     default void expect(int group, byte[] key, int length) {}

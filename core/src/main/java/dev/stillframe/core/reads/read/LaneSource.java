@@ -112,6 +112,11 @@ final class LaneSource implements Source {
     }
 
     @Override
+    public Cursor cursor() {
+        return cursor;
+    }
+
+    @Override
     public void expect(int group, byte[] key, int length) {
         cursor.expect(group, key, length);
     }

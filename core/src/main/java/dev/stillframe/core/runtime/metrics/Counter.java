@@ -13,6 +13,18 @@ public enum Counter {
     READS_RELAYED("reads passed whole to another node"),
     FALLBACKS_REFUSED("reads turned away because too many others were fetching rows, or waiting for a frame"),
     LONG_READS("reads that ran so long that they began again on a slow lane"),
+    READS_COMPILED("reads, also those of updates, that ran to their end as compiled code"),
+    GENERAL_READS_MISSING_ROWS("reads left to the general engine because a row or a group's frame was not at hand"),
+    GENERAL_READS_OTHER_RELEASE(
+            "reads left to the general engine because groups differed on code or on a shard's place"),
+    GENERAL_READS_LIMIT("reads left to the general engine because they came near a limit, or broke a rule"),
+    GENERAL_READS_EXCEPTION("reads left to the general engine because a method threw anything but Rejected"),
+    GENERAL_READS_FEATURE(
+            "reads left to the general engine for a trace, a proof, a log line, consensus, a moved call or an update's own shard"),
+    GENERAL_READS_PAUSED("reads left to the general engine because others of their method had just been"),
+    RESULTS_REUSED("calls that did not run, since an earlier result was known to hold at their frame"),
+    RESULTS_OUTDATED("earlier results that were found, but whose rows may have changed"),
+    RESULTS_KEPT("results that were kept for later reads"),
     CALLS_MOVED("calls moved to the group whose rows they kept waiting for"),
     ROWS_READ("rows and ranges that calls asked for"),
     ROWS_REUSED("rows and ranges that were at hand in this node's store"),
