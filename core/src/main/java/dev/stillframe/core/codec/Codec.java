@@ -46,12 +46,13 @@ public abstract class Codec extends Part {
     long maxWeight = SATURATED;
 
     private final boolean primitive;
-    private final int shallowBytes;
+    final int shallowBytes;
 
     /** Whether the body of a value becomes an array on the heap. */
     private final boolean keepsBody;
 
     private boolean shareable = true;
+    private @Nullable Shortcuts shortcuts;
 
     Codec(Class<?> declared, String kind) {
         this.type = MethodType.methodType(declared).wrap().returnType();
@@ -68,6 +69,11 @@ public abstract class Codec extends Part {
         encode(value, out);
     }
 
+    /** {@link #write}, for a value that {@link #admit} has passed. */
+    public final void writeAdmitted(@Nullable Object value, Encoder out) {
+        encode(value, out);
+    }
+
     public final byte[] toBytes(@Nullable Object value) {
         Encoder out = new Encoder();
         write(value, out);
@@ -80,12 +86,7 @@ public abstract class Codec extends Part {
     }
 
     public final @Nullable Object fromBytes(byte[] bytes, int offset, int length) {
-        Decoder in = new Decoder(bytes, offset, length);
-        Object value = decode(in, 0);
-        if (in.remaining() != 0) {
-            throw new MalformedException("bytes follow the value");
-        }
-        return value;
+        return shortcuts().fromBytes(bytes, offset, length);
     }
 
     public final @Nullable Object fromBytes(byte[] bytes) {
@@ -94,6 +95,11 @@ public abstract class Codec extends Part {
 
     public final void writeJson(@Nullable Object value, JsonOutput out) {
         check(value);
+        print(value, out);
+    }
+
+    /** {@link #writeJson}, for a value that {@link #admit} has passed. */
+    public final void writeAdmittedJson(@Nullable Object value, JsonOutput out) {
         print(value, out);
     }
 
@@ -129,11 +135,17 @@ public abstract class Codec extends Part {
 
     /** Whether a value is plainly valid, immutable and within a size, so that {@link #admit} would do nothing. */
     public final boolean passesAsItIs(@Nullable Object value, long maxBytes) {
-        if (span >= NOT_PLAIN || value == null || (value.getClass() != type && !type.isInstance(value))) {
-            return false;
+        return shortcuts().passesAsItIs(value, maxBytes);
+    }
+
+    /** For a codec that is whole. Threads that race here make equal ones. */
+    public final Shortcuts shortcuts() {
+        Shortcuts known = shortcuts;
+        if (known == null) {
+            known = new Shortcuts(type, span < NOT_PLAIN, maxWeight, asPart());
+            shortcuts = known;
         }
-        long most = Math.min(maxBytes, Walk.MAX_WEIGHT);
-        return maxWeight <= most || quickWeight(value) <= most;
+        return known;
     }
 
     /** {@link #isolate}, in the same pass as a check of the size. A value that encodes to more is "too large". */
@@ -238,6 +250,7 @@ public abstract class Codec extends Part {
         }
     }
 
+    @Override
     final @Nullable Object decode(Decoder in, int depth) {
         int length = decodeLength(in);
         if (length < 0) {
@@ -249,15 +262,31 @@ public abstract class Codec extends Part {
         int end = in.position() + length;
         countBuilt(length);
         Object value = decodeBody(in, length, depth);
+        requireEnd(in, end);
+        return value;
+    }
+
+    final void requireEnd(Decoder in, int end) {
         if (in.position() != end) {
             throw new MalformedException("a " + kind + " does not end where its length says");
         }
-        return value;
     }
 
     /** The length of the body that follows, or -1 for null. */
     static int decodeLength(Decoder in) {
-        return in.below(in.remaining() + 1) - 1;
+        int remaining = in.remaining();
+        int first = remaining > 0 ? in.buffer()[in.position()] : -1;
+        if (first >= 0 && first <= remaining) {
+            in.skip(1);
+            return first - 1;
+        }
+        int second = first < 0 && remaining > 1 ? in.buffer()[in.position() + 1] : -1;
+        int header = second << 7 | (first & 0x7F);
+        if (second >= 0 && header <= remaining) {
+            in.skip(2);
+            return header - 1;
+        }
+        return in.below(remaining + 1) - 1;
     }
 
     @Override

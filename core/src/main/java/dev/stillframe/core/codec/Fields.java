@@ -1,5 +1,8 @@
 package dev.stillframe.core.codec;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
 
@@ -7,6 +10,9 @@ import dev.stillframe.core.base.wire.MalformedException;
 final class Fields {
     /** A number above every tag. */
     static final int PAST_THE_LAST = 1 << (8 * Component.TAG_BYTES);
+
+    /** A tag, and the first byte of a length. */
+    private static final VarHandle HEAD = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
     private Fields() {}
 
@@ -26,6 +32,28 @@ final class Fields {
         }
         in.skip(Component.TAG_BYTES);
         return true;
+    }
+
+    /**
+     * The length of a field's body, if the field comes next, in its usual form, and is that short. Otherwise -1.
+     */
+    private static int shortLength(Decoder in, int end, int tag, int mostBytes) {
+        int at = in.position();
+        int room = end - at - Integer.BYTES;
+        if (room < 0) {
+            return -1;
+        }
+        int length = (int) HEAD.get(in.buffer(), at) - (tag << Byte.SIZE) - 1;
+        return length >= 0 && length <= mostBytes && length <= room ? length : -1;
+    }
+
+    /** A field of a primitive whole number that has so many bytes. */
+    static long number(Decoder in, int end, int previous, int tag, int width, IntegerCodec codec) {
+        int length = shortLength(in, end, tag, width);
+        if (length >= 0) {
+            return IntegerCodec.signedAt(in.buffer(), in.skip(Integer.BYTES + length) + Integer.BYTES, length);
+        }
+        return seek(in, end, previous, tag) ? readNumber(in, codec) : 0;
     }
 
     /** A whole number that is not null. Its codec is asked only about what is unusual. */
@@ -50,6 +78,9 @@ final class Fields {
             return PAST_THE_LAST;
         }
         byte[] bytes = in.buffer();
+        if (at + Integer.BYTES <= end) {
+            return (int) HEAD.get(bytes, at) >>> Byte.SIZE;
+        }
         return (bytes[at] & 0xFF) << 16 | (bytes[at + 1] & 0xFF) << 8 | (bytes[at + 2] & 0xFF);
     }
 

@@ -22,9 +22,9 @@ public final class HeapAccount {
     private static final int OBJECT_BYTES = 40;
     private static final int STEP_BYTES = 64 << 10;
 
-    private static final ThreadLocal<OfThread> THREADS = ThreadLocal.withInitial(OfThread::new);
+    
 
-    private static final class OfThread {
+    static final class OfThread {
         @Nullable
         HeapAccount open;
 
@@ -42,7 +42,7 @@ public final class HeapAccount {
 
     /** Opens an account on this thread, or none, and returns the one to open again afterwards. */
     public static @Nullable HeapAccount enter(@Nullable HeapAccount account) {
-        OfThread thread = THREADS.get();
+        OfThread thread = AccountedThread.accounts();
         HeapAccount outer = thread.open;
         thread.open = account;
         return outer;
@@ -50,7 +50,7 @@ public final class HeapAccount {
 
     /** All that has been built on this thread, under any account. Only differences mean anything. */
     public static long builtOnThisThread() {
-        return THREADS.get().bytes;
+        return AccountedThread.accounts().bytes;
     }
 
     public long bytes() {
@@ -63,7 +63,7 @@ public final class HeapAccount {
     }
 
     static void add(long moreBytes) {
-        OfThread thread = THREADS.get();
+        OfThread thread = AccountedThread.accounts();
         thread.bytes += moreBytes;
         HeapAccount account = thread.open;
         if (account != null) {

@@ -79,10 +79,28 @@ final class IntegerCodec extends ScalarCodec implements Textual {
         };
     }
 
-    /** {@link #decode}, without its calls, for the many lists of numbers. */
-    @Nullable
-    Object decodeItem(Decoder in) {
-        return in.remaining() > 0 && in.buffer()[in.position()] != 0 ? box(Fields.readNumber(in, this)) : decode(in, 0);
+    /** {@link #decode} for some items of a list, without its calls. Returns how many it has had to box. */
+    int decodeItems(Decoder in, @Nullable Object[] items, int from, int to) {
+        byte[] bytes = in.buffer();
+        int at = in.position();
+        int end = at + in.remaining();
+        int boxes = 0;
+        for (int i = from; i < to; i++) {
+            int length = at < end ? bytes[at] - 1 : -1;
+            if (length >= 0 && length <= width && length < end - at) {
+                long number = signedAt(bytes, at + 1, length);
+                items[i] = width == Integer.BYTES ? (Object) (int) number : box(number);
+                // The JVM shares the boxes of numbers that fit in a byte.
+                boxes += length > 1 ? 1 : 0;
+                at += 1 + length;
+            } else {
+                in.skip(at - in.position());
+                items[i] = decode(in, 0);
+                at = in.position();
+            }
+        }
+        in.skip(at - in.position());
+        return boxes;
     }
 
     private boolean fits(long number) {

@@ -20,7 +20,7 @@ public final class JsonOutput extends OutputStream {
     static final int LITERAL_BYTES = 2 * Long.BYTES;
 
     private static final int BUFFER_BYTES = 32 << 10;
-    private static final int MOST_NUMBER_BYTES = 20;
+    
     private static final int MOST_CHAR_BYTES = 6;
     private static final int CHARS_AT_ONCE = 1024;
 
@@ -89,7 +89,9 @@ public final class JsonOutput extends OutputStream {
     void literal(long first, long second, int length) {
         reserve(LITERAL_BYTES);
         WORD.set(buffer, size, first);
-        WORD.set(buffer, size + Long.BYTES, second);
+        if (length > Long.BYTES) {
+WORD.set(buffer, size + Long.BYTES, second);
+}
         size += length;
     }
 
@@ -115,13 +117,12 @@ public final class JsonOutput extends OutputStream {
     }
 
     void number(int value) {
-        reserve(MOST_NUMBER_BYTES);
-        size = NumberOutput.outputInt(value, buffer, size);
+        number((long) value);
     }
 
     public void number(long value) {
-        reserve(MOST_NUMBER_BYTES);
-        size = NumberOutput.outputLong(value, buffer, size);
+        reserve(Digits.MOST_BYTES);
+        size = Digits.write(value, buffer, size);
     }
 
     void string(String text) {
@@ -158,6 +159,22 @@ public final class JsonOutput extends OutputStream {
             return;
         }
         int last = length - Long.BYTES;
+        long suspects = suspects((long) WORD.get(bytes, last));
+        for (int word = 0; word < (last + Long.BYTES - 1) >> 3; word++) {
+            suspects |= suspects((long) WORD.get(bytes, word << 3));
+        }
+        if ((suspects & (ONES << 7)) == 0) {
+            System.arraycopy(bytes, 0, buffer, size, length);
+            size += length;
+        } else {
+            escapeWords(text, bytes);
+        }
+    }
+
+    /** For a text of at least a word, and one byte for each of its characters. */
+    private void escapeWords(String text, byte[] bytes) {
+        int length = bytes.length;
+        int last = length - Long.BYTES;
         int at = size;
         int done = 0;
         for (; done < last; done += Long.BYTES) {
@@ -174,14 +191,17 @@ public final class JsonOutput extends OutputStream {
         }
     }
 
-    /** A subtraction sets the top bit of a byte that was too small. A question mark may stand for a wider character. */
     private static boolean isPlain(long word) {
-        long suspects = word
-                | (word - ONES * ' ')
-                | ((word ^ ONES * '"') - ONES)
-                | ((word ^ ONES * '\\') - ONES)
-                | ((word ^ ONES * '?') - ONES);
-        return (suspects & (ONES << 7)) == 0;
+        return (suspects(word) & (ONES << 7)) == 0;
+    }
+
+    /**
+     * Sets the top bit of some byte, if any is a control character, a quote, a backslash or not ASCII. A subtraction does so for a
+     * byte that is too small, and flipping one bit puts the quote just above the control characters. A question mark may stand
+     * for a wider character.
+     */
+    private static long suspects(long word) {
+        return ((word ^ ONES * 2) - ONES * (' ' + 1)) | ((word ^ ONES * '\\') - ONES) | ((word ^ ONES * '?') - ONES);
     }
 
     private int escape(String text, int from, int to, int start) {

@@ -52,6 +52,11 @@ public abstract class KeyCodec {
         encode(checked(key), out);
     }
 
+    /** The key's {@link KeyWord}. That is none for a key that is long or invalid, and for some types. It runs no service code. */
+    public long word(@Nullable Object key) {
+        return KeyWord.NONE;
+    }
+
     public final byte[] toBytes(@Nullable Object key) {
         Encoder out = new Encoder(24);
         write(key, out);

@@ -28,6 +28,7 @@ final class KeyGenerator {
     static KeyShape generate(Class<?> record, List<KeyCodec> codecs) {
         var generator = new KeyGenerator(record, codecs);
         generator.writeEncode();
+        generator.writeWord();
         generator.writeRead();
         return generator.generated.instantiate();
     }
@@ -49,6 +50,24 @@ final class KeyGenerator {
                         Method.getMethod("void writeComponent(" + KeyCodec.class.getName() + ", String, Object, "
                                 + ENCODER + ")"));
             }
+        }
+        code.returnValue();
+        code.endMethod();
+    }
+
+    private void writeWord() {
+        GeneratorAdapter code = generated.method("long word(Object)");
+        code.push(KeyWord.EMPTY);
+        for (int i = 0; i < components.length; i++) {
+            if (isWholeNumber(i)) {
+                code.cast(generated.pushField(components[i], code), Type.LONG_TYPE);
+                code.invokeStatic(NUMBER_KEY, Method.getMethod("long wordOf(long)"));
+            } else {
+                generated.pushConstant(codecs.get(i), KeyCodec.class, code);
+                code.valueOf(generated.pushField(components[i], code));
+                code.invokeVirtual(Type.getType(KeyCodec.class), Method.getMethod("long word(Object)"));
+            }
+            code.invokeStatic(Type.getType(KeyWord.class), Method.getMethod("long concat(long, long)"));
         }
         code.returnValue();
         code.endMethod();

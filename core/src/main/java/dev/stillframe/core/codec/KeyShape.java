@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 abstract class KeyShape {
     abstract void encode(Object key, Encoder out);
 
+    abstract long word(Object key);
+
     abstract Object read(Decoder in);
 
     static void writeComponent(KeyCodec codec, String name, @Nullable Object component, Encoder out) {

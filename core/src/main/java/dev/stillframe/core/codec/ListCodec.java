@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An empty body, or the count and the items. An empty list is no level of nesting, as it may stand for a missing one. */
 final class ListCodec extends Codec {
-    private static final long BOXES_AT_ONCE = 1024;
+    private static final int BOXES_AT_ONCE = 1024;
 
     final Codec item;
     final FrozenList empty = new FrozenList(this, new Object[0]);
@@ -78,18 +78,12 @@ final class ListCodec extends Codec {
         long weightBefore = walk.weight();
         int deepestBefore = walk.deepest;
         walk.deepest = depth;
-        boolean fixed = item instanceof IntegerCodec;
         walk.add(Walk.LENGTH_BYTES);
-        for (int i = 0; i < items.length; i++) {
+        for (int i = weighNumbers(items, depth, walk); i < items.length; i++) {
             if (walk.takesAsItIs(item, items[i], depth + 1)) {
                 continue;
             }
             try {
-                if (fixed && items[i] != null && items[i].getClass() == item.type) {
-                    walk.enter(depth);
-                    walk.add(item.maxWeight);
-                    continue;
-                }
                 Object visited = item.visit(items[i], walk.enter(depth), walk);
                 if (walk.isolating) {
                     items[i] = visited;
@@ -101,6 +95,25 @@ final class ListCodec extends Codec {
         FrozenList.Extent extent = new FrozenList.Extent(walk.weight() - weightBefore, walk.deepest - depth);
         walk.deepest = Math.max(walk.deepest, deepestBefore);
         return extent;
+    }
+
+    /** Weighs the whole numbers that a list starts with, all at once, and returns how many those are. */
+    private int weighNumbers(@Nullable Object[] items, int depth, Walk walk) {
+        int count = 0;
+        if (item instanceof IntegerCodec) {
+            while (count < items.length && items[count] != null && items[count].getClass() == item.type) {
+                count++;
+            }
+        }
+        if (count > 0) {
+            try {
+                walk.enter(depth);
+                walk.add(count * item.maxWeight);
+            } catch (BadValueException e) {
+                throw e.inItem(0);
+            }
+        }
+        return count;
     }
 
     @Override
@@ -122,21 +135,24 @@ final class ListCodec extends Codec {
         int count = in.below(length);
         countArray(count);
         @Nullable Object[] items = new Object[count];
-        long boxes = 0;
-        for (int i = 0; i < items.length; i++) {
-            int inside = Walk.inside(depth);
-            items[i] = item instanceof IntegerCodec numbers ? numbers.decodeItem(in) : item.decode(in, inside);
-            if (item instanceof IntegerCodec && isBoxedAnew(items[i]) && ++boxes % BOXES_AT_ONCE == 0) {
-                HeapAccount.add(BOXES_AT_ONCE * HeapAccount.BOX_BYTES);
+        if (item instanceof IntegerCodec numbers) {
+            for (int done = 0; done < count; done += BOXES_AT_ONCE) {
+                var _ = Walk.inside(depth);
+                long boxes = numbers.decodeItems(in, items, done, Math.min(count, done + BOXES_AT_ONCE));
+                HeapAccount.add(boxes * HeapAccount.BOX_BYTES);
+            }
+        } else {
+            Part part = item.shortcuts().part();
+            for (int i = 0; i < count; i++) {
+                items[i] = part.decode(in, Walk.inside(depth));
             }
         }
-        HeapAccount.add(boxes % BOXES_AT_ONCE * HeapAccount.BOX_BYTES);
         return new FrozenList(this, items);
     }
 
     @Override
     void printBody(Object value, JsonOutput out) {
-        Part part = item.asPart();
+        Part part = item.shortcuts().part();
         @Nullable Object[] items = value instanceof FrozenList frozen ? frozen.items() : ((List<?>) value).toArray();
         out.write('[');
         for (int i = 0; i < items.length; i++) {
@@ -165,11 +181,6 @@ final class ListCodec extends Codec {
         }
         countArray(items.size());
         return new FrozenList(this, items.toArray());
-    }
-
-    /** The JVM shares the boxes of numbers that fit in a byte. */
-    private static boolean isBoxedAnew(@Nullable Object item) {
-        return item instanceof Number number && number.longValue() != number.byteValue();
     }
 
     private static void countArray(long items) {

@@ -24,10 +24,24 @@ abstract class NumberKey extends KeyCodec {
         int first = firstByte(number);
         int length = lengthAfter(first);
         if (length < Long.BYTES) {
-            IntegerCodec.writeHighBytes((long) first << 56 | number << (Long.SIZE - 8 * length) >>> 8, 1 + length, out);
+            IntegerCodec.writeHighBytes(highBytes(number, first, length), 1 + length, out);
         } else {
             out.u8(first).i64(number);
         }
+    }
+
+    static long wordOf(long number) {
+        if (number >>> (Byte.SIZE * (KeyWord.MOST_BYTES - 1)) == 0) {
+            int bits = (Long.SIZE + 7 - Long.numberOfLeadingZeros(number)) & -Byte.SIZE;
+            return number < SMALL_LIMIT ? 0x100 + ZERO + number : (0x100L + LAST_SMALL + (bits >> 3)) << bits | number;
+        }
+        int first = firstByte(number);
+        int length = lengthAfter(first);
+        return KeyWord.ofHighBytes(highBytes(number, first, length), 1 + length);
+    }
+
+    private static long highBytes(long number, int first, int length) {
+        return (long) first << 56 | number << (Long.SIZE - 8 * length) >>> 8;
     }
 
     static long readOrdered(Decoder in) {
@@ -76,13 +90,22 @@ abstract class NumberKey extends KeyCodec {
         }
 
         @Override
+        public long word(@Nullable Object key) {
+            return key != null && key.getClass() == value.type ? wordOf(longOf(key)) : KeyWord.NONE;
+        }
+
+        private static long longOf(Object key) {
+            return key instanceof Integer small ? small.longValue() : ((Number) key).longValue();
+        }
+
+        @Override
         public Object read(Decoder in) {
             return integer.box(readOrdered(in));
         }
 
         @Override
         public long shardHash(@Nullable Object key) {
-            return ((Number) checked(key)).longValue();
+            return longOf(checked(key));
         }
 
         @Override
@@ -119,6 +142,11 @@ abstract class NumberKey extends KeyCodec {
         @Override
         void encode(Object key, Encoder out) {
             writeOrdered(((Enum<?>) key).ordinal(), out);
+        }
+
+        @Override
+        public long word(@Nullable Object key) {
+            return key instanceof Enum<?> constant && value.type.isInstance(key) ? wordOf(constant.ordinal()) : KeyWord.NONE;
         }
 
         @Override

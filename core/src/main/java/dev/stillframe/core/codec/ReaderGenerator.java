@@ -14,6 +14,8 @@ final class ReaderGenerator {
     private static final Type FIELDS = Type.getType(Fields.class);
     private static final Type OBJECT = Type.getType(Object.class);
     private static final String DECODER = Decoder.class.getName();
+    private static final String READ_FIELDS = "Object readFields(" + DECODER + ", int, int)";
+    private static final Type CODEC = Type.getType(Codec.class);
 
     private final HiddenClass<RecordShape> generated;
     private final RecordCodec record;
@@ -25,12 +27,48 @@ final class ReaderGenerator {
         this.generated = generated;
         this.record = record;
         this.components = record.type.getRecordComponents();
-        this.code = generated.method("Object readFields(" + DECODER + ", int, int)");
+        this.code = generated.method(READ_FIELDS);
         this.locals = new int[components.length];
     }
 
     static void generate(HiddenClass<RecordShape> generated, RecordCodec record) {
         new ReaderGenerator(generated, record).write();
+        writeDecode(generated, record);
+    }
+
+    /** {@link Codec#decode}, in the shape's own class, so that a record within a record is inlined. */
+    private static void writeDecode(HiddenClass<RecordShape> generated, RecordCodec record) {
+        GeneratorAdapter code = generated.method("Object decode(" + DECODER + ", int)");
+        Label present = new Label();
+        int end = code.newLocal(Type.INT_TYPE);
+        code.loadArg(0);
+        code.invokeStatic(CODEC, Method.getMethod("int decodeLength(" + DECODER + ")"));
+        code.dup();
+        code.ifZCmp(GeneratorAdapter.GE, present);
+        code.push((String) null);
+        code.returnValue();
+
+        code.mark(present);
+        code.loadArg(0);
+        code.invokeVirtual(Type.getType(Decoder.class), Method.getMethod("int position()"));
+        code.math(GeneratorAdapter.ADD, Type.INT_TYPE);
+        code.storeLocal(end);
+        code.push((long) record.shallowBytes);
+        code.invokeStatic(Type.getType(HeapAccount.class), Method.getMethod("void add(long)"));
+
+        code.loadThis();
+        code.loadArg(0);
+        code.loadLocal(end);
+        code.loadArg(1);
+        code.invokeStatic(Type.getType(Walk.class), Method.getMethod("int inside(int)"));
+        code.invokeVirtual(Type.getType(RecordShape.class), Method.getMethod(READ_FIELDS));
+
+        generated.pushConstant(record, Codec.class, code);
+        code.loadArg(0);
+        code.loadLocal(end);
+        code.invokeVirtual(CODEC, Method.getMethod("void requireEnd(" + DECODER + ", int)"));
+        code.returnValue();
+        code.endMethod();
     }
 
     private void write() {
@@ -60,23 +98,33 @@ final class ReaderGenerator {
     private void readField(Component field, int previous) {
         Class<?> declared = components[field.index()].getType();
         Type type = declared.isPrimitive() ? Type.getType(declared) : OBJECT;
+        if (declared == int.class || declared == long.class) {
+            readNumber(field, previous);
+            code.cast(Type.LONG_TYPE, type);
+        } else {
+            readValue(field, previous, type);
+        }
+        locals[field.index()] = code.newLocal(type);
+        code.storeLocal(locals[field.index()]);
+    }
+
+    private void readNumber(Component field, int previous) {
+        pushSought(previous, field.tag());
+        code.push(((IntegerCodec) field.codec()).width);
+        generated.pushConstant(field.codec(), IntegerCodec.class, code);
+        code.invokeStatic(FIELDS, Method.getMethod("long number(" + DECODER + ", int, int, int, int, " + IntegerCodec.class.getName() + ")"));
+    }
+
+    private void readValue(Component field, int previous, Type type) {
         Label absent = new Label();
         Label done = new Label();
         seek(previous, field.tag());
         code.ifZCmp(GeneratorAdapter.EQ, absent);
-        if (declared == int.class || declared == long.class) {
-            code.loadArg(0);
-            generated.pushConstant(field.codec(), IntegerCodec.class, code);
-            code.invokeStatic(
-                    FIELDS, Method.getMethod("long readNumber(" + DECODER + ", " + IntegerCodec.class.getName() + ")"));
-            code.cast(Type.LONG_TYPE, type);
-        } else {
-            generated.pushConstant(field.codec(), Codec.class, code);
-            code.loadArg(0);
-            code.loadArg(2);
-            code.invokeVirtual(Type.getType(Codec.class), Method.getMethod("Object decode(" + DECODER + ", int)"));
-            code.unbox(type);
-        }
+        generated.pushConstant(field.codec().asPart(), Part.class, code);
+        code.loadArg(0);
+        code.loadArg(2);
+        code.invokeVirtual(Type.getType(Part.class), Method.getMethod("Object decode(" + DECODER + ", int)"));
+        code.unbox(type);
         code.goTo(done);
         code.mark(absent);
         if (field.absent() == null) {
@@ -86,16 +134,18 @@ final class ReaderGenerator {
             code.unbox(type);
         }
         code.mark(done);
-        locals[field.index()] = code.newLocal(type);
-        code.storeLocal(locals[field.index()]);
     }
 
     private void seek(int previous, int tag) {
+        pushSought(previous, tag);
+        code.invokeStatic(FIELDS, Method.getMethod("boolean seek(" + DECODER + ", int, int, int)"));
+    }
+
+    private void pushSought(int previous, int tag) {
         code.loadArg(0);
         code.loadArg(1);
         code.push(previous);
         code.push(tag);
-        code.invokeStatic(FIELDS, Method.getMethod("boolean seek(" + DECODER + ", int, int, int)"));
     }
 
     private void checkKept(Component field, int made) {

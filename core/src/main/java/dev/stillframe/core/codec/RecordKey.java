@@ -28,6 +28,11 @@ final class RecordKey extends KeyCodec {
     }
 
     @Override
+    public long word(@Nullable Object key) {
+        return key != null && key.getClass() == value.type ? shape.word(key) : KeyWord.NONE;
+    }
+
+    @Override
     public void writePrefix(Object[] leading, Encoder out) {
         if (leading.length > components.length) {
             throw new BadValueException("a prefix has more components than its key, " + names);

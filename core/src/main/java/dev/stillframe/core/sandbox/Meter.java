@@ -50,6 +50,9 @@ public final class Meter {
     /** See {@link Balance#olderRules}. */
     public boolean olderRules;
 
+    /** The most that {@link #couldPay} has been asked since the platform cleared this. */
+    public long mostAsked;
+
     // Between runs nothing is limited, so that tests and tools can print and compare an application's values.
     private long steps = Long.MAX_VALUE;
     private long bytes = Long.MAX_VALUE;
@@ -131,6 +134,31 @@ public final class Meter {
 
     public long bytes() {
         return bytes;
+    }
+
+    /** Whether the run has so many steps left. Its course may then depend on steps that it never takes. */
+    public boolean couldPay(long workSteps) {
+        mostAsked = Math.max(mostAsked, workSteps);
+        return workSteps <= steps;
+    }
+
+    /** Gives back what the platform's own work has taken since the run had this much left. */
+    public void restore(long stepsLeft, long bytesLeft) {
+        steps = stepsLeft;
+        bytes = bytesLeft;
+    }
+
+    /** Gives a callee that shares its caller's run a whole stack. Returns the {@link #frames} to put back afterwards. */
+    public int freshStack() {
+        int before = frames;
+        frames = MAX_FRAMES;
+        return before;
+    }
+
+    /** {@link #halt}, and the error that unwinds the run at once. */
+    public Error abort() {
+        halted = running;
+        return STOP;
     }
 
     /** Ends the innermost run: it returns {@link #HALTED}, whatever its code does next. */

@@ -1,16 +1,17 @@
 package dev.stillframe.core.sandbox;
 
+import dev.stillframe.core.codec.AccountedThread;
 import java.util.concurrent.ThreadFactory;
 
 /** A daemon thread for service code. It carries its own {@link Meter}, and can be given up. */
-public final class ServiceThread extends Thread {
+public final class ServiceThread extends AccountedThread {
     /** Twenty nested runs of {@link Meter#MAX_FRAMES} fit, with 6 KB for each frame and the JDK's below it. */
     public static final long STACK_BYTES = 64L << 20;
 
     final Meter meter = new Meter();
 
     public ServiceThread(String name, Runnable work) {
-        super(null, work, name, STACK_BYTES);
+        super(name, work, STACK_BYTES);
         setDaemon(true);
     }
 

@@ -12,8 +12,9 @@ public final class ThreadCount {
     /** The first line holds the array's length, which every thread reads. */
     private final long[] counts = new long[(1 + LINES) * LONGS_PER_LINE];
 
-    public void increment() {
-        counts[(1 + (Meter.current().number & (LINES - 1))) * LONGS_PER_LINE]++;
+    /** {@code meter} is the calling thread's. */
+    public void increment(Meter meter) {
+ counts[(1 + (meter.number & (LINES - 1))) * LONGS_PER_LINE]++;
     }
 
     public long sum() {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.catalog;
 
+import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.api.Caller;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceMethod;
@@ -97,8 +98,12 @@ public final class Shard {
     }
 
     public void countCall() {
-        calls.increment();
+        countCall(Meter.current());
     }
+
+    public void countCall(Meter meter) {
+ calls.increment(meter);
+ }
 
     /** How many calls of this shard this node has run. */
     public long calls() {

@@ -44,9 +44,8 @@ final class Call implements Pending<Object>, Awaited {
 
         boolean teaches;
 
-        /** Of a recursive call's encoded argument, once a search for a cycle has needed it. */
-        @Nullable
-        Integer argumentHash;
+        /** Of a recursive call's encoded argument, or a walk up a tree would encode that again for every call below. */
+        int argumentHash;
 
         /** The most memory that any of its halted runs has kept. */
         long runBytes;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** One chain's calls: which may be made, and what each is charged. */
 final class CallTree {
     /** About what a call's own objects take. */
-    private static final int CALL_BYTES = 256;
+    static final int CALL_BYTES = 256;
 
     final ChainHost host;
     final ChainState state;
@@ -60,11 +60,12 @@ final class CallTree {
         if (call == null) {
             return null;
         }
+        long steps = paths.stepsOf(call);
         if (paths.closesCycle(call)) {
             state.refuse(paths.cycle(call));
         } else if (depth > host.mostDepth) {
             state.refuse(paths.tooDeep(call));
-        } else if (charge(call, 1, paths.takeSteps(), 0) && hold(call, CALL_BYTES)) {
+        } else if (charge(call, 1, steps, 0) && hold(call, CALL_BYTES)) {
             unfinishedCalls++;
             return call;
         }

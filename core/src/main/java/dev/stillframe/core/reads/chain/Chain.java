@@ -1,5 +1,7 @@
 package dev.stillframe.core.reads.chain;
 
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.reads.store.Cursor;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.codec.JsonOutput;
@@ -49,6 +51,7 @@ public final class Chain {
     private final Opening opening;
     private @Nullable Call root;
     private @Nullable ReadRun rootRun;
+    private boolean triedCompiled;
 
     Chain(ChainHost host, Terms terms, Extras extras, Opening opening, Runnable wake) {
         this.host = host;
@@ -158,7 +161,7 @@ public final class Chain {
         Call first = first();
         long mostBytes = host.footprint.answerBytes();
         byte[] json = tree.convertResult(
-                first, codec -> Json.resultWithin(mostBytes, out -> codec.writeJson(first.value, out), fields));
+                first, codec -> Json.resultWithin(mostBytes, out -> codec.writeAdmittedJson(first.value, out), fields));
         if (json == null) {
             throw new Refusal(Json.tooLong(path(), mostBytes));
         }
@@ -211,10 +214,45 @@ public final class Chain {
         } catch (Refusal e) {
             state.refuse(e.failure());
         }
-        if (root != null) {
+        if (root != null && (triedCompiled || !runCompiled(root))) {
             rootRun = new ReadRun(tree, root, depth);
             rootRun.beginAll(root);
         }
+    }
+
+    /** Gives compiled code its one chance. Returns false if it has run nothing. If it falls back, the chain opens again. */
+    private boolean runCompiled(Call first) {
+        triedCompiled = true;
+        if (!host.compiled.isPossible()) {
+            return false;
+        }
+        LinkedCode code = host.codeOf(first.shard);
+        Experience experience = code.experienceOf(first.method);
+        Fallback obstacle = !isPlain() ? Fallback.FEATURE
+                : !groups.areConfirmed() ? Fallback.MISSING_ROWS : experience.isPaused() ? Fallback.PAUSED : null;
+        if (obstacle != null) {
+            host.counters.increment(obstacle.counter);
+            return false;
+        }
+        Fallback fallback = host.compiled.run(tree, first, code);
+        if (fallback != null) {
+            host.counters.increment(fallback.counter);
+            experience.fellBack();
+            tree.startOver(first);
+            root = null;
+            open();
+        } else if (first.isFinished()) {
+            host.counters.increment(Counter.READS_COMPILED);
+            experience.succeeded();
+        }
+        return true;
+    }
+
+    /** Whether it begins at a client or at an update, and wants nothing but its result. */
+    private boolean isPlain() {
+        Extras extras = state.extras;
+        return !extras.tracing() && !extras.proving() && extras.gate() == null && !extras.moved()
+                && state.terms.trail().hops().size() == (state.terms.trail().forUpdate() ? 1 : 0);
     }
 
     private Invocation bindFirst() throws Refusal {

@@ -1,5 +1,9 @@
 package dev.stillframe.core.reads.chain;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
@@ -10,6 +14,8 @@ import java.util.function.LongSupplier;
 
 /** What the chains of one thread share. */
 final class ChainHost {
+    private static final int MOST_PLACEMENTS = 256;
+
     final Settings settings;
     final Limits limits;
     final int mostDepth;
@@ -26,6 +32,10 @@ final class ChainHost {
 
     /** The rows that a run has just scanned. */
     final ScannedRows scanned;
+
+    final CompiledRun compiled;
+
+    private final Map<Placement, LinkedCode> linked = new HashMap<>();
 
     ChainHost(
             Settings settings,
@@ -44,6 +54,24 @@ final class ChainHost {
         this.counters = counters;
         this.clock = clock;
         this.log = log;
+        this.compiled = new CompiledRun(this);
+    }
+
+    LinkedCode codeOf(Shard shard) {
+        LinkedCode known = linked.get(shard.placement());
+        if (known == null) {
+            if (linked.size() == MOST_PLACEMENTS) {
+                forgetCode();
+            }
+            known = new LinkedCode(compiled, shard.placement());
+            linked.put(shard.placement(), known);
+        }
+        return known;
+    }
+
+    /** What it has linked and learnt would otherwise keep a replaced release in memory. */
+    void forgetCode() {
+        linked.clear();
     }
 
     static int homeGroup(Settings settings) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Whether one chain may go on, what it waits for, and what it has used. All of the chain's parts share it. */
 final class ChainState {
     /** About what the platform spends on a run, in steps. */
-    private static final int RUN_EFFORT = 100;
+    static final int RUN_EFFORT = 100;
 
     final Terms terms;
     final Extras extras;

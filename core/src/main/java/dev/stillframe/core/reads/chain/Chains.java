@@ -31,7 +31,7 @@ public final class Chains {
 
     /** Drops what has been learnt of the code, so that a release that was replaced can be unloaded. */
     public void forgetCode() {
-        host.prefetcher.forget();
+        host.forgetCode();
     }
 
     /** The group that a node prefers for a read that may run on any shard, and asks whether a method exists. */

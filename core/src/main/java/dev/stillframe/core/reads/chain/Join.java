@@ -32,6 +32,10 @@ final class Join implements Pending<List<Object>>, Awaited {
         if (!isFinished()) {
             return caller.haltFor(this, calls.get(next) instanceof Call call ? call.group() : Topology.NO_GROUP);
         }
+        return resultsOf(calls);
+    }
+
+    static List<Object> resultsOf(List<Pending<?>> calls) {
         List<Object> values = new ArrayList<>(calls.size());
         for (Pending<?> call : calls) {
             values.add(call.get());

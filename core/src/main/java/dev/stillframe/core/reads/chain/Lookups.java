@@ -1,5 +1,7 @@
 package dev.stillframe.core.reads.chain;
 
+import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.TableHandle;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -32,6 +34,7 @@ final class Lookups implements Guesser.Rows {
     private final ChainHost host;
     private final ChainState chain;
     private final Source source;
+    private final @Nullable Cursor cursor;
     private final long frame;
 
     /** Null until the first miss. */
@@ -52,6 +55,7 @@ final class Lookups implements Guesser.Rows {
         this.host = host;
         this.chain = chain;
         this.source = host.source;
+        this.cursor = source.cursor();
         this.frame = chain.terms.frame();
         this.readings = chain.extras.proving() ? new LinkedHashSet<>() : null;
         Trail trail = chain.terms.trail();
@@ -124,6 +128,18 @@ final class Lookups implements Guesser.Rows {
         } else {
             source.expect(group, key.buffer(), key.size());
         }
+    }
+
+    @Override
+    public @Nullable Decoder peek(TableHandle table, long word) {
+        return cursor == null ? null : Source.rowOf(cursor, cursor.find(table, word, frame));
+    }
+
+    @Override
+    public boolean expect(TableHandle table, long word) {
+        boolean expected = cursor != null && cursor.expect(table, word);
+        rowsExpected += expected ? 1 : 0;
+        return expected;
     }
 
     @Override

@@ -14,12 +14,12 @@ import java.util.stream.Stream;
 /** What follows from the calls that led to a call, in its own chain and in that chain's {@link Trail}. */
 final class Paths {
     /** So cheap that only large arguments, passed to many calls, come to anything. */
-    private static final int ENCODED_BYTES_PER_STEP = 64;
+    static final int ENCODED_BYTES_PER_STEP = 64;
 
     private final Trail trail;
     private final Limits limits;
     private final boolean hasHops;
-    private long encodedBytes;
+    
 
     Paths(Trail trail, Limits limits) {
         this.trail = trail;
@@ -27,7 +27,7 @@ final class Paths {
         this.hasHops = !trail.hops().isEmpty();
     }
 
-    /** Whether a call's method is already on its path, with an equal argument if it is recursive. */
+    /** Whether a call's method is already on its path, with an equal argument if it is recursive. It follows {@link #stepsOf}. */
     boolean closesCycle(Call call) {
         boolean mayRepeat = call.parent != null && call.parent.methodsOnPath == call.methodsOnPath;
         return (mayRepeat && repeatsCaller(call))
@@ -51,11 +51,14 @@ final class Paths {
                 "the path has too many calls (" + limits.describe(Limit.CALL_DEPTH) + "): " + describe(call));
     }
 
-    /** The steps that encoding recursive calls' arguments has cost since this was last asked. */
-    long takeSteps() {
-        long steps = encodedBytes / ENCODED_BYTES_PER_STEP;
-        encodedBytes = 0;
-        return steps;
+    /** What a call pays for the search for a cycle. That is the same on any path, so a subtree has one price wherever it runs. */
+    long stepsOf(Call call) {
+        if (!call.method.recursive()) {
+            return 0;
+        }
+        byte[] argument = hopOf(call).argument();
+        call.editNotes().argumentHash = Arrays.hashCode(argument);
+        return argument.length / ENCODED_BYTES_PER_STEP;
     }
 
     String describe(Call call) {
@@ -88,20 +91,11 @@ final class Paths {
             if (above.method == call.method
                     && above.shard.index() == call.shard.index()
                     && (!call.method.recursive()
-                            || (hashOf(above) == hashOf(call) && hopOf(above).equals(hopOf(call))))) {
+                            || (above.notes().argumentHash == call.notes().argumentHash && hopOf(above).equals(hopOf(call))))) {
                 return true;
             }
         }
         return false;
-    }
-
-    /** Without it, a walk up a tree would encode each argument again for every call below. */
-    private int hashOf(Call call) {
-        Call.Notes notes = call.editNotes();
-        if (notes.argumentHash == null) {
-            notes.argumentHash = Arrays.hashCode(hopOf(call).argument());
-        }
-        return notes.argumentHash;
     }
 
     private boolean isUpdating(Call call) {
@@ -109,10 +103,9 @@ final class Paths {
     }
 
     private Question hopOf(Call call) {
-        Question hop = call.method.recursive()
+        return call.method.recursive()
                 ? Question.of(new Invocation(call.shard, call.method, call.argument), limits)
                 : new Question(call.shard.name(), call.method.name(), new byte[0]);
-        encodedBytes += hop.argument().length;
-        return hop;
+        
     }
 }

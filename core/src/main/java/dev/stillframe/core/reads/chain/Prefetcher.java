@@ -16,20 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Prefetcher {
     /** How many calls' rows are sought at once: about as many as stay in the processor's nearer caches. */
-    private static final int STRIDE = 16;
+    static final int STRIDE = 16;
 
     /** Fewer misses than this do not repay the guessing. */
     private static final int LEAST_ROWS = 3;
 
-    private static final int MOST_METHODS = 1024;
-
-    private final Map<ServiceMethod, Habit> habits = new HashMap<>();
     private final Guesser guesser = new Guesser();
-
-    /** What it has learnt would otherwise keep a replaced release in memory. */
-    void forget() {
-        habits.clear();
-    }
 
     /** Whether a plan for its caller, or a lesson of that, covers a call that was asked for by itself. */
     static boolean inherit(Call call, Call caller) {
@@ -41,11 +33,17 @@ final class Prefetcher {
         return caller.foreseen || lesson != null;
     }
 
-    Habit habitOf(ServiceMethod method) {
-        if (habits.size() == MOST_METHODS) {
-            forget();
+    /** Seeks the rows of up to {@link #STRIDE} calls of one method, or returns false if they are too few. */
+    boolean seek(Plan plan, Invocation[] calls, Guesser.Rows rows) {
+        boolean repays = repays(plan, calls.length);
+        if (repays) {
+            guesser.warm(plan, calls, rows);
         }
-        return habits.computeIfAbsent(method, _ -> new Habit());
+        return repays;
+    }
+
+    static boolean repays(Plan plan, int calls) {
+        return calls * plan.rows() >= LEAST_ROWS;
     }
 
     /**
@@ -56,10 +54,10 @@ final class Prefetcher {
     Call seek(Plan plan, Call first, Guesser.Rows rows) {
         int count = 0;
         Call end = first;
-        for (; end != null && count < STRIDE && end.method == first.method; end = end.nextSibling) {
+        for (; end != null && count < STRIDE && end.method == first.method && end.shard.placement() == first.shard.placement(); end = end.nextSibling) {
             count++;
         }
-        if (count * plan.rows() >= LEAST_ROWS) {
+        if (repays(plan, count)) {
             Invocation[] stride = new Invocation[count];
             int next = 0;
             for (Call call = first; call != null && call != end; call = call.nextSibling) {

@@ -45,7 +45,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
     private static final long LARGE_ROWS_BYTES = 64 << 10;
 
     /** Rows are not counted in steps, but they too take a thread's time. */
-    private static final int ROW_BYTES_PER_STEP = 4;
+    static final int ROW_BYTES_PER_STEP = 4;
 
     private final ChainHost host;
     private final ChainState chain;
@@ -85,7 +85,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
     /** Begins a call and all of its later siblings, with their rows sought ahead. */
     void beginAll(Call first) {
         for (Call next = first; next != null && chain.isRunning(); ) {
-            Habit habit = host.prefetcher.habitOf(next.method);
+            Habit habit = host.codeOf(next.shard).experienceOf(next.method).habit;
             Plan plan = habit.plan();
             Call end = host.prefetcher.seek(plan, next, tree.lookups);
             for (; next != null && next != end; next = next.nextSibling) {
@@ -333,7 +333,12 @@ final class ReadRun extends Run implements Read, Call.Asker {
         if (row == null) {
             return haltFor(null, shard.group());
         }
-        return instantOf((row == Source.NO_ROW ? Skew.NONE : Skew.read(row)).timeAt(chain.terms.frame()));
+        return timeOf(row, chain.terms.frame());
+    }
+
+    /** What {@code now} gives, by a group's {@link Skew} row. */
+    static Instant timeOf(Decoder row, long frame) {
+        return instantOf((row == Source.NO_ROW ? Skew.NONE : Skew.read(row)).timeAt(frame));
     }
 
     @Override

@@ -34,7 +34,7 @@ final class Repeats {
 
     /** A record's {@code equals} is service code, so only numbers are compared by value. */
     @SuppressWarnings("ReferenceEquality")
-    private static boolean areSame(@Nullable Object one, @Nullable Object other) {
+    static boolean areSame(@Nullable Object one, @Nullable Object other) {
         return one == other
                 || (one instanceof Integer small && small.equals(other))
                 || (one instanceof Long large && large.equals(other));

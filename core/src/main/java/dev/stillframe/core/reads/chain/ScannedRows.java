@@ -80,10 +80,9 @@ public final class ScannedRows implements RowSink {
 
     List<Row<Object, Object>> decode(TableType table) {
         List<Row<Object, Object>> rows = new ArrayList<>(count());
+        CompiledTable compiled = CompiledTable.of(table);
         for (int at = 0; at < 2 * buffered; at += 2) {
-            int value = starts[at + 1];
-            rows.add(Tables.decode(
-                    table, new Decoder(buffer, starts[at], value - starts[at]), buffer, value, starts[at + 2] - value));
+            rows.add(compiled.decode(buffer, starts[at], starts[at + 1], starts[at + 2]));
         }
         // Each goes once it is decoded, since only the larger of its two forms is counted.
         List<Entry> copies = later.rows();

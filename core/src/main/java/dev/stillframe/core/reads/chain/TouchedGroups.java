@@ -67,8 +67,13 @@ final class TouchedGroups {
 
     /** Enters a shard's group, and returns whether that runs this very shard, as far as is known. */
     boolean runs(Shard shard) {
+        return isKnownToRun(shard) || findsRunning(shard);
+    }
+
+    /** Whether a group has been entered, and found to run this very shard. */
+    boolean isKnownToRun(Shard shard) {
         int group = shard.group();
-        return (group < running.length && running[group] == shard.placement()) || findsRunning(shard);
+        return group < running.length && running[group] == shard.placement();
     }
 
     /** Binds a call again until it names a group whose own catalog agrees that the shard is there. */

@@ -2,68 +2,76 @@ package dev.stillframe.core.reads.prefetch;
 
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.KeyCodec;
-import java.util.Arrays;
+import dev.stillframe.core.codec.KeyWord;
 import org.jspecify.annotations.Nullable;
-
-/** What some calls' clues have come to, each as the bytes that it adds to a key. It is used over and over, and holds no objects. */
+/** What some calls' clues have come to, each as what it adds to a key. It is used over and over, and holds no objects. */
 final class ClueValues {
+    /** The word of a clue that is not known. */
+    static final long UNKNOWN = -1;
+
+    private static final int WORD = 0;
+    private static final int SHARD_HASH = 1;
+
+    /** For a clue that has no word, where its bytes start, and below that their length. */
+    private static final int PLACE = 2;
+
+    private static final int WIDTH = 4;
+
     private final Encoder bytes = new Encoder();
-    private long[] shardHashes = {};
-    private int[] starts = {};
+    private long[] clues = {};
 
-    /** The bytes of each clue that has no more than eight. */
-    private long[] words = {};
-
-    /** Zero for a clue that is not known. */
-    private int[] lengths = {};
-
+    /** Each must then be set before it is read. */
     void clear(int count) {
-        if (count > lengths.length) {
-            shardHashes = new long[count];
-            starts = new int[count];
-            words = new long[count];
-            lengths = new int[count];
+        if (WIDTH * count > clues.length) {
+            clues = new long[WIDTH * count];
         }
-        Arrays.fill(lengths, 0, count, 0);
         bytes.truncate(0);
     }
 
     void set(int at, KeyCodec codec, @Nullable Object value) {
-        if (value != null && Plan.fitsInKey(value)) {
-            starts[at] = bytes.size();
+        if (value instanceof Integer number) {
+            setNumber(at, number);
+        } else if (value instanceof Long number) {
+            setNumber(at, number);
+        } else if (value == null || !Plan.fitsInKey(value)) {
+            clues[WIDTH * at + WORD] = UNKNOWN;
+        } else {
+            int start = bytes.size();
             codec.write(value, bytes);
-            lengths[at] = bytes.size() - starts[at];
-            words[at] = lengths[at] > Long.BYTES ? 0 : bytes.wordAt(starts[at]);
-            shardHashes[at] = codec.shardHash(value);
+            int length = bytes.size() - start;
+            clues[WIDTH * at + WORD] = KeyWord.ofHighBytes(bytes.wordAt(start), length);
+            clues[WIDTH * at + SHARD_HASH] = codec.shardHash(value);
+            clues[WIDTH * at + PLACE] = (long) start << Integer.SIZE | length;
         }
     }
 
     void copy(int from, int to) {
-        shardHashes[to] = shardHashes[from];
-        starts[to] = starts[from];
-        words[to] = words[from];
-        lengths[to] = lengths[from];
+        for (int part = WORD; part <= PLACE; part++) {
+            clues[WIDTH * to + part] = clues[WIDTH * from + part];
+        }
     }
 
-    boolean isKnown(int at) {
-        return lengths[at] != 0;
+    /** Its {@link KeyWord}, or {@link #UNKNOWN}. */
+    long word(int at) {
+        return clues[WIDTH * at + WORD];
     }
 
-    /** Equal hashes are proof enough for a guess. */
-    boolean areAlike(int one, int other) {
-        return shardHashes[one] == shardHashes[other] && lengths[one] == lengths[other];
-    }
-
+    /** Equal hashes are proof enough for a guess that two clues are equal. */
     long shardHash(int at) {
-        return shardHashes[at];
+        return clues[WIDTH * at + SHARD_HASH];
     }
 
     void appendTo(Encoder key, int at) {
-        int end = key.size() + lengths[at];
-        if (lengths[at] > Long.BYTES) {
-            key.raw(bytes.buffer(), starts[at], lengths[at]);
+        long place = clues[WIDTH * at + PLACE];
+        if (word(at) == KeyWord.NONE) {
+            key.raw(bytes.buffer(), (int) (place >> Integer.SIZE), (int) place);
         } else {
-            key.i64(words[at]).truncate(end);
+            KeyWord.append(word(at), key);
         }
+    }
+
+    private void setNumber(int at, long number) {
+        clues[WIDTH * at + WORD] = KeyWord.of(number);
+        clues[WIDTH * at + SHARD_HASH] = number;
     }
 }

@@ -1,5 +1,7 @@
 package dev.stillframe.core.reads.prefetch;
 
+import dev.stillframe.core.codec.KeyWord;
+import dev.stillframe.core.reads.store.TableHandle;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
@@ -22,6 +24,16 @@ public final class Guesser {
         /** Names a row, or the start of a scan, to bring into the processor's cache. */
         void expect(int group, Encoder key, boolean scans);
 
+        /** A quicker {@link #peek}, by a {@link KeyWord}. After a null, the row may still be found by its bytes. */
+        default @Nullable Decoder peek(TableHandle table, long word) {
+            return null;
+        }
+
+        /** A quicker {@link #expect}. Returns false if the row must be named by its bytes. */
+        default boolean expect(TableHandle table, long word) {
+            return false;
+        }
+
         /** Brings in all that were named, with their misses overlapping. */
         void prefetch();
 
@@ -32,21 +44,17 @@ public final class Guesser {
     private final Encoder key = new Encoder();
     private final ClueValues values = new ClueValues();
 
-    /** Brings the rows of calls of one method into the processor's cache, a level at a time. */
+    /** Brings the rows of calls of one method and one placement into the processor's cache, a level at a time. */
     public void warm(Plan plan, Invocation[] calls, Rows rows) {
-        int width = plan.clues.length;
-        values.clear(calls.length * width);
-        for (int call = 0; call < calls.length; call++) {
-            takeArgument(plan, calls[call], call * width);
-        }
+        takeArguments(plan, calls);
         for (Plan.Guess[] level : plan.levels) {
             for (Plan.Guess guess : level) {
-                expect(guess, calls, width, rows);
+                expect(guess, calls, plan.clues.length, rows);
             }
             rows.prefetch();
             for (Plan.Guess guess : level) {
-                for (int call = 0; call < calls.length && guess.yields().length > 0; call++) {
-                    takeYields(plan, guess, calls[call], call * width, rows);
+                if (guess.yields().length > 0) {
+                    takeYields(plan, guess, calls, rows);
                 }
             }
         }
@@ -54,99 +62,119 @@ public final class Guesser {
 
     /** Sends for the rows that a call, which must wait anyway, is nearly sure to need and would ask for only later. */
     public void sendAhead(Plan plan, Invocation call, Rows rows) {
-        values.clear(plan.clues.length);
-        takeArgument(plan, call, 0);
+        takeArguments(plan, new Invocation[] {call});
         for (Plan.Guess[] level : plan.levels) {
             for (Plan.Guess guess : level) {
-                int group = writeKey(guess, call.shard(), 0);
-                Decoder row = group == Topology.NO_GROUP ? null : rows.peek(group, key);
-                if (row != null) {
-                    take(plan, guess, row, 0);
-                } else if (group != Topology.NO_GROUP && guess.sure()) {
-                    rows.sendFor(group, key);
+                TableHandle table = wordOf(guess.key(), 0) == ClueValues.UNKNOWN ? null : tableOf(guess, handlesOf(guess, call), call, 0);
+                boolean named = table != null && writeKey(guess, table, 0);
+                Decoder row = table != null && named ? rows.peek(table.group(), key) : null;
+                take(plan, guess, row, 0);
+                if (row == null && table != null && named && guess.sure()) {
+                    rows.sendFor(table.group(), key);
                 }
             }
         }
     }
 
-    private void expect(Plan.Guess guess, Invocation[] calls, int width, Rows rows) {
-        for (int call = 0; call < calls.length; call++) {
-            int base = call * width;
-            int group = repeats(guess, base, width) ? Topology.NO_GROUP : writeKey(guess, calls[call].shard(), base);
-            if (group != Topology.NO_GROUP) {
-                rows.expect(group, key, guess.scans());
-            }
-        }
-    }
-
-    private void takeArgument(Plan plan, Invocation call, int base) {
+    private void takeArguments(Plan plan, Invocation[] calls) {
+        int width = plan.clues.length;
+        values.clear(calls.length * width);
         for (int clue : plan.fromArgument) {
             FieldPath path = plan.clues[clue];
-            values.set(base + clue, path.leaf(), path.follow(call.argument()));
-        }
-    }
-
-    private void takeYields(Plan plan, Plan.Guess guess, Invocation call, int base, Rows rows) {
-        int width = plan.clues.length;
-        if (repeats(guess, base, width)) {
-            for (int clue : guess.yields()) {
-                values.copy(base - width + clue, base + clue);
+            for (int call = 0; call < calls.length; call++) {
+                values.set(call * width + clue, path.leaf(), path.follow(calls[call].argument()));
             }
-            return;
-        }
-        int group = writeKey(guess, call.shard(), base);
-        Decoder row = group == Topology.NO_GROUP ? null : rows.peek(group, key);
-        if (row != null) {
-            take(plan, guess, row, base);
         }
     }
 
-    private void take(Plan plan, Plan.Guess guess, Decoder row, int base) {
-        for (int i = 0; i < guess.yields().length && row.remaining() > 0; i++) {
-            int clue = guess.yields()[i];
+    private void expect(Plan.Guess guess, Invocation[] calls, int width, Rows rows) {
+        TableHandle[] handles = handlesOf(guess, calls[0]);
+        long last = ClueValues.UNKNOWN;
+        for (int call = 0, base = 0; call < calls.length; call++, base += width) {
+            long word = wordOf(guess.key(), base);
+            if (word != ClueValues.UNKNOWN && !(word == last && repeats(guess, word, base, width))) {
+                TableHandle table = tableOf(guess, handles, calls[call], base);
+                if (table != null && (word == KeyWord.NONE || guess.scans() || !rows.expect(table, word)) && writeKey(guess, table, base)) {
+                    rows.expect(table.group(), key, guess.scans());
+                }
+            }
+            last = word;
+        }
+    }
+
+    private void takeYields(Plan plan, Plan.Guess guess, Invocation[] calls, Rows rows) {
+        TableHandle[] handles = handlesOf(guess, calls[0]);
+        int width = plan.clues.length;
+        long last = ClueValues.UNKNOWN;
+        for (int call = 0, base = 0; call < calls.length; call++, base += width) {
+            long word = wordOf(guess.key(), base);
+            if (word != ClueValues.UNKNOWN && word == last && repeats(guess, word, base, width)) {
+                for (int clue : guess.yields()) {
+                    values.copy(base - width + clue, base + clue);
+                }
+            } else {
+                TableHandle table = word == ClueValues.UNKNOWN ? null : tableOf(guess, handles, calls[call], base);
+                take(plan, guess, table == null ? null : peek(guess, table, word, base, rows), base);
+            }
+            last = word;
+        }
+    }
+
+    private @Nullable Decoder peek(Plan.Guess guess, TableHandle table, long word, int base, Rows rows) {
+        Decoder row = word == KeyWord.NONE ? null : rows.peek(table, word);
+        return row == null && writeKey(guess, table, base) ? rows.peek(table.group(), key) : row;
+    }
+
+    private void take(Plan plan, Plan.Guess guess, @Nullable Decoder row, int base) {
+        for (int clue : guess.yields()) {
             FieldPath path = plan.clues[clue];
-            values.set(base + clue, path.leaf(), path.follow(row.buffer(), row.position(), row.remaining()));
+            values.set(base + clue, path.leaf(),
+                    row == null || row.remaining() == 0 ? null : path.follow(row.buffer(), row.position(), row.remaining()));
         }
     }
 
-    /** Whether a call's key for a row is that of the call before it, as when both are made for one user. */
-    private boolean repeats(Plan.Guess guess, int base, int width) {
-        if (base == 0) {
-            return false;
-        }
-        for (int clue : guess.key()) {
-            if (!values.areAlike(base + clue, base - width + clue)) {
-                return false;
+    /** Whether a call's key, which has the same word, is that of the call before it, as when both are made for one user. */
+    private boolean repeats(Plan.Guess guess, long word, int base, int width) {
+        if (word == KeyWord.NONE) {
+            for (int clue : guess.key()) {
+                if (values.shardHash(base + clue) != values.shardHash(base - width + clue)) {
+                    return false;
+                }
             }
         }
         return true;
     }
 
-    /** Returns the row's group, or {@link Topology#NO_GROUP} if a clue is missing. */
-    private int writeKey(Plan.Guess guess, Shard own, int base) {
-        Shard shard = shardOf(guess, own, base);
-        if (shard == null) {
-            return Topology.NO_GROUP;
+    /** The {@link KeyWord} of some clues, or {@link ClueValues#UNKNOWN} if one is missing. */
+    private long wordOf(int[] clues, int base) {
+        long word = values.word(base + clues[0]);
+        for (int part = 1; part < clues.length; part++) {
+            long next = values.word(base + clues[part]);
+            word = (word | next) == ClueValues.UNKNOWN ? ClueValues.UNKNOWN : KeyWord.concat(word, next);
         }
-        key.truncate(0).i64(shard.prefixOf(guess.table()));
-        for (int clue : guess.key()) {
-            if (!values.isKnown(base + clue)) {
-                return Topology.NO_GROUP;
-            }
-            values.appendTo(key, base + clue);
-        }
-        return key.size() <= StateKeys.MAX_BYTES ? shard.group() : Topology.NO_GROUP;
+        return word;
     }
 
-    private @Nullable Shard shardOf(Plan.Guess guess, Shard own, int base) {
-        ServiceType service = guess.table().service();
-        Placement placement = own.placement();
-        int count = placement.countOf(service);
+    /** For a key whose clues are all known. Returns false if it is too long. */
+    private boolean writeKey(Plan.Guess guess, TableHandle table, int base) {
+        key.truncate(0).i64(table.id());
+        for (int clue : guess.key()) {
+            values.appendTo(key, base + clue);
+        }
+        return key.size() <= StateKeys.MAX_BYTES;
+    }
+
+    private static TableHandle[] handlesOf(Plan.Guess guess, Invocation call) {
+        return guess.handles().in(call.shard().placement(), guess.table());
+    }
+
+    /** Null if the clue for its shard is missing. */
+    private @Nullable TableHandle tableOf(Plan.Guess guess, TableHandle[] byShard, Invocation call, int base) {
         if (guess.shard() == Plan.NO_CLUE) {
             // The service may have had more shards when this was learnt.
-            return guess.index() == Plan.OWN_SHARD ? own : placement.shard(service, Math.min(guess.index(), count - 1));
+            return byShard[Math.min(guess.index() == Plan.OWN_SHARD ? call.shard().index() : guess.index(), byShard.length - 1)];
         }
         int clue = base + guess.shard();
-        return values.isKnown(clue) ? placement.shard(service, service.shardOf(values.shardHash(clue), count)) : null;
+        return values.word(clue) == ClueValues.UNKNOWN ? null : byShard[guess.table().service().shardOf(values.shardHash(clue), byShard.length)];
     }
 }

@@ -1,5 +1,7 @@
 package dev.stillframe.core.reads.prefetch;
 
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.reads.store.TableHandle;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.codec.FieldPath;
 import java.util.ArrayList;
@@ -33,7 +35,23 @@ public final class Plan {
      * @param sure whether it is nearly always read
      * @param yields the clues that are fields of this row
      */
-    record Guess(TableType table, boolean scans, int[] key, int shard, int index, boolean sure, int[] yields) {}
+    record Guess(TableType table, boolean scans, int[] key, int shard, int index, boolean sure, int[] yields, Handles handles) {}
+
+    /** A guess's table in each of its service's shards. */
+    static final class Handles {
+        private @Nullable Placement placement;
+        private TableHandle[] byShard = {};
+
+        TableHandle[] in(Placement wanted, TableType table) {
+            if (placement != wanted) {
+                placement = wanted;
+                byShard = wanted.shardsOf(table.service()).stream()
+                        .map(shard -> new TableHandle(shard.group(), shard.prefixOf(table)))
+                        .toArray(TableHandle[]::new);
+            }
+            return byShard;
+        }
+    }
 
     final FieldPath[] clues;
     final int[] fromArgument;
@@ -97,7 +115,7 @@ public final class Plan {
                                     row.shard(),
                                     row.index(),
                                     row.sure(),
-                                    cluesOf(row.slot())))
+                                    cluesOf(row.slot()), new Handles()))
                             .toArray(Guess[]::new));
             return new Plan(clues.stream().map(Clue::path).toArray(FieldPath[]::new), cluesOf(null), guesses);
         }

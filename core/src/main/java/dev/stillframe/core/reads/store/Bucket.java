@@ -88,16 +88,18 @@ final class Bucket {
     }
 
     /** A key's entry, or {@link #NO_ENTRY}. */
-    static int search(MemorySegment memory, long bucket, int form, long word) {
-        int keyBytes = keyBytes(form);
-        int halfShift = keyBytes * Byte.SIZE / 2;
-        long mask = ~(-1L << halfShift << halfShift);
+    static int search(Region memory, long bucket, int form, long word) {
+        // One word holds an entry's form and up to seven bytes of its key.
+        int beyond = keyBytes(form) & Long.BYTES;
+        int unused = Long.SIZE - Byte.SIZE * (1 + keyBytes(form)) + beyond;
+        long wanted = (long) form << (Long.SIZE - FORM_SHIFT) | word >>> beyond << unused;
+        long mask = (-1L << unused) & ~((long) POINTER << (Long.SIZE - Byte.SIZE));
         for (int at = Long.BYTES; at < BYTES; ) {
-            int header = headerAt(memory, bucket + at);
+            int from = Math.min(at, BYTES - Long.BYTES);
+            long start = memory.word(bucket + from) << (Byte.SIZE * (at - from));
+            int header = (int) (start >>> (Long.SIZE - Byte.SIZE));
             int end = at + ENTRY_BYTES[header];
-            if (header >> FORM_SHIFT == form
-                    && end <= BYTES
-                    && (wordBefore(memory, bucket + at + 1 + keyBytes) & mask) == word) {
+            if ((start & mask) == wanted && end <= BYTES && (beyond == 0 || memory.word(bucket + at + 1) == word)) {
                 return (end << Byte.SIZE) | header;
             }
             at = end;
@@ -106,8 +108,8 @@ final class Bucket {
     }
 
     /** For {@link #stampOf} and {@link #hasSpilled}. The writer raises the stamp before it changes anything else. */
-    static long state(MemorySegment memory, long bucket) {
-        return memory.get(WORD, bucket);
+    static long state(Region memory, long bucket) {
+ return memory.word(bucket);
     }
 
     static long stampOf(long state) {
@@ -127,13 +129,13 @@ final class Bucket {
         return entry & POINTER;
     }
 
-    static void copyValue(MemorySegment memory, long bucket, int entry, byte[] into) {
+    static void copyValue(Region memory, long bucket, int entry, byte[] into) {
         int end = entry >> Byte.SIZE;
         Keys.setWord(into, 0, wordBefore(memory, bucket + Math.max(end - Long.BYTES, Long.BYTES)));
         Keys.setWord(into, Long.BYTES, wordBefore(memory, bucket + end));
     }
 
-    static long pointer(MemorySegment memory, long bucket, int entry) {
+    static long pointer(Region memory, long bucket, int entry) {
         return wordBefore(memory, bucket + (entry >> Byte.SIZE)) & ((1L << (POINTER_BYTES * Byte.SIZE)) - 1);
     }
 
@@ -182,7 +184,7 @@ final class Bucket {
     }
 
     private static void raise(MemorySegment memory, long bucket, long state) {
-        memory.set(WORD, bucket, state | (state(memory, bucket) & 1));
+        memory.set(WORD, bucket, state | (memory.get(WORD, bucket) & 1));
         VarHandle.storeStoreFence();
     }
 
@@ -204,7 +206,7 @@ final class Bucket {
         return memory.get(ValueLayout.JAVA_BYTE, offset) & 0xFF;
     }
 
-    private static long wordBefore(MemorySegment memory, long end) {
-        return memory.get(WORD, end - Long.BYTES);
+    private static long wordBefore(Region memory, long end) {
+ return memory.word(end - Long.BYTES);
     }
 }

@@ -42,7 +42,8 @@ final class Cells {
         int firstFree;
     }
 
-    private final Region region;
+    final Region region;
+
     private final int slabShift;
     private final int mostCellBytes;
     private final int[] cellBytes;
@@ -149,7 +150,7 @@ final class Cells {
 
     /** Copies a part of what is or once was a cell. */
     void read(long offset, byte[] into, int at, int length) {
-        MemorySegment.copy(region.memory(), ValueLayout.JAVA_BYTE, offset, into, at, length);
+        region.read(offset, into, at, length);
     }
 
     /** For what is read or changed in place. A reader takes this after the address that it will read. */

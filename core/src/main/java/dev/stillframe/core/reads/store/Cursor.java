@@ -2,6 +2,7 @@ package dev.stillframe.core.reads.store;
 
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.codec.KeyWord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -70,7 +71,7 @@ public final class Cursor {
 
     /** Looks for the row whose key is the start of an array. If it is found, its value lies in {@link #buffer}. */
     public Found find(int group, byte[] key, int keyLength, long frame) {
-        HashIndex hash = hashOf(group, key, keyLength);
+        HashIndex hash = hashOf(group, Table.idOf(key, keyLength));
         Found found = hash == null ? Found.UNKNOWN : hashes.find(hash, key, keyLength, frame);
         hashed = found != Found.UNKNOWN;
         if (hashed && untilSample > 0) {
@@ -82,6 +83,17 @@ public final class Cursor {
         return hashed || rows == null || table == null
                 ? found
                 : findInLeaves(group, rows, table, key, keyLength, frame);
+    }
+
+    /** A quicker way to a row whose key is a {@link KeyWord}. If this does not know it, the search by its bytes still may. */
+    public Found find(TableHandle table, long keyWord, long frame) {
+        HashIndex hash = untilSample > 0 ? hashOf(table) : null;
+        Found found = hash == null ? Found.UNKNOWN : hashes.find(hash, keyWord, frame);
+        if (found != Found.UNKNOWN) {
+            hashed = true;
+            untilSample--;
+        }
+        return found;
     }
 
     /** Holds the value that was last found, until this cursor's next call. */
@@ -117,12 +129,21 @@ public final class Cursor {
 
     /** Names a row that is likely to be read soon. The key is copied. */
     public void expect(int group, byte[] key, int keyLength) {
-        HashIndex hash = hashOf(group, key, keyLength);
+        HashIndex hash = hashOf(group, Table.idOf(key, keyLength));
         if (hash != null) {
             hashes.expect(hash, key, keyLength);
         } else {
             expectLeaf(group, key, keyLength, false);
         }
+    }
+
+    /** The same by a {@link KeyWord}. Returns false if the row must be named by its bytes. */
+    public boolean expect(TableHandle table, long keyWord) {
+        HashIndex hash = hashOf(table);
+        if (hash != null) {
+            hashes.expect(hash, keyWord);
+        }
+        return hash != null;
     }
 
     /** Names the key at which a scan is likely to start soon. */
@@ -136,8 +157,14 @@ public final class Cursor {
         hashes.prefetch();
     }
 
-    private @Nullable HashIndex hashOf(int group, byte[] key, int keyLength) {
-        long id = Table.idOf(key, keyLength);
+    private @Nullable HashIndex hashOf(TableHandle table) {
+        if (table.hash == null || table.hash.isDropped()) {
+            table.hash = hashOf(table.group(), table.id());
+        }
+        return table.hash;
+    }
+
+    private @Nullable HashIndex hashOf(int group, long id) {
         int slot = ((int) id + group) & (HASH_INDEXES - 1);
         HashIndex hash = hashIndexes[slot];
         if (hash != null && hash.table == id && hash.group == group && !hash.isDropped()) {

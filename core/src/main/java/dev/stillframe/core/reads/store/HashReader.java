@@ -1,5 +1,7 @@
 package dev.stillframe.core.reads.store;
 
+import dev.stillframe.core.codec.KeyWord;
+import org.jspecify.annotations.Nullable;
 import dev.stillframe.core.reads.store.Cursor.Found;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
@@ -30,13 +32,20 @@ final class HashReader {
     }
 
     Found find(HashIndex index, byte[] key, int keyLength, long frame) {
+        return find(index, Bucket.formOf(keyLength, index.skip), Bucket.wordOf(key, keyLength, index.skip), key, keyLength, frame);
+    }
+
+    /** By a {@link KeyWord}. A row that only a search of its leaf would find is unknown. */
+    Found find(HashIndex index, long keyWord, long frame) {
+        return find(index, Bucket.formOf(KeyWord.length(keyWord), 0), KeyWord.bytes(keyWord), null, 0, frame);
+    }
+
+    private Found find(HashIndex index, int form, long word, byte @Nullable [] key, int keyLength, long frame) {
         int generation = cells.generation();
         if (!index.serves(frame)) {
             return Found.UNKNOWN;
         }
-        MemorySegment memory = cells.memory();
-        int form = Bucket.formOf(keyLength, index.skip);
-        long word = Bucket.wordOf(key, keyLength, index.skip);
+        Region memory = cells.region;
         int home = index.homeOf(form, word);
         for (int probe = 0; probe < HashIndex.PROBES; probe++) {
             long bucket = index.addressOf(home ^ probe);
@@ -82,8 +91,14 @@ final class HashReader {
     }
 
     void expect(HashIndex index, byte[] key, int keyLength) {
-        int form = Bucket.formOf(keyLength, index.skip);
-        long word = Bucket.wordOf(key, keyLength, index.skip);
+        expect(index, Bucket.formOf(keyLength, index.skip), Bucket.wordOf(key, keyLength, index.skip));
+    }
+
+    void expect(HashIndex index, long keyWord) {
+        expect(index, Bucket.formOf(KeyWord.length(keyWord), 0), KeyWord.bytes(keyWord));
+    }
+
+    private void expect(HashIndex index, int form, long word) {
         long address = index.addressOf(index.homeOf(form, word));
         lines.add(address);
         if (index.hasPointers) {
@@ -99,7 +114,7 @@ final class HashReader {
     /** What it reads may be garbage, which only makes it load the wrong lines. */
     void prefetch() {
         lines.load();
-        MemorySegment memory = cells.memory();
+        Region memory = cells.region;
         for (int row = 0; row < pointing; row++) {
             long bucket = addresses[row];
             int entry = Bucket.search(memory, bucket, forms[row], words[row]);
@@ -120,12 +135,15 @@ final class HashReader {
         lines.load();
     }
 
-    private boolean follow(long pointer, byte[] key, int keyLength, int skip, int generation) {
+    private boolean follow(long pointer, byte @Nullable [] key, int keyLength, int skip, int generation) {
         length = Bucket.lengthOf(pointer);
         if (length != Bucket.WHOLE_LEAF) {
             offset = 0;
             cells.read(Bucket.targetOf(pointer), value, 0, length);
             return cells.isStill(generation);
+        }
+        if (key == null) {
+            return false;
         }
         inLeaf = true;
         int cell = Cells.cellAt(Bucket.targetOf(pointer));

@@ -137,7 +137,7 @@ final class HashWriter {
         boolean spilled = true;
         for (int probe = 0; spilled && probe < HashIndex.PROBES; probe++) {
             long bucket = index.addressOf(edit.home ^ probe);
-            int old = Bucket.search(memory, bucket, edit.form, edit.word);
+            int old = Bucket.search(cells.region, bucket, edit.form, edit.word);
             if (old != Bucket.NO_ENTRY) {
                 if (Bucket.replace(memory, bucket, old, edit.entry, edit.size, edit.stamp)) {
                     return;
@@ -145,7 +145,7 @@ final class HashWriter {
                 Bucket.remove(memory, bucket, old, edit.stamp);
                 break;
             }
-            spilled = Bucket.hasSpilled(Bucket.state(memory, bucket));
+            spilled = Bucket.hasSpilled(Bucket.state(cells.region, bucket));
         }
         if (edit.size > 0) {
             insert(memory, index, edit);
@@ -153,13 +153,13 @@ final class HashWriter {
     }
 
     /** A row for which no bucket has room leaves them all marked, and so is sought in the leaves. */
-    private static void insert(MemorySegment memory, HashIndex index, Edit edit) {
+    private void insert(MemorySegment memory, HashIndex index, Edit edit) {
         for (int probe = 0; probe < HashIndex.PROBES; probe++) {
             long bucket = index.addressOf(edit.home ^ probe);
             if (Bucket.add(memory, bucket, edit.entry, edit.size, edit.stamp)) {
                 return;
             }
-            if (!Bucket.hasSpilled(Bucket.state(memory, bucket))) {
+            if (!Bucket.hasSpilled(Bucket.state(cells.region, bucket))) {
                 index.countSpill();
                 Bucket.spill(memory, bucket, edit.stamp);
             }

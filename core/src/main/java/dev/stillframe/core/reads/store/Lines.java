@@ -28,11 +28,14 @@ final class Lines {
 
     /** The stretch need not lie inside the store. */
     void add(long offset, int length) {
-        long first = offset / LINE_BYTES;
-        for (int line = 0; line < MOST_STRETCH_LINES; line++) {
-            offsets[count + line] = (first + line) * LINE_BYTES;
+        long first = offset & -LINE_BYTES;
+        int lines = Math.min(((int) (offset - first) + length + LINE_BYTES - 1) / LINE_BYTES, MOST_STRETCH_LINES);
+        offsets[count] = first;
+        offsets[count + 1] = first + LINE_BYTES;
+        for (int line = 2; line < lines; line++) {
+            offsets[count + line] = first + (long) line * LINE_BYTES;
         }
-        count += (int) Math.min((offset + length - 1) / LINE_BYTES - first + 1, MOST_STRETCH_LINES);
+        count += lines;
         if (count >= MOST_LINES) {
             load();
         }

@@ -1,5 +1,8 @@
 package dev.stillframe.core.reads.store;
 
+import java.nio.ByteOrder;
+import java.util.Objects;
+import java.lang.ref.Reference;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -22,6 +25,12 @@ final class Region {
     /** What the store leaves of a limit on the process, since the JVM ends if it is refused memory. */
     private static final long HEADROOM_BYTES = 128 << 20;
 
+    /** The JIT removes a constant segment's checks, which cost five times a load. This class makes the one that matters. */
+    @SuppressWarnings("restricted")
+    private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+    private static final ValueLayout.OfLong BIG_ENDIAN = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+
     private static final ValueLayout WORD = ValueLayout.JAVA_LONG;
     private static final ValueLayout INT = ValueLayout.JAVA_INT;
     private static final int READ = 1;
@@ -31,17 +40,42 @@ final class Region {
     private static final int ADVISE_HUGE_PAGES = 14;
 
     private final long mostBytes;
+    
+    /** Where it is mapped, or 0 if it is an array. */
+    private final long address;
+
     private volatile MemorySegment memory;
     private long writableBytes;
 
     Region(long mostBytes) {
         this.mostBytes = mostBytes;
         this.memory = mostBytes <= MOST_HEAP_BYTES ? MemorySegment.ofArray(new byte[0]) : map(mostBytes);
+        this.address = memory.isNative() ? memory.address() : 0;
     }
 
     /** A reader takes this after the address that it will read, so that the address lies inside. */
     MemorySegment memory() {
         return memory;
+    }
+
+    /** Eight bytes, as a big-endian number. */
+    long word(long offset) {
+        if (address == 0) {
+            return memory.get(BIG_ENDIAN, offset);
+        }
+        long word = ADDRESS_SPACE.get(BIG_ENDIAN, address + Objects.checkIndex(offset, mostBytes - Long.BYTES + 1));
+        Reference.reachabilityFence(this);
+        return word;
+    }
+
+    void read(long offset, byte[] into, int at, int length) {
+        if (address == 0) {
+            MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, into, at, length);
+            return;
+        }
+        long from = address + Objects.checkIndex(offset, mostBytes - length + 1);
+        MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, from, into, at, length);
+        Reference.reachabilityFence(this);
     }
 
     /** Makes the first bytes writable. Returns false if the system has no more for it. */

@@ -81,7 +81,7 @@ public final class Parts {
     /** Searches to learn how far the call will look, unless the run could not pay for a search that finds nothing. */
     private static void look(int from, int end, long weight, IntSupplier search) {
         long most = Math.abs(end - from) * weight / Costs.CHARS_PER_STEP;
-        int found = most > Meter.current().steps() ? -1 : search.getAsInt();
+        int found = Meter.current().couldPay(most) ? search.getAsInt() : -1;
         Meter.charge(
                 found < 0 ? most : Math.min(most, (Math.abs(found - from) + 1L) * weight / Costs.CHARS_PER_STEP), 0);
     }

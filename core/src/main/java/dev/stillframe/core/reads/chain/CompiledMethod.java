@@ -1,0 +1,38 @@
+package dev.stillframe.core.reads.chain;
+
+import java.lang.invoke.MethodHandles;
+import org.jspecify.annotations.Nullable;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.codec.Template;
+/** One read's own code for being called: a copy of {@link MethodTemplate}. */
+abstract class CompiledMethod {
+    private static final Template<CompiledMethod> TEMPLATE =
+            new Template<>(MethodHandles.lookup(), CompiledMethod.class, MethodTemplate.class);
+
+    /** It is compiled at its first call, so a node pays nothing for the methods that it never runs. */
+    static CompiledMethod of(ServiceMethod method) {
+        return method.compiled instanceof CompiledMethod known ? known : compile(method);
+    }
+
+    /** Threads that race here make copies that do the same, and have no state. */
+    private static CompiledMethod compile(ServiceMethod method) {
+        CompiledMethod copy = TEMPLATE.copyFor(method);
+        method.compiled = copy;
+        return copy;
+    }
+
+    /** Picks the shard, admits the argument, and makes the call. */
+    abstract @Nullable Object ask(Callee caller, @Nullable Object argument);
+
+    /** As {@code Callees.byKey}. */
+    abstract Callee pick(Callee caller, @Nullable Object argument);
+
+    abstract @Nullable Object admit(CompiledRun run, @Nullable Object argument);
+
+    /** Makes a call with an admitted argument. Returns its admitted result, or its {@code Failure} if it said no. */
+    abstract @Nullable Object call(Callee callee, @Nullable Object argument, boolean byNumber);
+
+    /** The part of {@link #call} that runs the method, which a repeat is spared. */
+    abstract @Nullable Object invoke(Callee callee, @Nullable Object argument, boolean byNumber);
+}

@@ -1,0 +1,168 @@
+package dev.stillframe.core.reads.chain;
+
+import dev.stillframe.core.app.Allowance;
+import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.sandbox.Meter;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+/**
+ * What a compiled read has used. All of its calls share one run of the meter, which rows are charged to as well.
+ *
+ * <p>The general engine refuses a read when some part of it passes a limit. No part is larger than the whole, so a read whose
+ * totals fit would not have been refused. Steps, bytes and calls are counted exactly, and memory is never counted too low.
+ */
+final class Spending {
+    /** How much a read may allocate between two requests for the node's room. */
+    private static final long ROOM_STEP_BYTES = 64 << 10;
+
+    final Allowance allowance = new Allowance(0, 0, _ -> hold(this.meter.bytes()));
+
+    private final CallStack stack;
+
+    // The rest is of the read that is under way.
+    private @Nullable ChainState chain;
+    private Meter meter = Meter.current();
+    private long firstSteps;
+    private long firstBytes;
+    private long firstCalls;
+    private long callsLeft;
+    private long rowBytes;
+    private long heldBytes;
+
+    /** The meter's bytes at which to ask for room again. */
+    private long askAt;
+
+    /** What rows take of the heap beyond what they are charged. */
+    private long uncountedBytes;
+
+    // What calls are charged that did not have to run.
+    private long sparedSteps;
+    private long sparedBytes;
+
+    Spending(CallStack stack) {
+        this.stack = stack;
+    }
+
+    void begin(ChainState next, Meter current) {
+        Budget budget = next.terms.budget();
+        chain = next;
+        meter = current;
+        firstSteps = Math.min(budget.steps(), next.effortLeft());
+        firstBytes = budget.bytes();
+        // The chain has paid for its first call.
+        firstCalls = budget.subReads() + 1;
+        callsLeft = firstCalls;
+        askAt = firstBytes - ROOM_STEP_BYTES;
+        rowBytes = 0;
+        heldBytes = 0;
+        uncountedBytes = 0;
+        sparedSteps = 0;
+        sparedBytes = 0;
+        allowance.reset(firstSteps, firstBytes);
+        current.mostAsked = 0;
+    }
+
+    void end() {
+        chain = null;
+    }
+
+    /** Counts a call, and returns false if it is one too many. */
+    boolean call() {
+        return --callsLeft >= 0;
+    }
+
+    /** Stops a read that is about to make more calls than it may. */
+    void requireCalls(int more) {
+        if (more > callsLeft) {
+            throw meter.abort();
+        }
+    }
+
+    /** A scan that has passed this size is not paid for, and so need not go on. */
+    long mostRowBytes() {
+        return Math.min(meter.bytes(), (Math.min(chain().effortLeft(), Integer.MAX_VALUE) + 1) * ReadRun.ROW_BYTES_PER_STEP);
+    }
+
+    /** Pays for a small row before it is decoded. */
+    void row(int bytes) {
+        rowBytes += bytes;
+        meter.loop(0, bytes);
+        keepRoom();
+    }
+
+    /** Pays for any rows before they are decoded. */
+    void rows(long bytes, long moreHeapBytes) {
+        boolean affordable = bytes <= Math.min(mostRowBytes(), Integer.MAX_VALUE);
+        uncountedBytes += moreHeapBytes;
+        if (!affordable) {
+            rowBytes += bytes;
+            throw meter.abort();
+        }
+        row((int) bytes);
+    }
+
+    void spare(long steps, long bytes) {
+        sparedSteps += steps;
+        sparedBytes += bytes;
+    }
+
+    /** Now and then, has what has been allocated counted against the node's room, and the work against the thread's effort. */
+    void keepRoom() {
+        if (meter.bytes() < askAt) {
+            requireRoom();
+        }
+    }
+
+    void requireRoom() {
+        if (hasUsedItsEffort() || !hold(meter.bytes())) {
+            throw meter.abort();
+        }
+    }
+
+    /** Once the run has been stopped: whether it needs more effort than its thread allows. */
+    boolean isTooLong() {
+        return hasUsedItsEffort()
+                || (allowance.exceeded() == Allowance.Exceeded.STEPS && firstSteps < chain().terms.budget().steps());
+    }
+
+    /** Once the run has ended: charges the chain's first call for all, or returns false if that might have been refused. */
+    boolean settle(CallTree tree, Call first) {
+        long calls = firstCalls - callsLeft - 1;
+        long steps = firstSteps - allowance.steps() + sparedSteps;
+        long bytes = firstBytes - allowance.bytes() + sparedBytes;
+        if (!chain().terms.budget().covers(new Budget(calls, steps + meter.mostAsked, bytes)) || !hold(allowance.bytes())) {
+            return false;
+        }
+        if (!tree.charge(first, calls, steps, bytes)) {
+            throw new IllegalStateException("a compiled read was refused what its budget covers");
+        }
+        chain().rowBytes += rowBytes;
+        return true;
+    }
+
+    /** Gives back the room of a run that has come to nothing. */
+    void release() {
+        chain().memory.subtract(heldBytes);
+    }
+
+    /** The platform's own work. The meter bounds the service's. */
+    private boolean hasUsedItsEffort() {
+        return (firstCalls - callsLeft - 1) * ChainState.RUN_EFFORT + rowBytes / ReadRun.ROW_BYTES_PER_STEP > chain().effortLeft();
+    }
+
+    private boolean hold(long bytesLeft) {
+        long bytes = (firstCalls - callsLeft) * CallTree.CALL_BYTES
+                + (firstBytes - bytesLeft)
+                + uncountedBytes
+                + allowance.builtBytes()
+                + 2L * stack.argumentBytes();
+        long more = Math.max(0, bytes - heldBytes);
+        heldBytes += more;
+        askAt = bytesLeft - ROOM_STEP_BYTES;
+        return chain().memory.add(more);
+    }
+
+    private ChainState chain() {
+        return Objects.requireNonNull(chain);
+    }
+}

@@ -1,0 +1,36 @@
+package dev.stillframe.core.reads.chain;
+
+import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.TableHandle;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.codec.KeyCodec;
+import java.lang.invoke.MethodHandles;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.stillframe.api.Row;
+import dev.stillframe.core.codec.Shortcuts;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.codec.Template;
+/** The {@link Template} of every {@link CompiledTable}. */
+final class TableTemplate extends CompiledTable {
+    private static final TableType TABLE = Template.subject(MethodHandles.lookup(), TableType.class);
+    private static final KeyCodec KEY = TABLE.key();
+    private static final Shortcuts VALUE = TABLE.value().shortcuts();
+
+    @Override
+    @Nullable Object get(Callee reader, TableHandle table, Object key) {
+        CompiledRun run = reader.run;
+        Cursor found = run.find(table, KEY.word(key));
+        if (found != null) {
+            return VALUE.read(new Decoder(found.buffer(), found.offset(), found.length()));
+        }
+        Decoder row = reader.rowByBytes(TABLE, key);
+        return row == Source.NO_ROW ? null : TABLE.value().read(row);
+    }
+
+    @Override
+    Row<Object, Object> decode(byte[] bytes, int keyStart, int valueStart, int end) {
+        Object key = KEY.read(new Decoder(bytes, keyStart + Long.BYTES, valueStart - keyStart - Long.BYTES));
+        return new Row<>(key, Objects.requireNonNull(VALUE.fromBytes(bytes, valueStart, end - valueStart)));
+    }
+}
