@@ -1,5 +1,6 @@
 package dev.stillframe.bench.stages;
 
+import dev.stillframe.core.reads.chain.StoreSource;
 import com.sun.management.ThreadMXBean;
 import dev.stillframe.bench.market.Layout;
 import dev.stillframe.bench.market.Market;
@@ -61,7 +62,7 @@ public final class PageStages {
     private PageStages(FilledMarket filled, int groups, List<CheckedPage> pages) {
         var settings =
                 new Settings(new Topology(groups, 1), 0, Limits.DEFAULTS, new byte[32], new byte[32], MEMORY_BYTES);
-        Source source = new StoreSource(filled.store.cursor(), new GroupState(1, filled.catalog));
+        Source source = new StoreSource(filled.store.cursor(), filled.catalog, true);
         this.store = filled.store;
         this.pages = pages;
         this.chains = new Chains(settings, source, new Footprint(MEMORY_BYTES), counters, () -> 0, ServiceLog.STANDARD);
@@ -136,7 +137,7 @@ public final class PageStages {
                         "Waiting for rows sought ahead", "Cursor\\.(expect|prefetch)", 2 * rows * roofline.missNanos()),
                 new Stage("Lookups and scans", "reads\\.store\\.", 20 * rows * cycle),
                 new Stage("Planning what to seek", "reads\\.prefetch\\.", 10 * rows * cycle),
-                new Stage("Checks between services", "Codec\\.(admit|passesAsItIs|isolate)", 4 * calls * cycle),
+                new Stage("Checks between services", "Codec\\.(admit|isolate)|passesAsItIs", 4 * calls * cycle),
                 new Stage("Keys, and decoding rows", "core\\.codec\\.|run\\.Tables\\.", 35 * rows * cycle),
                 new Stage("Calls, metering, the application", "", 45 * calls * cycle));
     }
