@@ -86,6 +86,8 @@ final class CompiledRun {
 
     /** Finishes a chain's first call, or stops the chain as too long for its thread. Otherwise it returns why it could not. */
     @Nullable Fallback run(CallTree chain, Call first, LinkedCode code) {
+        Cursor rows = Objects.requireNonNull(cursor);
+        long lookedUp = rows.lookups();
         begin(chain);
         try {
             Object result = runMetered(code.calleeOf(first.method, first.shard), first);
@@ -95,6 +97,7 @@ final class CompiledRun {
             }
             spending.release();
             if (!spending.isTooLong()) {
+ rows.discount(rows.lookups() - lookedUp);
                 return fallback;
             }
             chain.state.stopAsTooLong();

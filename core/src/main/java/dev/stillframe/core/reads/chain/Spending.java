@@ -143,6 +143,8 @@ final class Spending {
     /** Gives back the room of a run that has come to nothing. */
     void release() {
         chain().memory.subtract(heldBytes);
+        // At once, or the general engine would find the room taken by its own read.
+        var _ = chain().memory.settle();
     }
 
     /** The platform's own work. The meter bounds the service's. */

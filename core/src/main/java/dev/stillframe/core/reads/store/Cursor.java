@@ -40,7 +40,8 @@ public final class Cursor {
     /** Those that it has lately used, which saves the way through their groups and tables. */
     private final @Nullable HashIndex[] hashIndexes = new HashIndex[HASH_INDEXES];
 
-    private int untilSample;
+    private long sampleAt;
+    private long untilSample;
     private int length;
 
     /** Whether the last row came by way of a hash index. */
@@ -94,6 +95,17 @@ public final class Cursor {
             untilSample--;
         }
         return found;
+    }
+
+    /** How many lookups it has counted. The tables that a node holds follow from that. */
+    public long lookups() {
+        return sampleAt - untilSample;
+    }
+
+    /** Leaves so many of the next lookups out of the tables' counts, as for a read that is about to run again. */
+    public void discount(long lookups) {
+        sampleAt += lookups;
+        untilSample += lookups;
     }
 
     /** Holds the value that was last found, until this cursor's next call. */
@@ -270,7 +282,9 @@ public final class Cursor {
             table.sampledReads += scans ? times * READS_PER_SCAN : times;
             table.scanned |= scans;
             table.sampledLookups += scans ? 0 : times;
-            untilSample += untilSample < 0 ? SAMPLE : 0;
+            if (untilSample < 0) {
+                discount(SAMPLE);
+            }
         }
         return table;
     }

@@ -22,9 +22,6 @@ public enum Counter {
     GENERAL_READS_FEATURE(
             "reads left to the general engine for a trace, a proof, a log line, consensus, a moved call or an update's own shard"),
     GENERAL_READS_PAUSED("reads left to the general engine because others of their method had just been"),
-    RESULTS_REUSED("calls that did not run, since an earlier result was known to hold at their frame"),
-    RESULTS_OUTDATED("earlier results that were found, but whose rows may have changed"),
-    RESULTS_KEPT("results that were kept for later reads"),
     CALLS_MOVED("calls moved to the group whose rows they kept waiting for"),
     ROWS_READ("rows and ranges that calls asked for"),
     ROWS_REUSED("rows and ranges that were at hand in this node's store"),
