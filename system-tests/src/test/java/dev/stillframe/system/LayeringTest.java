@@ -123,7 +123,8 @@ class LayeringTest {
                 .and()
                 .doNotHaveSimpleName("ApplicationJar") // Packs a jar for tests and the simulator. No replica calls it.
                 .and()
-                .haveNameNotMatching(".*\\.(Meter|ServiceThread|AccountedThread)") // Hosts make and start those threads.
+                .haveNameNotMatching(
+                        ".*\\.(Meter|ServiceThread|AccountedThread)") // Hosts make and start those threads.
                 .and()
                 .doNotHaveSimpleName("Owner") // Only asks which thread is calling.
                 .should()

@@ -1,6 +1,5 @@
 package dev.stillframe.bench.stages;
 
-import dev.stillframe.core.reads.chain.StoreSource;
 import com.sun.management.ThreadMXBean;
 import dev.stillframe.bench.market.Layout;
 import dev.stillframe.bench.market.Market;
@@ -16,8 +15,8 @@ import dev.stillframe.core.reads.chain.Chain;
 import dev.stillframe.core.reads.chain.Chains;
 import dev.stillframe.core.reads.chain.Extras;
 import dev.stillframe.core.reads.chain.Footprint;
-import dev.stillframe.core.reads.chain.GroupState;
 import dev.stillframe.core.reads.chain.Source;
+import dev.stillframe.core.reads.chain.StoreSource;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.reads.chain.Trail;
 import dev.stillframe.core.reads.store.Store;

@@ -1,9 +1,9 @@
 package dev.stillframe.core.codec;
 
-import java.nio.ByteOrder;
+import com.fasterxml.jackson.core.io.NumberOutput;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import com.fasterxml.jackson.core.io.NumberOutput;
+import java.nio.ByteOrder;
 
 /** Writes whole numbers as text, three digits at a store. Each may overwrite a few bytes beyond its end. */
 final class Digits {
@@ -30,7 +30,9 @@ final class Digits {
         if (value >= 0 && value < GROUP) {
             return leading((int) value, into, at);
         }
-        return value > 0 && value < GROUP * GROUP * GROUP ? several(value, into, at) : NumberOutput.outputLong(value, into, at);
+        return value > 0 && value < GROUP * GROUP * GROUP
+                ? several(value, into, at)
+                : NumberOutput.outputLong(value, into, at);
     }
 
     private static int several(long value, byte[] into, int start) {

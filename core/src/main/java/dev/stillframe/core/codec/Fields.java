@@ -1,10 +1,10 @@
 package dev.stillframe.core.codec;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /** The steps of reading a record's body, which {@link ReaderGenerator} strings together in the order of the tags. */
 final class Fields {

@@ -22,8 +22,6 @@ public final class HeapAccount {
     private static final int OBJECT_BYTES = 40;
     private static final int STEP_BYTES = 64 << 10;
 
-    
-
     static final class OfThread {
         @Nullable
         HeapAccount open;

@@ -2,7 +2,6 @@ package dev.stillframe.core.codec;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.stillframe.core.base.wire.Pieces;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
@@ -20,7 +19,7 @@ public final class JsonOutput extends OutputStream {
     static final int LITERAL_BYTES = 2 * Long.BYTES;
 
     private static final int BUFFER_BYTES = 32 << 10;
-    
+
     private static final int MOST_CHAR_BYTES = 6;
     private static final int CHARS_AT_ONCE = 1024;
 
@@ -90,8 +89,8 @@ public final class JsonOutput extends OutputStream {
         reserve(LITERAL_BYTES);
         WORD.set(buffer, size, first);
         if (length > Long.BYTES) {
-WORD.set(buffer, size + Long.BYTES, second);
-}
+            WORD.set(buffer, size + Long.BYTES, second);
+        }
         size += length;
     }
 

@@ -1,6 +1,7 @@
 package dev.stillframe.core.codec;
 
 import dev.stillframe.core.base.wire.Encoder;
+
 /**
  * A key of up to seven bytes, without its table's prefix, as one number: a set bit, and below it the bytes. Most keys fit, and
  * are then built, hashed and compared in a register.

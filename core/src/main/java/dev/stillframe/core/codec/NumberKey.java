@@ -146,7 +146,9 @@ abstract class NumberKey extends KeyCodec {
 
         @Override
         public long word(@Nullable Object key) {
-            return key instanceof Enum<?> constant && value.type.isInstance(key) ? wordOf(constant.ordinal()) : KeyWord.NONE;
+            return key instanceof Enum<?> constant && value.type.isInstance(key)
+                    ? wordOf(constant.ordinal())
+                    : KeyWord.NONE;
         }
 
         @Override

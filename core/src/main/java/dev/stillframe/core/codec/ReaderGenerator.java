@@ -112,7 +112,10 @@ final class ReaderGenerator {
         pushSought(previous, field.tag());
         code.push(((IntegerCodec) field.codec()).width);
         generated.pushConstant(field.codec(), IntegerCodec.class, code);
-        code.invokeStatic(FIELDS, Method.getMethod("long number(" + DECODER + ", int, int, int, int, " + IntegerCodec.class.getName() + ")"));
+        code.invokeStatic(
+                FIELDS,
+                Method.getMethod(
+                        "long number(" + DECODER + ", int, int, int, int, " + IntegerCodec.class.getName() + ")"));
     }
 
     private void readValue(Component field, int previous, Type type) {

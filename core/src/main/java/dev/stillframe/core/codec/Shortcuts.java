@@ -3,6 +3,7 @@ package dev.stillframe.core.codec;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What compiled code needs of a {@link Codec}. The JIT trusts a record's fields, so through a constant one it reaches the
  * type's own code with no test and no virtual call.

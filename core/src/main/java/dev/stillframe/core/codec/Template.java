@@ -1,11 +1,12 @@
 package dev.stillframe.core.codec;
 
-import java.lang.reflect.Constructor;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.invoke.MethodHandles;
-import java.util.Objects;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Constructor;
+import java.util.Objects;
+
 /**
  * A class that is loaded anew for each thing that it serves, which it keeps in static final fields. The JIT takes those for
  * constants and profiles each copy by itself, so it compiles the copy as if it had been written for that one thing.
@@ -41,8 +42,9 @@ public final class Template<T> {
     /** Loads a copy, and makes its one instance. */
     public T copyFor(Object subject) {
         try {
-            Constructor<?> constructor =
-                    lookup.defineHiddenClassWithClassData(classFile, subject, true).lookupClass().getDeclaredConstructor();
+            Constructor<?> constructor = lookup.defineHiddenClassWithClassData(classFile, subject, true)
+                    .lookupClass()
+                    .getDeclaredConstructor();
             constructor.setAccessible(true);
             return parent.cast(constructor.newInstance());
         } catch (ReflectiveOperationException e) {

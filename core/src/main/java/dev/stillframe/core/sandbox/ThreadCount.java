@@ -14,7 +14,7 @@ public final class ThreadCount {
 
     /** {@code meter} is the calling thread's. */
     public void increment(Meter meter) {
- counts[(1 + (meter.number & (LINES - 1))) * LONGS_PER_LINE]++;
+        counts[(1 + (meter.number & (LINES - 1))) * LONGS_PER_LINE]++;
     }
 
     public long sum() {

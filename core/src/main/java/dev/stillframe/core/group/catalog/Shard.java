@@ -1,6 +1,5 @@
 package dev.stillframe.core.group.catalog;
 
-import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.api.Caller;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceMethod;
@@ -9,6 +8,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.ThreadCount;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -102,8 +102,8 @@ public final class Shard {
     }
 
     public void countCall(Meter meter) {
- calls.increment(meter);
- }
+        calls.increment(meter);
+    }
 
     /** How many calls of this shard this node has run. */
     public long calls() {

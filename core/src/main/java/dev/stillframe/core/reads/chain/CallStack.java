@@ -1,11 +1,12 @@
 package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.app.ServiceMethod;
-import java.util.Arrays;
-import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.base.wire.Encoder;
-import org.jspecify.annotations.Nullable;
+import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.group.catalog.Shard;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** The path to the call that compiled code is running, by depth from 0. One thread uses it over and over, and it holds no objects. */
 final class CallStack {
     private static final int FIRST_DEPTH = 16;
@@ -21,11 +22,11 @@ final class CallStack {
     private Encoder arguments = new Encoder();
 
     static long placeOf(ServiceMethod method, Shard shard) {
- return (long) method.number() << Integer.SIZE | shard.index();
-}
+        return (long) method.number() << Integer.SIZE | shard.index();
+    }
 
     void set(int depth, long place) {
- if (depth >= places.length) {
+        if (depth >= places.length) {
             places = Arrays.copyOf(places, 2 * depth);
             starts = Arrays.copyOf(starts, 2 * depth);
             ends = Arrays.copyOf(ends, 2 * depth);
@@ -54,7 +55,7 @@ final class CallStack {
     }
 
     /** As {@link Paths#closesCycle}, for a recursive call. */
- boolean closesCycle(int depth) {
+    boolean closesCycle(int depth) {
         byte[] bytes = arguments.buffer();
         for (int above = 0; above < depth; above++) {
             if (places[above] == places[depth]

@@ -1,29 +1,29 @@
 package dev.stillframe.core.reads.chain;
 
-import java.util.ArrayList;
 import dev.stillframe.api.Caller;
-import dev.stillframe.core.codec.Codec;
-import java.util.Collections;
-import dev.stillframe.core.base.wire.Decoder;
-import dev.stillframe.core.runtime.call.Failure;
-import java.time.Instant;
-import dev.stillframe.core.group.catalog.Invocation;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.stillframe.api.Pending;
-import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.api.Read;
 import dev.stillframe.api.ReadMethod;
 import dev.stillframe.api.Rejected;
 import dev.stillframe.api.Row;
-import dev.stillframe.core.group.run.Run;
-import dev.stillframe.core.app.ServiceMethod;
-import dev.stillframe.core.group.catalog.Shard;
-import dev.stillframe.core.reads.store.TableHandle;
-import dev.stillframe.core.app.TableType;
-import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.api.Table;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.group.catalog.Invocation;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.run.Run;
+import dev.stillframe.core.group.run.Tables;
+import dev.stillframe.core.reads.store.TableHandle;
+import dev.stillframe.core.runtime.call.Failure;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One read of one shard, as one thread's compiled code calls it, and the {@link Read} that it is given. All that follows from the
@@ -31,7 +31,11 @@ import dev.stillframe.api.Table;
  */
 final class Callee extends Run implements Read {
     /** A table that it has read. There are so few that a list beats a hash. */
-    private record Opened(Table<?, ?> declared, CompiledTable compiled, TableHandle handle, @Nullable Opened next) {}
+    private record Opened(
+            Table<?, ?> declared,
+            CompiledTable compiled,
+            TableHandle handle,
+            @Nullable Opened next) {}
 
     final CompiledRun run;
     final LinkedCode code;
@@ -111,7 +115,11 @@ final class Callee extends Run implements Read {
         Object admitted = compiledOf(read).admit(run, argument);
         Callee callee = code.calleeOf(read, named);
         return new Answer(
-                this, read, run.foreseen ? callee.compiled.call(callee, admitted, isNamed) : run.seekAndCall(callee, admitted, isNamed));
+                this,
+                read,
+                run.foreseen
+                        ? callee.compiled.call(callee, admitted, isNamed)
+                        : run.seekAndCall(callee, admitted, isNamed));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.stillframe.core.reads.chain;
 
-import dev.stillframe.core.runtime.metrics.Counter;
-import dev.stillframe.core.reads.store.Cursor;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.codec.JsonOutput;
@@ -15,6 +13,7 @@ import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Result;
+import dev.stillframe.core.runtime.metrics.Counter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -228,7 +227,8 @@ public final class Chain {
         }
         LinkedCode code = host.codeOf(first.shard);
         Experience experience = code.experienceOf(first.method);
-        Fallback obstacle = !isPlain() ? Fallback.FEATURE
+        Fallback obstacle = !isPlain()
+                ? Fallback.FEATURE
                 : !groups.areConfirmed() ? Fallback.MISSING_ROWS : experience.isPaused() ? Fallback.PAUSED : null;
         if (obstacle != null) {
             host.counters.increment(obstacle.counter);
@@ -251,7 +251,10 @@ public final class Chain {
     /** Whether it begins at a client or at an update, and wants nothing but its result. */
     private boolean isPlain() {
         Extras extras = state.extras;
-        return !extras.tracing() && !extras.proving() && extras.gate() == null && !extras.moved()
+        return !extras.tracing()
+                && !extras.proving()
+                && extras.gate() == null
+                && !extras.moved()
                 && state.terms.trail().hops().size() == (state.terms.trail().forUpdate() ? 1 : 0);
     }
 

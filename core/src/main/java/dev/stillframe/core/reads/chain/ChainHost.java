@@ -1,15 +1,15 @@
 package dev.stillframe.core.reads.chain;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.stillframe.core.group.catalog.Placement;
-import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.metrics.Counters;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 
 /** What the chains of one thread share. */

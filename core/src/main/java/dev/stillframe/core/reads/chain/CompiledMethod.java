@@ -1,10 +1,10 @@
 package dev.stillframe.core.reads.chain;
 
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.codec.Template;
 import java.lang.invoke.MethodHandles;
 import org.jspecify.annotations.Nullable;
-import dev.stillframe.core.app.ServiceMethod;
-import dev.stillframe.core.group.catalog.Shard;
-import dev.stillframe.core.codec.Template;
+
 /** One read's own code for being called: a copy of {@link MethodTemplate}. */
 abstract class CompiledMethod {
     private static final Template<CompiledMethod> TEMPLATE =

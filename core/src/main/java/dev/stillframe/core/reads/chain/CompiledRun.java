@@ -1,34 +1,35 @@
 package dev.stillframe.core.reads.chain;
 
-import java.util.ArrayList;
-import dev.stillframe.core.codec.BadValueException;
 import dev.stillframe.api.Caller;
-import dev.stillframe.core.codec.Codec;
-import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.api.Row;
+import dev.stillframe.core.app.OverBudget;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.base.wire.HeapBytes;
-import java.time.Instant;
-import dev.stillframe.core.group.catalog.Invocation;
+import dev.stillframe.core.codec.BadValueException;
+import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.KeyWord;
-import dev.stillframe.core.reads.prefetch.Lesson;
-import dev.stillframe.core.base.cluster.Limit;
-import java.util.List;
-import dev.stillframe.core.reads.prefetch.Plan;
-import dev.stillframe.core.sandbox.Meter;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.stillframe.core.app.OverBudget;
-import dev.stillframe.core.group.ledger.Range;
-import dev.stillframe.api.Row;
-import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.Skew;
-import dev.stillframe.core.reads.store.TableHandle;
-import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.group.run.Tables;
-import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.reads.prefetch.Lesson;
+import dev.stillframe.core.reads.prefetch.Plan;
+import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.TableHandle;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.sandbox.Meter;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Runs one thread's reads, each as plain nested calls of {@linkplain CompiledMethod compiled code}.
  *
@@ -55,7 +56,9 @@ final class CompiledRun {
     long serial;
 
     Meter meter = Meter.current();
-    @Nullable FirstCall[] firstCalls = NO_CALLS;
+
+    @Nullable
+    FirstCall[] firstCalls = NO_CALLS;
 
     /** Whether the running call's rows have been sought ahead, or it is part of a lesson. */
     boolean foreseen;
@@ -85,7 +88,8 @@ final class CompiledRun {
     }
 
     /** Finishes a chain's first call, or stops the chain as too long for its thread. Otherwise it returns why it could not. */
-    @Nullable Fallback run(CallTree chain, Call first, LinkedCode code) {
+    @Nullable
+    Fallback run(CallTree chain, Call first, LinkedCode code) {
         Cursor rows = Objects.requireNonNull(cursor);
         long lookedUp = rows.lookups();
         begin(chain);
@@ -97,7 +101,7 @@ final class CompiledRun {
             }
             spending.release();
             if (!spending.isTooLong()) {
- rows.discount(rows.lookups() - lookedUp);
+                rows.discount(rows.lookups() - lookedUp);
                 return fallback;
             }
             chain.state.stopAsTooLong();
@@ -127,7 +131,9 @@ final class CompiledRun {
 
     private @Nullable Object runMetered(Callee callee, Call first) {
         try {
-            return first.shard.program().metered(spending.allowance, () -> seekAndCall(callee, first.argument, first.byNumber));
+            return first.shard
+                    .program()
+                    .metered(spending.allowance, () -> seekAndCall(callee, first.argument, first.byNumber));
         } catch (OverBudget _) {
             return ServiceMethod.HALTED;
         }
@@ -173,7 +179,8 @@ final class CompiledRun {
     }
 
     /** Makes a call of a recursive method, which may be running further up as well. */
-    @Nullable Object recurse(Callee callee, @Nullable Object argument, boolean byNumber) {
+    @Nullable
+    Object recurse(Callee callee, @Nullable Object argument, boolean byNumber) {
         long steps = meter.steps();
         long bytes = meter.bytes();
         stack.set(depth, callee.place);
@@ -198,7 +205,8 @@ final class CompiledRun {
     }
 
     /** Makes the read's first call of a method, and keeps it for those that may repeat it. */
-    @Nullable Object callFirst(Callee callee, @Nullable Object argument, boolean byNumber) {
+    @Nullable
+    Object callFirst(Callee callee, @Nullable Object argument, boolean byNumber) {
         long steps = meter.steps();
         long bytes = meter.bytes();
         int before = events;
@@ -209,16 +217,21 @@ final class CompiledRun {
         return result;
     }
 
-    @Nullable Object repeat(FirstCall first) {
+    @Nullable
+    Object repeat(FirstCall first) {
         spending.spare(first.steps(), first.bytes());
         return first.result();
     }
 
     /** Makes a call that no plan of a caller's covers. */
-    @Nullable Object seekAndCall(Callee callee, @Nullable Object argument, boolean byNumber) {
+    @Nullable
+    Object seekAndCall(Callee callee, @Nullable Object argument, boolean byNumber) {
         Invocation call = new Invocation(callee.home(), callee.method(), argument, byNumber);
         Plan plan = callee.experience.habit.plan();
-        return watch(callee, call, Prefetcher.repays(plan, 1) && host.prefetcher.seek(plan, new Invocation[] {call}, tree().lookups));
+        return watch(
+                callee,
+                call,
+                Prefetcher.repays(plan, 1) && host.prefetcher.seek(plan, new Invocation[] {call}, tree().lookups));
     }
 
     /** Makes calls of one method, with their rows sought ahead, and returns what each came to. */
@@ -277,11 +290,13 @@ final class CompiledRun {
         events++;
         return depth == 1
                 ? tree().state.terms.trail().caller()
-                : new Caller.Inside(code.methodOf(stack.methodAt(depth - 2)).service().name());
+                : new Caller.Inside(
+                        code.methodOf(stack.methodAt(depth - 2)).service().name());
     }
 
     /** As the general engine admits a value that is about to pass between services. */
-    @Nullable Object admit(Codec codec, @Nullable Object value) {
+    @Nullable
+    Object admit(Codec codec, @Nullable Object value) {
         try {
             return codec.admit(value, mostValueBytes);
         } catch (BadValueException e) {
@@ -295,8 +310,12 @@ final class CompiledRun {
     // Rows
 
     /** Finds a row by its {@link KeyWord}, pays for it, and returns the cursor that has it. Null if it must be sought by its bytes. */
-    @Nullable Cursor find(TableHandle table, long word) {
-        if (word == KeyWord.NONE || lesson != null || cursor == null || cursor.find(table, word, frame) != Cursor.Found.FOUND) {
+    @Nullable
+    Cursor find(TableHandle table, long word) {
+        if (word == KeyWord.NONE
+                || lesson != null
+                || cursor == null
+                || cursor.find(table, word, frame) != Cursor.Found.FOUND) {
             return null;
         }
         lookups++;
@@ -323,7 +342,8 @@ final class CompiledRun {
         ScannedRows found = host.scanned;
         found.paidFor(0);
         try {
-            if (!affordable.isEmpty() && !host.source.scan(shard.group(), affordable, frame, spending.mostRowBytes(), found)) {
+            if (!affordable.isEmpty()
+                    && !host.source.scan(shard.group(), affordable, frame, spending.mostRowBytes(), found)) {
                 throw giveUp(Fallback.MISSING_ROWS);
             }
             boolean whole = found.handOver();

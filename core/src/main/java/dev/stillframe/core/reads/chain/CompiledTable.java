@@ -1,11 +1,12 @@
 package dev.stillframe.core.reads.chain;
 
-import dev.stillframe.core.reads.store.TableHandle;
-import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
 import dev.stillframe.api.Row;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.codec.Template;
+import dev.stillframe.core.reads.store.TableHandle;
+import java.lang.invoke.MethodHandles;
+import org.jspecify.annotations.Nullable;
+
 /** One table's own code for being read: a copy of {@link TableTemplate}. */
 abstract class CompiledTable {
     private static final Template<CompiledTable> TEMPLATE =

@@ -1,7 +1,8 @@
 package dev.stillframe.core.reads.chain;
 
-import dev.stillframe.core.reads.prefetch.Habit;
 import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.reads.prefetch.Habit;
+
 /** What one thread has learnt of one method. No answer depends on it. */
 final class Experience {
     /** So many reads in a row may fall back before any is held back, since one miss says little. */

@@ -1,6 +1,7 @@
 package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.runtime.metrics.Counter;
+
 /** Why compiled code leaves a read to the general engine. */
 enum Fallback {
     MISSING_ROWS(Counter.GENERAL_READS_MISSING_ROWS),

@@ -1,14 +1,20 @@
 package dev.stillframe.core.reads.chain;
 
-import org.jspecify.annotations.Nullable;
 import dev.stillframe.core.app.ServiceMethod;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A compiled read's first call of a method, and what it cost, for the sake of {@link Repeats}.
  *
  * @param callee null if it used more than its argument and its own rows, so that nothing repeats it
  */
 record FirstCall(
-        @Nullable Callee callee, @Nullable Object argument, boolean byNumber, @Nullable Object result, long steps, long bytes) {
+        @Nullable Callee callee,
+        @Nullable Object argument,
+        boolean byNumber,
+        @Nullable Object result,
+        long steps,
+        long bytes) {
     static final int SLOTS = Integer.SIZE;
     static final FirstCall UNREPEATABLE = new FirstCall(null, null, false, null, 0, 0);
 

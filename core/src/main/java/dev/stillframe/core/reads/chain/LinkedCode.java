@@ -1,10 +1,11 @@
 package dev.stillframe.core.reads.chain;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** One thread's {@link Callee}s in one placement, and what it has learnt of their methods. Each is made at its first use. */
 final class LinkedCode {
     private final CompiledRun run;

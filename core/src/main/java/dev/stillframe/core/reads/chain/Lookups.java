@@ -1,12 +1,12 @@
 package dev.stillframe.core.reads.chain;
 
-import dev.stillframe.core.reads.store.Cursor;
-import dev.stillframe.core.reads.store.TableHandle;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.reads.prefetch.Guesser;
+import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.TableHandle;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.call.Refusal;

@@ -1,17 +1,14 @@
 package dev.stillframe.core.reads.chain;
 
-import dev.stillframe.core.group.run.Callees;
-import dev.stillframe.core.codec.KeyCodec;
-import dev.stillframe.core.sandbox.Meter;
-import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
-import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
-import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.Shortcuts;
 import dev.stillframe.core.codec.Template;
+import dev.stillframe.core.group.run.Callees;
 import dev.stillframe.core.sandbox.Entry;
+import java.lang.invoke.MethodHandles;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Template} of every {@link CompiledMethod}. In each copy, the tests of these constants cost nothing. */
 final class MethodTemplate extends CompiledMethod {
@@ -26,7 +23,8 @@ final class MethodTemplate extends CompiledMethod {
     private static final boolean SHARES_ARGUMENT = METHOD.argument().isShareable();
 
     @Override
-    @Nullable Object ask(Callee caller, @Nullable Object argument) {
+    @Nullable
+    Object ask(Callee caller, @Nullable Object argument) {
         CompiledRun run = caller.run;
         Callee callee = pick(caller, argument);
         Object admitted = admit(run, argument);
@@ -47,12 +45,14 @@ final class MethodTemplate extends CompiledMethod {
     }
 
     @Override
-    @Nullable Object admit(CompiledRun run, @Nullable Object argument) {
+    @Nullable
+    Object admit(CompiledRun run, @Nullable Object argument) {
         return ARGUMENT.passesAsItIs(argument, run.mostValueBytes) ? argument : run.admit(METHOD.argument(), argument);
     }
 
     @Override
-    @Nullable Object call(Callee callee, @Nullable Object argument, boolean byNumber) {
+    @Nullable
+    Object call(Callee callee, @Nullable Object argument, boolean byNumber) {
         CompiledRun run = callee.run;
         run.announce(callee);
         if (RECURSIVE) {
@@ -66,7 +66,8 @@ final class MethodTemplate extends CompiledMethod {
     }
 
     @Override
-    @Nullable Object invoke(Callee callee, @Nullable Object argument, boolean byNumber) {
+    @Nullable
+    Object invoke(Callee callee, @Nullable Object argument, boolean byNumber) {
         CompiledRun run = callee.run;
         int frames = run.descend(callee);
         callee.byNumber = byNumber;
@@ -75,7 +76,8 @@ final class MethodTemplate extends CompiledMethod {
         }
         Object result;
         try {
-            result = ENTRY.invoke(callee, SHARES_ARGUMENT ? argument : METHOD.argument().isolate(argument), null);
+            result = ENTRY.invoke(
+                    callee, SHARES_ARGUMENT ? argument : METHOD.argument().isolate(argument), null);
             result = RESULT.passesAsItIs(result, run.mostValueBytes) ? result : run.admit(METHOD.result(), result);
         } catch (Throwable thrown) {
             result = callee.rejection(thrown);

@@ -19,7 +19,6 @@ final class Paths {
     private final Trail trail;
     private final Limits limits;
     private final boolean hasHops;
-    
 
     Paths(Trail trail, Limits limits) {
         this.trail = trail;
@@ -91,7 +90,8 @@ final class Paths {
             if (above.method == call.method
                     && above.shard.index() == call.shard.index()
                     && (!call.method.recursive()
-                            || (above.notes().argumentHash == call.notes().argumentHash && hopOf(above).equals(hopOf(call))))) {
+                            || (above.notes().argumentHash == call.notes().argumentHash
+                                    && hopOf(above).equals(hopOf(call))))) {
                 return true;
             }
         }
@@ -106,6 +106,5 @@ final class Paths {
         return call.method.recursive()
                 ? Question.of(new Invocation(call.shard, call.method, call.argument), limits)
                 : new Question(call.shard.name(), call.method.name(), new byte[0]);
-        
     }
 }

@@ -1,13 +1,10 @@
 package dev.stillframe.core.reads.chain;
 
-import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.reads.prefetch.Guesser;
 import dev.stillframe.core.reads.prefetch.Habit;
 import dev.stillframe.core.reads.prefetch.Lesson;
 import dev.stillframe.core.reads.prefetch.Plan;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +51,12 @@ final class Prefetcher {
     Call seek(Plan plan, Call first, Guesser.Rows rows) {
         int count = 0;
         Call end = first;
-        for (; end != null && count < STRIDE && end.method == first.method && end.shard.placement() == first.shard.placement(); end = end.nextSibling) {
+        for (;
+                end != null
+                        && count < STRIDE
+                        && end.method == first.method
+                        && end.shard.placement() == first.shard.placement();
+                end = end.nextSibling) {
             count++;
         }
         if (repays(plan, count)) {

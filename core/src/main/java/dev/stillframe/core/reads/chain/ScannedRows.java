@@ -2,7 +2,6 @@ package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.api.Row;
 import dev.stillframe.core.app.TableType;
-import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.reads.store.RowSink;

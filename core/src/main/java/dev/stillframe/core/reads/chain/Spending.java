@@ -3,8 +3,9 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.sandbox.Meter;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a compiled read has used. All of its calls share one run of the meter, which rows are charged to as well.
  *
@@ -80,7 +81,8 @@ final class Spending {
 
     /** A scan that has passed this size is not paid for, and so need not go on. */
     long mostRowBytes() {
-        return Math.min(meter.bytes(), (Math.min(chain().effortLeft(), Integer.MAX_VALUE) + 1) * ReadRun.ROW_BYTES_PER_STEP);
+        return Math.min(
+                meter.bytes(), (Math.min(chain().effortLeft(), Integer.MAX_VALUE) + 1) * ReadRun.ROW_BYTES_PER_STEP);
     }
 
     /** Pays for a small row before it is decoded. */
@@ -122,7 +124,8 @@ final class Spending {
     /** Once the run has been stopped: whether it needs more effort than its thread allows. */
     boolean isTooLong() {
         return hasUsedItsEffort()
-                || (allowance.exceeded() == Allowance.Exceeded.STEPS && firstSteps < chain().terms.budget().steps());
+                || (allowance.exceeded() == Allowance.Exceeded.STEPS
+                        && firstSteps < chain().terms.budget().steps());
     }
 
     /** Once the run has ended: charges the chain's first call for all, or returns false if that might have been refused. */
@@ -130,7 +133,8 @@ final class Spending {
         long calls = firstCalls - callsLeft - 1;
         long steps = firstSteps - allowance.steps() + sparedSteps;
         long bytes = firstBytes - allowance.bytes() + sparedBytes;
-        if (!chain().terms.budget().covers(new Budget(calls, steps + meter.mostAsked, bytes)) || !hold(allowance.bytes())) {
+        if (!chain().terms.budget().covers(new Budget(calls, steps + meter.mostAsked, bytes))
+                || !hold(allowance.bytes())) {
             return false;
         }
         if (!tree.charge(first, calls, steps, bytes)) {
@@ -149,7 +153,8 @@ final class Spending {
 
     /** The platform's own work. The meter bounds the service's. */
     private boolean hasUsedItsEffort() {
-        return (firstCalls - callsLeft - 1) * ChainState.RUN_EFFORT + rowBytes / ReadRun.ROW_BYTES_PER_STEP > chain().effortLeft();
+        return (firstCalls - callsLeft - 1) * ChainState.RUN_EFFORT + rowBytes / ReadRun.ROW_BYTES_PER_STEP
+                > chain().effortLeft();
     }
 
     private boolean hold(long bytesLeft) {

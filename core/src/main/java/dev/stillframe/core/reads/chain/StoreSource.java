@@ -53,8 +53,6 @@ public record StoreSource(Cursor rows, Catalog likelyCatalog, boolean compiles) 
         throw new IllegalStateException("the store lacks a row");
     }
 
-    
-
     @Override
     public Catalog catalog(byte @Nullable [] deployment) {
         return likelyCatalog;

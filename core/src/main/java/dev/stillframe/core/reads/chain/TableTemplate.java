@@ -1,16 +1,17 @@
 package dev.stillframe.core.reads.chain;
 
-import dev.stillframe.core.reads.store.Cursor;
-import dev.stillframe.core.reads.store.TableHandle;
+import dev.stillframe.api.Row;
+import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.codec.KeyCodec;
-import java.lang.invoke.MethodHandles;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.stillframe.api.Row;
 import dev.stillframe.core.codec.Shortcuts;
-import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.codec.Template;
+import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.TableHandle;
+import java.lang.invoke.MethodHandles;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** The {@link Template} of every {@link CompiledTable}. */
 final class TableTemplate extends CompiledTable {
     private static final TableType TABLE = Template.subject(MethodHandles.lookup(), TableType.class);
@@ -18,7 +19,8 @@ final class TableTemplate extends CompiledTable {
     private static final Shortcuts VALUE = TABLE.value().shortcuts();
 
     @Override
-    @Nullable Object get(Callee reader, TableHandle table, Object key) {
+    @Nullable
+    Object get(Callee reader, TableHandle table, Object key) {
         CompiledRun run = reader.run;
         Cursor found = run.find(table, KEY.word(key));
         if (found != null) {

@@ -4,6 +4,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.KeyWord;
 import org.jspecify.annotations.Nullable;
+
 /** What some calls' clues have come to, each as what it adds to a key. It is used over and over, and holds no objects. */
 final class ClueValues {
     /** The word of a clue that is not known. */

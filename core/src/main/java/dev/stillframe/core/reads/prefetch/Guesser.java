@@ -1,16 +1,12 @@
 package dev.stillframe.core.reads.prefetch;
 
-import dev.stillframe.core.codec.KeyWord;
-import dev.stillframe.core.reads.store.TableHandle;
-import dev.stillframe.core.app.ServiceType;
-import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.FieldPath;
+import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.catalog.Invocation;
-import dev.stillframe.core.group.catalog.Placement;
-import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.reads.store.TableHandle;
 import org.jspecify.annotations.Nullable;
 
 /** Works a {@link Plan} out for some calls. One thread owns it. */
@@ -65,7 +61,9 @@ public final class Guesser {
         takeArguments(plan, new Invocation[] {call});
         for (Plan.Guess[] level : plan.levels) {
             for (Plan.Guess guess : level) {
-                TableHandle table = wordOf(guess.key(), 0) == ClueValues.UNKNOWN ? null : tableOf(guess, handlesOf(guess, call), call, 0);
+                TableHandle table = wordOf(guess.key(), 0) == ClueValues.UNKNOWN
+                        ? null
+                        : tableOf(guess, handlesOf(guess, call), call, 0);
                 boolean named = table != null && writeKey(guess, table, 0);
                 Decoder row = table != null && named ? rows.peek(table.group(), key) : null;
                 take(plan, guess, row, 0);
@@ -94,7 +92,9 @@ public final class Guesser {
             long word = wordOf(guess.key(), base);
             if (word != ClueValues.UNKNOWN && !(word == last && repeats(guess, word, base, width))) {
                 TableHandle table = tableOf(guess, handles, calls[call], base);
-                if (table != null && (word == KeyWord.NONE || guess.scans() || !rows.expect(table, word)) && writeKey(guess, table, base)) {
+                if (table != null
+                        && (word == KeyWord.NONE || guess.scans() || !rows.expect(table, word))
+                        && writeKey(guess, table, base)) {
                     rows.expect(table.group(), key, guess.scans());
                 }
             }
@@ -128,8 +128,12 @@ public final class Guesser {
     private void take(Plan plan, Plan.Guess guess, @Nullable Decoder row, int base) {
         for (int clue : guess.yields()) {
             FieldPath path = plan.clues[clue];
-            values.set(base + clue, path.leaf(),
-                    row == null || row.remaining() == 0 ? null : path.follow(row.buffer(), row.position(), row.remaining()));
+            values.set(
+                    base + clue,
+                    path.leaf(),
+                    row == null || row.remaining() == 0
+                            ? null
+                            : path.follow(row.buffer(), row.position(), row.remaining()));
         }
     }
 
@@ -172,9 +176,14 @@ public final class Guesser {
     private @Nullable TableHandle tableOf(Plan.Guess guess, TableHandle[] byShard, Invocation call, int base) {
         if (guess.shard() == Plan.NO_CLUE) {
             // The service may have had more shards when this was learnt.
-            return byShard[Math.min(guess.index() == Plan.OWN_SHARD ? call.shard().index() : guess.index(), byShard.length - 1)];
+            return byShard[
+                    Math.min(
+                            guess.index() == Plan.OWN_SHARD ? call.shard().index() : guess.index(),
+                            byShard.length - 1)];
         }
         int clue = base + guess.shard();
-        return values.word(clue) == ClueValues.UNKNOWN ? null : byShard[guess.table().service().shardOf(values.shardHash(clue), byShard.length)];
+        return values.word(clue) == ClueValues.UNKNOWN
+                ? null
+                : byShard[guess.table().service().shardOf(values.shardHash(clue), byShard.length)];
     }
 }

@@ -1,9 +1,9 @@
 package dev.stillframe.core.reads.prefetch;
 
-import dev.stillframe.core.group.catalog.Placement;
-import dev.stillframe.core.reads.store.TableHandle;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.codec.FieldPath;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.reads.store.TableHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -35,7 +35,15 @@ public final class Plan {
      * @param sure whether it is nearly always read
      * @param yields the clues that are fields of this row
      */
-    record Guess(TableType table, boolean scans, int[] key, int shard, int index, boolean sure, int[] yields, Handles handles) {}
+    record Guess(
+            TableType table,
+            boolean scans,
+            int[] key,
+            int shard,
+            int index,
+            boolean sure,
+            int[] yields,
+            Handles handles) {}
 
     /** A guess's table in each of its service's shards. */
     static final class Handles {
@@ -115,7 +123,8 @@ public final class Plan {
                                     row.shard(),
                                     row.index(),
                                     row.sure(),
-                                    cluesOf(row.slot()), new Handles()))
+                                    cluesOf(row.slot()),
+                                    new Handles()))
                             .toArray(Guess[]::new));
             return new Plan(clues.stream().map(Clue::path).toArray(FieldPath[]::new), cluesOf(null), guesses);
         }

@@ -109,7 +109,7 @@ final class Bucket {
 
     /** For {@link #stampOf} and {@link #hasSpilled}. The writer raises the stamp before it changes anything else. */
     static long state(Region memory, long bucket) {
- return memory.word(bucket);
+        return memory.word(bucket);
     }
 
     static long stampOf(long state) {
@@ -207,6 +207,6 @@ final class Bucket {
     }
 
     private static long wordBefore(Region memory, long end) {
- return memory.word(end - Long.BYTES);
+        return memory.word(end - Long.BYTES);
     }
 }

@@ -1,8 +1,8 @@
 package dev.stillframe.core.reads.store;
 
+import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
-import dev.stillframe.core.codec.KeyWord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,9 @@
 package dev.stillframe.core.reads.store;
 
 import dev.stillframe.core.codec.KeyWord;
-import org.jspecify.annotations.Nullable;
 import dev.stillframe.core.reads.store.Cursor.Found;
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's lookups in {@link HashIndex}es, and its prefetching for them. */
 final class HashReader {
@@ -32,7 +31,13 @@ final class HashReader {
     }
 
     Found find(HashIndex index, byte[] key, int keyLength, long frame) {
-        return find(index, Bucket.formOf(keyLength, index.skip), Bucket.wordOf(key, keyLength, index.skip), key, keyLength, frame);
+        return find(
+                index,
+                Bucket.formOf(keyLength, index.skip),
+                Bucket.wordOf(key, keyLength, index.skip),
+                key,
+                keyLength,
+                frame);
     }
 
     /** By a {@link KeyWord}. A row that only a search of its leaf would find is unknown. */

@@ -1,14 +1,14 @@
 package dev.stillframe.core.reads.store;
 
-import java.nio.ByteOrder;
-import java.util.Objects;
-import java.lang.ref.Reference;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.lang.ref.Reference;
+import java.nio.ByteOrder;
+import java.util.Objects;
 
 /**
  * The memory of a store, which is taken only as it is used. A large one is mapped from the system, with huge pages where
@@ -29,7 +29,8 @@ final class Region {
     @SuppressWarnings("restricted")
     private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
-    private static final ValueLayout.OfLong BIG_ENDIAN = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+    private static final ValueLayout.OfLong BIG_ENDIAN =
+            ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
 
     private static final ValueLayout WORD = ValueLayout.JAVA_LONG;
     private static final ValueLayout INT = ValueLayout.JAVA_INT;
@@ -40,7 +41,7 @@ final class Region {
     private static final int ADVISE_HUGE_PAGES = 14;
 
     private final long mostBytes;
-    
+
     /** Where it is mapped, or 0 if it is an array. */
     private final long address;
 
@@ -63,9 +64,11 @@ final class Region {
         if (address == 0) {
             return memory.get(BIG_ENDIAN, offset);
         }
-        long word = ADDRESS_SPACE.get(BIG_ENDIAN, address + Objects.checkIndex(offset, mostBytes - Long.BYTES + 1));
-        Reference.reachabilityFence(this);
-        return word;
+        try {
+            return ADDRESS_SPACE.get(BIG_ENDIAN, address + Objects.checkIndex(offset, mostBytes - Long.BYTES + 1));
+        } finally {
+            Reference.reachabilityFence(this);
+        }
     }
 
     void read(long offset, byte[] into, int at, int length) {
@@ -74,8 +77,11 @@ final class Region {
             return;
         }
         long from = address + Objects.checkIndex(offset, mostBytes - length + 1);
-        MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, from, into, at, length);
-        Reference.reachabilityFence(this);
+        try {
+            MemorySegment.copy(ADDRESS_SPACE, ValueLayout.JAVA_BYTE, from, into, at, length);
+        } finally {
+            Reference.reachabilityFence(this);
+        }
     }
 
     /** Makes the first bytes writable. Returns false if the system has no more for it. */

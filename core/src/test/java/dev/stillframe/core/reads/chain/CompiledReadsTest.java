@@ -1,42 +1,42 @@
 package dev.stillframe.core.reads.chain;
 
-import dev.stillframe.core.runtime.call.Failure;
-import dev.stillframe.core.runtime.host.ServiceLog;
-import dev.stillframe.core.group.run.Arguments;
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.stillframe.core.group.run.Budget;
-import dev.stillframe.core.group.catalog.Catalog;
-import dev.stillframe.core.group.ledger.Changes;
-import dev.stillframe.core.runtime.metrics.Counter;
-import dev.stillframe.core.runtime.metrics.Counters;
-import dev.stillframe.core.reads.store.GroupRows;
-import dev.stillframe.core.group.catalog.Homes;
-import dev.stillframe.core.app.InvalidApplication;
-import dev.stillframe.core.runtime.call.Json;
-import dev.stillframe.core.base.cluster.Limit;
-import dev.stillframe.core.base.cluster.Limits;
-import java.util.List;
-import java.util.Map;
-import dev.stillframe.core.reads.store.Piece;
-import dev.stillframe.core.group.catalog.Placement;
-import dev.stillframe.core.app.Program;
-import dev.stillframe.core.runtime.call.Refusal;
-import dev.stillframe.core.group.catalog.Release;
-import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.core.base.cluster.Settings;
-import dev.stillframe.core.group.catalog.Shard;
-import java.util.SplittableRandom;
-import dev.stillframe.core.reads.store.Store;
-import dev.stillframe.core.app.TableType;
-import dev.stillframe.core.group.run.Tables;
-import dev.stillframe.core.base.cluster.Topology;
-import java.util.TreeMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.app.InvalidApplication;
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Skew;
+import dev.stillframe.core.group.run.Arguments;
+import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.group.run.Tables;
+import dev.stillframe.core.reads.store.GroupRows;
+import dev.stillframe.core.reads.store.Piece;
+import dev.stillframe.core.reads.store.Store;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Json;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.host.ServiceLog;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Counters;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** Compiled code against the general engine, on random applications whose rows keep changing. {@code -Dapplications=N} runs more. */
@@ -111,17 +111,22 @@ class CompiledReadsTest {
             if (random.nextInt(6) == 0) {
                 // Just enough, or one too few of something.
                 int lacking = random.nextInt(5);
-                compare(request, frame, trail, new Budget(
-                        expected.subReads() - (lacking == 0 ? 1 : 0),
-                        expected.steps() - (lacking == 1 ? 1 : 0),
-                        expected.bytes() - (lacking == 2 ? 1 : 0)));
+                compare(
+                        request,
+                        frame,
+                        trail,
+                        new Budget(
+                                expected.subReads() - (lacking == 0 ? 1 : 0),
+                                expected.steps() - (lacking == 1 ? 1 : 0),
+                                expected.bytes() - (lacking == 2 ? 1 : 0)));
             }
         }
 
         private Seen compare(Request request, long frame, Trail trail, Budget budget) throws Refusal {
             Seen expected = see(general, request, new Terms(frame, Long.MAX_VALUE, trail, budget.copy()));
             assertThat(see(compiled, request, new Terms(frame, Long.MAX_VALUE, trail, budget.copy())))
-                    .as(() -> "%s(%s) of application %d".formatted(request.method(), new String(request.argument(), UTF_8), seed))
+                    .as(() -> "%s(%s) of application %d"
+                            .formatted(request.method(), new String(request.argument(), UTF_8), seed))
                     .isEqualTo(expected);
             return expected;
         }
@@ -130,20 +135,35 @@ class CompiledReadsTest {
             if (random.nextInt(8) > 0) {
                 return Trail.outside("key " + random.nextInt(2));
             }
-            Shard own = catalog.shards().stream().skip(random.nextInt(catalog.shards().size())).findFirst().orElseThrow();
-            return new Trail(own.asCaller(), List.of(new Question(own.name(), "update", new byte[0])), random.nextBoolean() ? own.name() : null, true);
+            Shard own = catalog.shards().stream()
+                    .skip(random.nextInt(catalog.shards().size()))
+                    .findFirst()
+                    .orElseThrow();
+            return new Trail(
+                    own.asCaller(),
+                    List.of(new Question(own.name(), "update", new byte[0])),
+                    random.nextBoolean() ? own.name() : null,
+                    true);
         }
 
         private Seen see(Chains engine, Request request, Terms terms) throws Refusal {
             Budget before = terms.budget().copy();
             Chain chain = engine.start(terms, Extras.NONE, code -> Arguments.bind(request, code, limits, 0), () -> {});
             assertThat(chain.advance()).isEqualTo(Chain.Progress.ENDED);
-            String answer = chain.failure() != null ? chain.failure().toString() : new String(chain.toJson(_ -> {}), UTF_8);
-            String heights = Json.text(chain.heights()::writeJson) + chain.readings().size();
+            String answer =
+                    chain.failure() != null ? chain.failure().toString() : new String(chain.toJson(_ -> {}), UTF_8);
+            String heights =
+                    Json.text(chain.heights()::writeJson) + chain.readings().size();
             log.clear();
             chain.close();
             Budget left = terms.budget();
-            return new Seen(answer, heights, before.subReads() - left.subReads(), before.steps() - left.steps(), before.bytes() - left.bytes(), List.copyOf(log));
+            return new Seen(
+                    answer,
+                    heights,
+                    before.subReads() - left.subReads(),
+                    before.steps() - left.steps(),
+                    before.bytes() - left.bytes(),
+                    List.copyOf(log));
         }
 
         /** Follows every group anew, as after a gap in its feed, during which all of its rows have changed. */
@@ -151,12 +171,14 @@ class CompiledReadsTest {
             oldest = ++newest;
             for (int group = 0; group < GROUPS; group++) {
                 store.group(group).startAt(newest, newest);
- store.offer(group, Skew.key(), null, newest);
+                store.offer(group, Skew.key(), null, newest);
             }
             for (Shard shard : catalog.shards()) {
                 for (TableType table : shard.service().tables()) {
                     GroupRows held = store.group(shard.group());
-                    Piece piece = store.piece(shard.prefixOf(table), held.table(shard.prefixOf(table)).unfilledFrom());
+                    Piece piece = store.piece(
+                            shard.prefixOf(table),
+                            held.table(shard.prefixOf(table)).unfilledFrom());
                     Map<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
                     for (int row = 0; row < RandomApplication.KEYS; row++) {
                         rows.put(anyKey(shard, table), anyValue(table));
@@ -200,7 +222,8 @@ class CompiledReadsTest {
         private byte[] anyValue(TableType table) {
             int number = random.nextInt() >> random.nextInt(Integer.SIZE);
             Object value = switch (table.name()) {
-                case "items" -> "{'name':'item " + number + "','next':" + number + ",'numbers':[0,null," + number + "]}";
+                case "items" ->
+                    "{'name':'item " + number + "','next':" + number + ",'numbers':[0,null," + number + "]}";
                 case "texts" -> "'" + "word ".repeat(random.nextInt(40)) + "!'";
                 default -> number;
             };

@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.chain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+
 /** The source of an application whose reads do whatever a seed picks, mistakes included. */
 final class RandomApplication {
     static final int SERVICES = 4;
@@ -81,8 +82,14 @@ final class RandomApplication {
                 int x; Item item = null; List<Integer> numbers = List.of();
                 { var v = given; x = %s; }
                 %s int n = x; return %s; }
-                """.formatted(recursive ? "@Recursive" : "", results.get(number).type(), number,
-                        arguments.get(number).type(), arguments.get(number).digest(), body, results.get(number).make());
+                """.formatted(
+                        recursive ? "@Recursive" : "",
+                        results.get(number).type(),
+                        number,
+                        arguments.get(number).type(),
+                        arguments.get(number).digest(),
+                        body,
+                        results.get(number).make());
     }
 
     private String statement(int method) {
@@ -99,16 +106,18 @@ final class RandomApplication {
                     "for (var row : cx.scanBackward(TEXTS, null, null, n)) x += row.value().length();",
                     "for (var row : cx.scanPrefix(PAIRS, 5, n)) x += row.value().intValue();"));
         }
-        return "if (n < 3) { " + any(List.of(
-                "if (n > 0) throw new Rejected(\"no \" + x);",
-                "x /= n;",
-                "x += cx.get(OWNED, n).orElse(0L).intValue();",
-                "x += cx.caller().toString().hashCode();",
-                "x += cx.now().getNano();",
-                "cx.log(\"at \" + x);",
-                "try { cx.get(ITEMS, null); } catch (RuntimeException e) { x += e.getMessage().length(); }",
-                "x += \"a\".repeat(9000).indexOf('a');",
-                call(random.nextInt(METHODS)))) + " }";
+        return "if (n < 3) { "
+                + any(List.of(
+                        "if (n > 0) throw new Rejected(\"no \" + x);",
+                        "x /= n;",
+                        "x += cx.get(OWNED, n).orElse(0L).intValue();",
+                        "x += cx.caller().toString().hashCode();",
+                        "x += cx.now().getNano();",
+                        "cx.log(\"at \" + x);",
+                        "try { cx.get(ITEMS, null); } catch (RuntimeException e) { x += e.getMessage().length(); }",
+                        "x += \"a\".repeat(9000).indexOf('a');",
+                        call(random.nextInt(METHODS))))
+                + " }";
     }
 
     private String call(int callee) {

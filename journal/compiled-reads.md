@@ -1,0 +1,58 @@
+# Compiled reads
+
+## The problem
+
+A page of Quillmarket took 43 µs in one process, against a limit of 4.8. The profile was flat: the general engine makes
+an object for each call, starts a run of the meter for each, and finds every type's code through virtual calls. It
+needs all that so that a call can wait for rows, which on a reader it nearly never does.
+
+## The rule
+
+Compiled code only ever succeeds. At a missing row, another release, a limit, a log line or any exception but
+`Rejected`, it halts the meter, and the general engine runs the read from its start. It has changed no state by then.
+
+- All calls of a read share one run of the meter. The general engine refuses a read when a part passes a limit, and no
+  part is larger than the whole, so totals that fit would not have been refused.
+- A search of a string asks whether it *could* pay for the worst case. The meter notes the most that was asked, and the
+  totals must leave room for it.
+- A recursive call pays one step for each 64 bytes of its own argument. It used to pay for its callers' too, so one
+  subtree had different prices on different paths.
+- After four fallbacks in a row, a lane sends that method's reads straight to the general engine, for up to 63 in 64.
+
+## Options
+
+| Way to specialise | Verdict |
+|---|---|
+| Generate code into the application's loader, as the prototype did | Opens the sandbox to the platform's classes |
+| Write each call's bytecode with ASM | Every rule would be written as bytecode |
+| **Load a plain Java class again for each method and table, with its subject as a constant** | Chosen. `MethodTemplate` and `TableTemplate` are ordinary Java. A copy is made at the first call, so loading a jar makes none |
+
+## What it gains
+
+Old and new served the pages of `bench stages` (`peak`, scale 0.2) on one core at the same time, with every page
+checked. The machine was shared, and the old engine took 34 to 57 µs. Each row has three rounds, by CPU time.
+
+| Step | Against the old engine |
+|---|---|
+| Direct calls, keys as words, records decoded inline, no thread-local for the heap's account | 0.81, 0.84, 0.83 |
+| Also a context for each method and shard, plans by words, fused reads of numbers, quicker JSON | 0.69, 0.78, 0.77 |
+| Lost: the first row with a voter's limits on inlining | 0.93, 0.95, 0.93 |
+| Too little: the first row with the parallel collector | 0.79, 0.83, 0.81 |
+| Lost: the first row with more inlining, and no compact headers | 0.81, 0.85, 0.82 |
+
+The aim was 0.45, and this misses it. The rest is instructions, spread thin. Stepping through 8 and 10 pages counted
+160,000 and 180,000 for each.
+
+| Work | Instructions |
+|---|--:|
+| A lookup in a hash index, with its checks of frame, generation and bounds | 315 to 350 |
+| A call, with the method's own code | 220 to 500 |
+| Decoding a small record; a list of about 8 numbers | 200; 740 |
+| A scan of 10 rows: the walk, its bounds, decoding | 3,000; 1,500; 3,200 |
+
+Reuse of subtrees is not built. By these counts it would take off about another quarter, which is an estimate.
+
+## What failed
+
+- A read that fell back kept its room counted, so the general engine refused the same read. `LentRowsTest` showed it.
+- Its lookups counted twice towards the tables that a reader holds whole. `FeedTest` showed it.
