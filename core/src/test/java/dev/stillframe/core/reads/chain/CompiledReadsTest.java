@@ -41,7 +41,7 @@ import org.junit.jupiter.api.Test;
 
 /** Compiled code against the general engine, on random applications whose rows keep changing. {@code -Dapplications=N} runs more. */
 class CompiledReadsTest {
-    private static final int APPLICATIONS = Integer.getInteger("applications", 4);
+    private static final int APPLICATIONS = Integer.getInteger("applications", 12);
     private static final int READS = 1200;
     private static final int GROUPS = 5;
     private static final long HEAP_BYTES = 1 << 30;
