@@ -109,7 +109,7 @@ final class RandomApplication {
         return "if (n < 3) { "
                 + any(List.of(
                         "if (n > 0) throw new Rejected(\"no \" + x);",
-                        "x /= n;",
+                        "if (n == 0) throw new IllegalStateException();",
                         "x += cx.get(OWNED, n).orElse(0L).intValue();",
                         "x += cx.caller().toString().hashCode();",
                         "x += cx.now().getNano();",
