@@ -80,7 +80,7 @@ public final class Cursor {
             return found;
         }
         GroupRows rows = ask(group);
-        Table table = rows == null ? null : table(rows, key, keyLength, false);
+        Table table = rows == null ? null : table(rows, key, keyLength, false, hashed);
         return hashed || rows == null || table == null
                 ? found
                 : findInLeaves(group, rows, table, key, keyLength, frame);
@@ -135,7 +135,7 @@ public final class Cursor {
         if (rows != null && range.isEmpty()) {
             return rows.window.covers(frame);
         }
-        Table table = rows == null ? null : table(rows, range.from(), range.from().length, true);
+        Table table = rows == null ? null : table(rows, range.from(), range.from().length, true, false);
         return rows != null && table != null && scan.run(rows, table, range, frame, maxBytes, sink);
     }
 
@@ -272,12 +272,18 @@ public final class Cursor {
         return rows;
     }
 
-    private @Nullable Table table(GroupRows rows, byte[] key, int keyLength, boolean scans) {
+    /**
+     * Counts a table's first lookups one by one. Otherwise a single sample would outweigh many seconds of a quiet table's reads, and
+     * have its neighbours dropped.
+     *
+     * @param skipped whether such lookups come here only when they are the sample
+     */
+    private @Nullable Table table(GroupRows rows, byte[] key, int keyLength, boolean scans, boolean skipped) {
         long id = Table.idOf(key, keyLength);
         Table table = rows.tables.get(id);
         if (table == null) {
             rows.missedTable = id;
-        } else if (--untilSample < 0 || table.sampledReads == 0) {
+        } else if ((!skipped && table.sampledReads < SAMPLE) || --untilSample < 0) {
             int times = untilSample < 0 ? SAMPLE : 1;
             table.sampledReads += scans ? times * READS_PER_SCAN : times;
             table.scanned |= scans;
