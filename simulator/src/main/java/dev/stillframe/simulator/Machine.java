@@ -350,8 +350,8 @@ public final class Machine {
         }
     }
 
-    /** A held replica's address is its node's. */
-    void submit(Request request, Consumer<Response> client) {
+    /** Hands it a request at this instant, with no network between. A held replica's address is its node's. */
+    public void submit(Request request, Consumer<Response> client) {
         if (holder.process == null) {
             client.accept(REFUSED);
         } else {

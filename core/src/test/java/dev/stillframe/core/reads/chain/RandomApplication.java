@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** The source of an application whose reads do whatever a seed picks, mistakes included. */
-final class RandomApplication {
-    static final int SERVICES = 4;
-    static final int METHODS = 24;
-    static final int KEYS = 12;
+public final class RandomApplication {
+    public static final int SERVICES = 4;
+    public static final int METHODS = 24;
+    public static final int KEYS = 12;
 
     /** A type, how to make one from the int {@code n}, and how to make an int from one that is named {@code v}. */
     private record Shape(String type, String make, String digest) {}
@@ -34,7 +34,7 @@ final class RandomApplication {
     private final List<Shape> arguments = new ArrayList<>();
     private final List<Shape> results = new ArrayList<>();
 
-    RandomApplication(long seed) {
+    public RandomApplication(long seed) {
         random = new SplittableRandom(seed);
         for (int method = 0; method < METHODS; method++) {
             arguments.add(method % 2 == 0 ? ARGUMENTS.getFirst() : any(ARGUMENTS));
@@ -42,8 +42,11 @@ final class RandomApplication {
         }
     }
 
-    /** Method {@code m0} is in service {@code s0}, and so on in turn. Those with even numbers take an int. */
-    String source() {
+    /**
+     * Method {@code m0} is in service {@code s0}, and so on in turn. Those with even numbers take an int. So does each service's
+     * update, {@code write}.
+     */
+    public String source() {
         var source = new StringBuilder("""
                 @Application(name = "shop", services = {S0.class, S1.class, S2.class, S3.class}) class Shop {}
                 record Pair(@ShardKey int a, long b) {}
@@ -62,6 +65,12 @@ final class RandomApplication {
                     static final Table<String, String> TEXTS = Table.of("texts", String.class, String.class).perShard();
                     static final Table<Integer, Long> OWNED = Table.of("owned", Integer.class, Long.class).shardedByKey();
                     static int key(int x) { return Math.floorMod(x, %d); }
+                        @Exposed public static void write(Update cx, @ShardKey int x) {
+                            int n = key(x);
+                            cx.put(ITEMS, n, new Item("item " + x, x, List.of(n, x)));
+                            cx.put(PAIRS, new Pair(n, 300L * (n & 1)), (long) x);
+                            cx.put(TEXTS, "a long key " + n, "word ".repeat(n) + "!");
+                        }
                     """.formatted(service, 1 + random.nextInt(3), KEYS));
             for (int method = service; method < METHODS; method += SERVICES) {
                 source.append(method(method));
