@@ -40,6 +40,15 @@ checked. The machine was shared, and the old engine took 34 to 57 µs. Each row 
 | Too little: the first row with the parallel collector | 0.79, 0.83, 0.81 |
 | Lost: the first row with more inlining, and no compact headers | 0.81, 0.85, 0.82 |
 
+On a quiet machine of 32 cores, `peak.toml` ran at scale 0.1 and 40,000 pages a second, with TLS, on 12 groups of 7 on shared
+nodes and two readers apart. The commits just before and after the change ran in turn.
+
+| | Before | After |
+|---|---|---|
+| The readers' cores | 6.82 (a disturbed run), 5.82, 5.35 | 4.33, 4.36, 4.47 |
+| The voters' cores | 3.88, 2.84, 2.95 | 2.61, 2.55, 2.57 |
+| Pages' p99, ms | 23.7, 7.2, 7.7 | 7.6, 6.5, 7.2 |
+
 The aim was 0.45, and this misses it. The rest is instructions, spread thin. Stepping through 8 and 10 pages counted
 160,000 and 180,000 for each.
 
@@ -56,3 +65,7 @@ Reuse of subtrees is not built. By these counts it would take off about another 
 
 - A read that fell back kept its room counted, so the general engine refused the same read. `LentRowsTest` showed it.
 - Its lookups counted twice towards the tables that a reader holds whole. `FeedTest` showed it.
+- That test of `FeedTest` had only passed by luck. One lookup in 61 was counted, so a single sample outweighed many seconds of a
+  quiet table's reads, and a reader short of room dropped a table and copied it again. With 0 to 19 more reads at its start, the test
+  failed 13 times in 20, with compiled code and without. A table's first 61 lookups in each period are now counted one by one, and
+  it failed in none of the 20.

@@ -1,20 +1,56 @@
 package dev.stillframe.simulator.planted;
 
 import java.util.List;
+
 /** The scripted bugs in compiled reads. Each makes an answer differ from the general engine's. */
 final class CompiledBugs {
     static final List<ScriptedBug> ALL = List.of(
-inCluster(bug("a call enters a group of another release","CompiledRun","state.catalog().isApart() || !groups.runs(shard)","!groups.runs(shard) && state.catalog().isApart()")),
-inCluster(bug("a missing row is taken for absent","CompiledRun","if (row == null) { throw giveUp(Fallback.MISSING_ROWS); }","if (row == null) { return Source.NO_ROW; }")),
-inCluster(bug("a group counts as entered by an earlier read","CompiledRun","enteredIn[callee.group] != serial","enteredIn[callee.group] == 0")),
-onStore(bug("a row is found at the newest frame","CompiledRun","cursor.find(table, word, frame)","cursor.find(table, word, cursor.sealed(table.group()))")),
-onStore(bug("a path may be one call too deep","CompiledRun","depth >= mostDepth","depth > mostDepth")),
-onStore(bug("a call repeats one with another argument","FirstCall","Repeats.areSame(argument, otherArgument) &&","")),
-onStore(bug("a repeated call is free","Spending","sparedSteps += steps;","")),
-onStore(bug("a log line is lost","Callee","throw run.giveUp(Fallback.FEATURE);","")),
-onStore(bug("callers share a result's array","Callee","callee.result().isShareable() ? result : isolate(callee.result(), result)","result")),
-onStore(bug("a callee is told that it called itself","CompiledRun","stack.methodAt(depth - 2)","stack.methodAt(depth - 1)")),
-onStore(bug("an update's read of its own shard is not noted","CompiledRun","!hops.isEmpty() && shard.name()","hops.size() > 1 && shard.name()")));
+            inCluster(bug(
+                    "a call enters a group of another release",
+                    "CompiledRun",
+                    "state.catalog().isApart() || !groups.runs(shard)",
+                    "!groups.runs(shard) && state.catalog().isApart()")),
+            new ScriptedBug(
+                    bug(
+                            "a missing row is taken for absent",
+                            "CompiledRun",
+                            "if (row == null) { throw giveUp(Fallback.MISSING_ROWS); }",
+                            "if (row == null) { return Source.NO_ROW; }"),
+                    "FeedTest",
+                    "aTableThatOutgrowsTheStoreIsDroppedAndTheOthersStay"),
+            inCluster(bug(
+                    "a group counts as entered by an earlier read",
+                    "CompiledRun",
+                    "enteredIn[callee.group] != serial",
+                    "enteredIn[callee.group] == 0")),
+            onStore(bug(
+                    "a row is found at the newest frame",
+                    "CompiledRun",
+                    "cursor.find(table, word, frame)",
+                    "cursor.find(table, word, cursor.sealed(table.group()))")),
+            onStore(bug("a path may be one call too deep", "CompiledRun", "depth >= mostDepth", "depth > mostDepth")),
+            onStore(bug(
+                    "a call repeats one with another argument",
+                    "FirstCall",
+                    "Repeats.areSame(argument, otherArgument) &&",
+                    "")),
+            onStore(bug("a repeated call is free", "Spending", "sparedSteps += steps;", "")),
+            onStore(bug("a log line is lost", "Callee", "throw run.giveUp(Fallback.FEATURE);", "")),
+            onStore(bug(
+                    "callers share a result's array",
+                    "Callee",
+                    "callee.result().isShareable() ? result : isolate(callee.result(), result)",
+                    "result")),
+            onStore(bug(
+                    "a callee is told that it called itself",
+                    "CompiledRun",
+                    "stack.methodAt(depth - 2)",
+                    "stack.methodAt(depth - 1)")),
+            onStore(bug(
+                    "an update's read of its own shard is not noted",
+                    "CompiledRun",
+                    "!hops.isEmpty() && shard.name()",
+                    "hops.size() > 1 && shard.name()")));
 
     private CompiledBugs() {}
 
@@ -27,6 +63,9 @@ onStore(bug("an update's read of its own shard is not noted","CompiledRun","!hop
     }
 
     private static ScriptedBug onStore(PlantedBug bug) {
-        return new ScriptedBug(bug, "dev.stillframe.core.reads.chain.CompiledReadsTest", "resultsHeightsRefusalsAndBudgetsAreThoseOfTheGeneralEngine");
+        return new ScriptedBug(
+                bug,
+                "dev.stillframe.core.reads.chain.CompiledReadsTest",
+                "resultsHeightsRefusalsAndBudgetsAreThoseOfTheGeneralEngine");
     }
 }

@@ -1,22 +1,22 @@
 package dev.stillframe.simulator.scenario;
 
-import dev.stillframe.core.runtime.call.Answer;
-import java.util.ArrayList;
-import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.core.runtime.call.Response;
-import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.updates.submit.Command;
-import dev.stillframe.core.runtime.call.Consistency;
-import dev.stillframe.core.runtime.metrics.Counter;
-import dev.stillframe.core.base.cluster.Limits;
-import java.util.List;
-import java.util.SplittableRandom;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.api.Test;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.reads.chain.RandomApplication;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.updates.submit.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 /**
  * Compiled code against the general engine in a whole cluster, through updates, moves and deployments. A traced read always runs
@@ -46,7 +46,12 @@ class BothEnginesTest {
             this.seed = seed;
             this.random = new SplittableRandom(seed);
             this.source = new RandomApplication(seed).source();
-            this.stage = new Stage(TestJars.compile(source), new Topology(GROUPS, 3).withReadersApart(1), Limits.DEFAULTS, 256 << 20, seed);
+            this.stage = new Stage(
+                    TestJars.compile(source),
+                    new Topology(GROUPS, 3).withReadersApart(1),
+                    Limits.DEFAULTS,
+                    256 << 20,
+                    seed);
         }
 
         void run() {
@@ -103,13 +108,26 @@ class BothEnginesTest {
             String expected = withoutTrace(traced.getFirst());
             assertThat(withoutTrace(again.getFirst())).as(read).isEqualTo(expected);
             // In either engine, a lane's first read after a move also enters the group that the shard has left.
-            assertThat(withoutTrace(first.getFirst()).replaceFirst(HEIGHTS, "")).as(read).isEqualTo(expected.replaceFirst(HEIGHTS, ""));
+            assertThat(withoutTrace(first.getFirst()).replaceFirst(HEIGHTS, ""))
+                    .as(read)
+                    .isEqualTo(expected.replaceFirst(HEIGHTS, ""));
         }
 
         /** Goes past the network, whose delays would give two reads two frames. */
         private List<Response> send(int method, int key, boolean trace) {
-            var read = new Request(false, "s" + method % RandomApplication.SERVICES, "m" + method, Integer.toString(key).getBytes(UTF_8),
-                    null, 0, Consistency.FRAME, null, false, trace, Request.ANONYMOUS, true);
+            var read = new Request(
+                    false,
+                    "s" + method % RandomApplication.SERVICES,
+                    "m" + method,
+                    Integer.toString(key).getBytes(UTF_8),
+                    null,
+                    0,
+                    Consistency.FRAME,
+                    null,
+                    false,
+                    trace,
+                    Request.ANONYMOUS,
+                    true);
             List<Response> responses = new ArrayList<>();
             stage.cluster.machine(stage.cluster.topology().readers().getFirst()).submit(read, responses::add);
             return responses;

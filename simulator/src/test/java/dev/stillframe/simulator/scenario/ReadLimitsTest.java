@@ -136,6 +136,10 @@ class ReadLimitsTest {
     void theLastReadThatFitsIsTheSameOnEveryRoute(String what, String code, String message) {
         for (boolean chase : List.of(false, true)) {
             int most = mostThatFits(what, chase);
+            // A node that has read a group enough follows it for a while, and no call need move then.
+            STAGE.cluster.await(
+                    "FAR to follow no group",
+                    () -> STAGE.cluster.machine(FAR).replica().status().gauges().get("feed_groups") == 0);
             long moved = STAGE.count(Counter.CALLS_MOVED);
             for (int node : List.of(NEAR, FAR, FAR)) {
                 // These run together, at one frame, and share their rows. The second time, FAR has them cached.
