@@ -1,18 +1,13 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, which `expected-failures` there lists.
-A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 600.
+A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 740.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
-| 406 | A deployment ends a node whose application has constants of 22% of the heap, and rows of 12% | By the code, `Deployer` loads the jar beside the running and a spare one, and reserves nothing. Found by the tester of the last fixes (a model). No fix was tried | `deployment-with-constants-ends-leader` |
-| 328 | Two handlers that send large messages fill the handlers' reserve, and a third that adds more than it frees waits for good | Each counts as making room for the other. Bug 325's fix left this part of bug 300, since a purge looks the same. [A smaller reserve](bug-328-two-handlers-fill-the-reserve.md) was tried. Found by the tester of the last fixes (a model) | `two-handlers-fill-the-reserve` |
-| 300 | Many short queues fill the handlers' reserve, and no message runs | Each takes one large message before the bound applies. Shown by the tester of the unscripted remainders (a model). Bounds for [320](bug-320-own-outcomes-fill-their-group.md) and [328](bug-328-two-handlers-fill-the-reserve.md) were tried, and dropped | `short-queues-fill-the-reserve` |
-| 320 | The outcomes of a shard's messages to itself fill its group, and no callback runs. No queue of outcomes has a bound but its group's memory | They lie in one queue, behind the requests that have yet to run. Found by the tester of the fixes to queues (a model). Holding the handlers back was tried, and caused bug 317. So was [failing them](bug-320-own-outcomes-fill-their-group.md) | `own-outcomes-fill-their-group` |
-| 212 | A handler that passes the time or an id to more slow calls than fit in one try never ends, while other updates of its shard take those | Keeping its time past such an update was tried, and turned the time back | `overtaken-handler-never-ends` |
 | 408 | A `throw` that is never reached counts as allocation in each round of its loop, as in 0.2.0 | A loop's whole body is paid for. Found by the tester of the second fixes to types (a model). No fix was tried | `untaken-throw-is-charged` |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl | No fix was tried, since a shorter wait adds elections to bug 282 | `slow-successor-keeps-its-place` |
 | 105 | Messages wait while only the link between two leaders is cut | A detour (`a459f37b`) passed the script, and was undone: `BackupTest` holds messages in flight by that very cut, and failed now and then. It can return once that test holds them in another way | `cut-leaders-stop-messages` |
@@ -23,8 +18,6 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 293 | A proof is `over_budget` if its keys, once for each replica, do not fit a small or full heap | [Its file](bug-293-long-key-proof-always-overloaded.md) weighs three fixes. None was built | `proof-keys-outgrow-heap` |
 | 409 | With several nodes, `load` fails at 10 to 14 KB/s | The fix of bug 373 left this, since the read is hedged. Found by the tester of the fixes to clients (a model). No fix was tried | `hedged-load-fails-on-slow-link` |
 | 140 | Beside a flood of wide arguments, small calls take up to 5 s | Not traced. Shown by the tester of the unscripted remainders (a model) | `wide-flood-delays-small-calls` |
-| 259 | Under overload some updates are refused only after up to 3 s, which breaks P11 | Only a run tells an update's cost. Keeping none for over 300 ms was tried, and refused bursts that fit (bug 248) | `excess-refused-late` |
-| 386 | Under overload with short deadlines, some updates end in `outcome_unknown`, though they never ran. It is also the nodes' part of bug 374 | The margin for a verdict is fixed, and a follower's backlog is not. Its fix ended this only for cheap updates | `costly-overload-leaves-doubt`, `client-overload-leaves-doubt` |
 | 80 | The first fivefold burst of long scans that nodes meet can halve the reads that are answered within 300 ms, while it lasts | One run in four. The script's old generator was mostly at fault: see [its file](bug-080-scan-burst.md). No fix was tried | `scan-burst` |
 
 ## Left by a fix, with no script
@@ -56,7 +49,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 204 | Heavy writes are mostly `overloaded` while a replica copies the state over a slow link |
 | 220 | A lost merge is gathered in the lowest group, even if that is full |
 | 218 | A row with two spare releases holds them until another is awaited. Two large lone ones can unload each other |
-| 248 | As in 0.2.0, a leader that has been 32 blocks behind for 300 ms refuses whatever arrives, however cheap. On a crowded machine `stalled-inboxes-stop-updates` once had a delete refused, perhaps so |
+| 248, 259 | Cheap calls of a flooding method share its quota. A refusal can take over 1 s if updates take over 250 ms each, or the leader slows after it has promised them |
 | 270 | The room for followers is borrowed, and calls that come later do not see that it is taken |
 | 281 | On a small heap, 7 to 12% of a flood of large proofs end in `deadline`. A row that is read many times counts each time. One that waits for a silent group keeps other large ones out until its deadline. Rows of format 1 are built with no room reserved |
 | 284 | An upload can be closed if all of a node's connections turn over within a second |
