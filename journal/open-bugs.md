@@ -67,6 +67,19 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 Rows 116, 220, 305, 342, 360, 18 and 390 were read for a loss or a wrong answer, and have none. The first five end in a refusal or a wait
 that deletes nothing. The last two put `cx.now()` ahead, which cannot make a timer early.
 
+## Left by the redesigns
+
+None of these is known to lose data or to answer wrongly.
+
+| Part | What is left |
+|---|---|
+| Order | With no fault, a page with a new token is slower than under the hold. While any group is late, unrelated ones become fresh reads. If a late group holds a timekeeper, its token pages fail for a moment. A relay holds a round up to 10 ms for a late group |
+| Shared nodes | An update that ends its node is kept from a second node only if it had run for 150 ms, with the same argument. One replica's I/O error or damaged page restarts the whole node, and its recovery runs on the node's thread. Handing leads back stalls updates for 230 to 390 ms. A cold cluster on starved cores held elections for over a minute |
+| Memory | Seven accountants still count beside the ledger |
+| Paged state | A group whose replicas are all damaged stays down, even in different pages. A blank replica's copy begins again if it is interrupted. On a disk at its limit, that copy or a slow backup may fill it. A job that runs inline can hold the replica's thread for 4 ms on a page. `upgrade --check` reads a whole state into memory. The simulator excuses every later recovery of a replica that once had a damaged page |
+| Cold rows | An update that is put off four times makes its block wait for the disk. A voter's read that scans over 16 MiB of cold rows is `unavailable`. Expiry and limits are in scenarios, but not in random seeds |
+| Readers | A cluster's only reader takes 23 s to come back on two busy cores, against 15 to 19 |
+
 ## Suspected, or excused by the manual, and not yet shown
 
 | | What may happen |

@@ -51,3 +51,17 @@ Nothing leaves a leader before its block is hashed, reproduced and logged, so a 
 At 400 updates a second in a group of 7, the profile is flat. The leader spends 18% on running and hashing updates, 9% on sending, 8% in `epoll` and 8% on its log. A follower that
 does not reproduce spends 21% on its log, and 15% on receiving. The cost is that of each block's round, and this work has not lowered it. A hash of the written keys now spares most reads a
 search of the block's writes, but that was not timed by itself.
+
+## On a quiet machine of 32 cores
+
+0.3.0 and `2d18a29c` ran in turn, three times each. Neither passed, so 80,000 logins a second at a p99 of 100 ms is missed.
+
+    ./stillframe bench workloads/logins.toml --groups 1 --replicas 3 --readers 4 --readers-apart --tls --scale 0.3 --heap-mb 8192 --warmup 35 --seconds 15 --rate 80000
+
+| | Logins served a second | Median, ms | The group's cores |
+|---|--:|--:|--:|
+| 0.3.0 | 42,952, 57,793, 62,405 | 1,163, 983, 514 | 2.9 to 3.0 |
+| `2d18a29c` | 70,645, 80,053, 80,081 | 209, 324, 69 | 4.0 to 4.1 |
+
+On 6 groups of 3 a login's median fell from 21 to 12 ms, for half as much CPU again in the voters. On 12 groups of 7 on shared nodes it is 28 ms, so the tick
+has probably fallen back to 20 ms there. [Performance](../docs/performance.md#on-one-machine) has both. The tick's part of that cost was not timed apart from the timekeepers'.
