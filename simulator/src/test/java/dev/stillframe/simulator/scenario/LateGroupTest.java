@@ -54,7 +54,7 @@ class LateGroupTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"freezes", "is heard late", "does not reach the reader"})
+    @ValueSource(strings = {"freezes", "is heard late"})
     void aSecondOfItCostsNoPageAndNoFetch(String fault) {
         long fetched = stage.count(Counter.ROWS_FETCHED);
         switch (fault) {
@@ -74,6 +74,11 @@ class LateGroupTest {
         assertThat(pages).map(Stage.Reply::tookMicros).allMatch(micros -> micros < 10_000);
         assertThat(stage.count(Counter.ROWS_FETCHED)).isEqualTo(fetched);
         assertThat(pages.getLast().result().asInt()).isGreaterThan(step - 10);
+    }
+
+    @Test
+    void norDoesAFeedThatStopsWhileItsGroupsWordsGoOn() {
+        aSecondOfItCostsNoPageAndNoFetch("does not reach the reader");
     }
 
     @Test
@@ -130,6 +135,23 @@ class LateGroupTest {
         }
 
         assertThat(doubled).as("looks at which the reader took two feeds").isLessThan(10);
+    }
+
+    @Test
+    void aLeaderWhoseFollowersHaveBecomeAsSlowKeepsItsPlace() {
+        // A hiccup has the followers measure their links while those are quick.
+        int leader = stage.cluster.awaitLeader(1).node();
+        stage.cluster.network().add(LinkFault.lag(Set.of(leader), LATE, 70_000));
+        play(250);
+        stage.cluster.network().heal();
+        play(1_000);
+        long term = stage.cluster.machine(leader).replica().status().term();
+
+        stage.cluster.network().add(LinkFault.lag(LATE, LATE, 150_000));
+        List<Stage.Reply> pages = play(3_000);
+
+        assertThat(stage.cluster.machine(leader).replica().status().term()).isEqualTo(term);
+        assertThat(pages).map(page -> stage.await(page).code()).containsOnly("ok");
     }
 
     /** An update and a page every 10 ms. */

@@ -5,7 +5,7 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
 
 /**
- * Finds out whether a slow leader is slow because of its own links. Every reply in the cluster waits for its seals, so it
+ * Finds out whether a slow leader is slow because of its own links. Its updates and the newest frames wait for it, so it
  * should then hand over. Nothing is measured while its followers answer promptly.
  */
 public final class RoundTrips {
@@ -28,22 +28,29 @@ public final class RoundTrips {
     private final long[] trips = new long[Topology.MOST_REPLICAS];
 
     private final long[] reaches = new long[trips.length];
+
+    /** By replica: when the first ping since its last echo went out. */
+    private final long[] awaitedSince = new long[trips.length];
+
     private long surveyAt;
     private int surveys;
     private int lost;
 
     public RoundTrips(Node node) {
         this.node = node;
+        Arrays.fill(awaitedSince, UNKNOWN);
         forget();
     }
 
     public void receive(int from, Ping ping) {
         if (ping.kind() == Ping.Kind.ECHO) {
-            trips[node.topology().replicaOf(from)] = Math.clamp(node.now() - ping.sentAt(), 0, UNKNOWN);
-            reaches[node.topology().replicaOf(from)] = Math.clamp(ping.reachMicros(), 0, UNKNOWN);
+            int replica = node.topology().replicaOf(from);
+            awaitedSince[replica] = UNKNOWN;
+            trips[replica] = Math.clamp(node.now() - ping.sentAt(), 0, UNKNOWN);
+            reaches[replica] = Math.clamp(ping.reachMicros(), 0, UNKNOWN);
             return;
         }
-        node.send(from, new Ping(Ping.Kind.ECHO, ping.sentAt(), reachMicros()));
+        node.send(from, new Ping(Ping.Kind.ECHO, ping.sentAt(), claimedReachMicros()));
         if (ping.kind() == Ping.Kind.SURVEY) {
             pingSiblings(Ping.Kind.ASK);
         }
@@ -59,7 +66,7 @@ public final class RoundTrips {
                 forget();
             }
             long best = Arrays.stream(reaches).min().orElseThrow();
-            lost = best != UNKNOWN && reachMicros() > 3 * best + SLOW_MICROS ? lost + 1 : 0;
+            lost = best != UNKNOWN && reachMicros(trips) > 3 * best + SLOW_MICROS ? lost + 1 : 0;
             long gapMicros = first ? SECOND_SURVEY_MICROS : SURVEY_MICROS;
             surveyAt = node.now() + (++surveys % SURVEYS_IN_A_BURST == 0 && lost == 0 ? REST_MICROS : gapMicros);
             pingSiblings(Ping.Kind.SURVEY);
@@ -77,8 +84,15 @@ public final class RoundTrips {
         trips[node.settings().replica()] = 0;
     }
 
-    private long reachMicros() {
-        long[] sorted = Arrays.copyOf(trips, node.topology().voting());
+    /** Its last trips may be from before the links slowed down, so a ping that is still out counts for as long as it has been. */
+    private long claimedReachMicros() {
+        long[] atLeast = new long[trips.length];
+        Arrays.setAll(atLeast, replica -> Math.max(trips[replica], node.now() - awaitedSince[replica]));
+        return reachMicros(atLeast);
+    }
+
+    private long reachMicros(long[] byReplica) {
+        long[] sorted = Arrays.copyOf(byReplica, node.topology().voting());
         Arrays.sort(sorted);
         return sorted[node.topology().majority() - 1];
     }
@@ -86,6 +100,8 @@ public final class RoundTrips {
     private void pingSiblings(Ping.Kind kind) {
         for (int sibling : node.topology().nodesOf(node.group())) {
             if (sibling != node.self()) {
+                int replica = node.topology().replicaOf(sibling);
+                awaitedSince[replica] = Math.min(awaitedSince[replica], node.now());
                 node.send(sibling, new Ping(kind, node.now(), 0));
             }
         }

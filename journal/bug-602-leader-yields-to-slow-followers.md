@@ -1,0 +1,21 @@
+# Bug 602: a leader stepped down for followers that were as slow as itself
+
+Found by the drill's `slow-group`, and diagnosed by the tester of the register (a model).
+
+## How it showed
+
+When all links inside a group took 150 ms each way, its leader often stepped down. Over such links the election took about 2 s and four or five terms.
+In one run 130 of 372 pages failed. The simulator did not show it.
+
+## Cause
+
+A slow leader compares its round trips with its followers' (`RoundTrips`). A follower answered with the last that it had measured, however long ago. So for three
+surveys in a row, a leader's 306 ms lost to a follower's old 19 ms. Simulated followers had never measured any, whereas on real machines a hiccup soon causes a survey.
+
+## Fix
+
+A follower counts a ping that is still unanswered for as long as it has been out. Forgetting old trips would not do, since links may also slow down between two surveys.
+
+## Test
+
+`LateGroupTest.aLeaderWhoseFollowersHaveBecomeAsSlowKeepsItsPlace` begins with such a hiccup, and fails without the fix.
