@@ -37,7 +37,7 @@ with a new token waits for each group that it touches.
   Without those, a follower's first read of several groups ran twice.
 - **A shared node, or above 32 groups a hub, makes one round for many leaders.** It begins after their requests arrive.
 - **A leader tries a higher era before it moves there.** It names one after 200 ms of silence and a random wait, if most of a sample of nodes answer.
-  A minority waits longer, so a slow group does not draw the cluster to itself. Against a rival that it cannot reach, its wait doubles from 0.3 to 2.4 s.
+  A minority waits longer, so a slow group does not draw the cluster to itself. Against a rival that it cannot reach, its wait doubles from 0.3 to 1.2 s.
 - **A frame is judged once, when it becomes stable** (`Vantage`). A page then compares a few numbers. One that touches a group outside it may run again, lower.
 - **An update no longer reads at a block that was cut before it arrived.** That frame was fresh only under the hold.
 
@@ -64,7 +64,9 @@ That was one run on a machine with twice as much work as cores, so old and new h
 - **Calm token pages and updates that call reads are slower,** most of all at 120 groups: see [the figures](../docs/scale.md#simulated-figures). In 0.3.0 they took 3.6 and 36 ms
   at the median. The likely cause is a round that returns after the tick was stored, so that its block is stamped just above the tick. Beginning
   rounds twice as early changed nothing at 12 groups, and was dropped.
-- **On real processes, a group with slow links of its own lost pages:** 130 of 372 in one run, and 5 of 158 on shared nodes. Updates found no leader in the same seconds.
+- **Rival eras need not settle** while only some pairs of groups are cut off: see [bug 603](bug-603-rival-eras-refuse-pages.md).
+- **Two groups with no third node cannot always be read together over a slow link.** With one group heard 400 ms late, the other's updates that read it
+  all failed in 3 of 4 simulated clusters, which were those where the late group had two timekeepers. With a reader that has no vote, 11 or 12 of 100 succeeded, and with a third group 73 to 76.
 - **Unrelated token pages could be spared the fresh read** if each word promised that its group stamps nothing outside the era below some later frame. That needs the era in the log, and a
   leap of the stamps at each change of era. It was not built.
 - Elections are as quick as before, and 1,000 groups have not been simulated.

@@ -59,7 +59,9 @@ public enum Fault {
     /** Single links between a group's replicas are cut, some one way only, and so are a few that lead out of it. */
     PARTIAL_PARTITION,
     /** A replica finds one of its invariants broken. */
-    BROKEN_INVARIANT;
+    BROKEN_INVARIANT,
+    /** Some timekeepers restart or stand still, or some groups hear them late or not at all. */
+    LOST_TIMEKEEPERS;
 
     /** Those that any plan may have. Adding one changes the story of every seed. */
     static final List<Fault> GENERAL = List.copyOf(EnumSet.range(KILL, REDEPLOY));

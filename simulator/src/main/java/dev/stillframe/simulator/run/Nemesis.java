@@ -185,6 +185,7 @@ final class Nemesis implements Observer {
             case SUSPENSION -> suspend(dice.chance(0.5) ? members : someMachines(victim));
             case CLOCK_DRIFT -> victim.clocks().drift(dice.between(-MOST_DRIFT_PPM, MOST_DRIFT_PPM));
             case CLOCKS_APART -> runAhead(members);
+            case LOST_TIMEKEEPERS -> loseTimekeepers(victim);
             case MOVE -> moveCells(victim);
             case READER_CHANGE -> operator.changeReaders();
             case GROUP_CHANGE -> operator.changeGroups();
@@ -273,6 +274,28 @@ final class Nemesis implements Observer {
                 Set<Integer> to = Set.of(ends.getLast().node());
                 impose(dice.chance(0.6) ? LinkFault.cut(from, to) : LinkFault.cutOneWay(from, to), lengthMicros);
             }
+        }
+    }
+
+    private void loseTimekeepers(Machine victim) {
+        List<Machine> all = cluster.machines().stream()
+                .filter(machine ->
+                        machine.isUp() && machine.replica().status().gauges().getOrDefault("timekeeper", 0L) == 1)
+                .toList();
+        List<Machine> lost = dice.some(all, dice.between(1, 3)).stream()
+                .flatMap(keeper -> keeper.housemates().stream())
+                .filter(cluster.machines()::contains)
+                .toList();
+        switch (dice.between(0, 5)) {
+            case 0 -> {
+                lost.forEach(Machine::kill);
+                lost.forEach(Machine::start);
+            }
+            case 1 -> pause(lost);
+            case 2 -> suspend(lost);
+            case 3 -> impose(LinkFault.cut(nodes(lost), someNodes(victim)));
+            case 4 -> impose(LinkFault.cutOneWay(nodes(lost), someNodes(victim)));
+            default -> impose(LinkFault.lag(nodes(lost), someNodes(victim), dice.duration(2, 1_000)));
         }
     }
 

@@ -87,6 +87,34 @@ public record Plan(
                 null);
     }
 
+    /** Several groups whose era changes often, amid a few of the faults that bear on order. */
+    static Plan drawChangingEras(Dice dice) {
+        Topology voters = new Topology(dice.between(2, 4), dice.oneOf(1, 3, 3));
+        Plan usual = draw(dice);
+        List<Fault> others = List.of(
+                Fault.MOVE,
+                Fault.SUSPENSION,
+                Fault.GROUP_PAIR_CUT,
+                Fault.GROUP_ISOLATION,
+                Fault.GROUP_CHANGE,
+                Fault.CLOCKS_APART,
+                Fault.RETURN_FROM_THE_PAST,
+                Fault.BLACKOUT);
+        return new Plan(
+                withReaders(voters, dice.split()),
+                usual.limits,
+                usual.heapBytes,
+                dice.some(others, dice.between(1, 3)).stream()
+                        .flatMap(other -> Stream.of(Fault.LOST_TIMEKEEPERS, other))
+                        .toList(),
+                voters.groupBound(),
+                dice.duration(3_000, 7_000),
+                dice.duration(150, 1_500),
+                dice.duration(10, 40),
+                null,
+                usual.habit);
+    }
+
     /** The same, with the replicas on one set of shared nodes or two, where they may also fail alone. */
     Plan onSharedNodes(Dice dice) {
         int sets = Math.min(dice.oneOf(1, 1, 2), topology.groupCount());

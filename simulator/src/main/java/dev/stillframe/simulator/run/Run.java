@@ -40,6 +40,7 @@ public final class Run {
     private static final long DELIVERY_WAIT_MICROS = 500_000;
     private static final int MOST_DELIVERY_WAITS = 20;
     private static final int PARTITIONED_ONE_SEED_IN = 4;
+    private static final int CHANGING_ERAS_ONE_SEED_IN = 16;
     private static final int SHARED_ONE_SEED_IN = 3;
 
     private final Dice dice;
@@ -86,10 +87,9 @@ public final class Run {
                         .flatMap(List::stream)
                         .toList());
         if (seed % PARTITIONED_ONE_SEED_IN == 1) {
-            Outcome second = partitioned(seed, trace);
-            run.violations.addAll(second.violations());
-            run.excused.addAll(second.excused());
-            run.coverage.add(second.coverage());
+            run.include(partitioned(seed, trace));
+        } else if (seed % CHANGING_ERAS_ONE_SEED_IN == 3) {
+            run.include(changingEras(seed, trace));
         }
         return run.outcome(seed);
     }
@@ -102,6 +102,22 @@ public final class Run {
         }
         run.judge(trace, List::of);
         return run.outcome(seed);
+    }
+
+    /** P3 and P4: the second cluster of other seeds, which keeps losing its timekeepers. */
+    static Outcome changingEras(long seed, @Nullable Consumer<String> trace) {
+        Run run = new Run(-seed, Plan::drawChangingEras);
+        if (trace != null) {
+            trace.accept("A second cluster loses its timekeepers: " + run.plan);
+        }
+        run.judge(trace, List::of);
+        return run.outcome(seed);
+    }
+
+    private void include(Outcome second) {
+        violations.addAll(second.violations());
+        excused.addAll(second.excused());
+        coverage.add(second.coverage());
     }
 
     private void judge(@Nullable Consumer<String> trace, Supplier<List<Violation>> sequel) {

@@ -192,6 +192,42 @@ final class OrderBugs {
                     VOUCHING,
                     "aTokenFromBeforeAGroupReturnedNeedsAFrameFromAfterThat"),
             bug(
+                    "work that has given the timekeepers up waits for them again",
+                    "OrderGate",
+                    "cleared = arrived;",
+                    "",
+                    SEALS,
+                    "p8WorkThatHasOutwaitedItsRoundStartsThoughEveryProbeReturnsAtOnce"),
+            bug(
+                    "the groups of shared nodes name no era by themselves",
+                    "EraSearch",
+                    "alone && sharesItsNode()",
+                    "false",
+                    "ErasTest",
+                    "theGroupsOfSharedNodesAreReadTogetherThoughNoOtherNodeIsLeft"),
+            bug(
+                    "a rival era is borne for longer than the staleness limit",
+                    "EraSearch",
+                    "MOST_BACKOFF_MICROS = 1_200_000",
+                    "MOST_BACKOFF_MICROS = 2_400_000",
+                    "ErasTest",
+                    "aGroupThatReachesOnlyOneOtherIsStillReadWithIt"),
+            bug(
+                    "reads leave the last whole frame at once",
+                    "LastCompleteFrame",
+                    "kept = whole ? Vantage.NONE : lastWhole;",
+                    "kept = Vantage.NONE;",
+                    "LateGroupTest",
+                    "norDoesAFeedThatStopsWhileItsGroupsWordsGoOn"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Order: a follower claims the reach that it had before its links slowed down",
+                            "group/certify/RoundTrips.java",
+                            "return reachMicros(atLeast);",
+                            "return reachMicros(trips);"),
+                    "LateGroupTest",
+                    "aLeaderWhoseFollowersHaveBecomeAsSlowKeepsItsPlace"),
+            bug(
                     "lost timekeepers are never replaced",
                     "EraSearch",
                     "name(search);",

@@ -36,13 +36,18 @@ class RidesTest {
     @ValueSource(ints = {8, 24})
     void theyCostHardlyAnyBatchesOfTheirOwn(int groups) {
         start(groups);
+        long atStart = stage.count(Counter.BATCHES_SENT);
         long plain = batchesOf("box.mark");
+        long between = stage.count(Counter.BATCHES_SENT);
         long handled = stage.count(Counter.MESSAGES_HANDLED);
 
         long posting = batchesOf("box.post");
 
         assertThat(stage.count(Counter.MESSAGES_HANDLED) - handled).isGreaterThan(900);
         assertThat(posting - plain).isLessThan(100);
+        assertThat(stage.count(Counter.BATCHES_SENT) - between - (between - atStart))
+                .as("further batches for 1,000 messages, with their handlers' rounds")
+                .isLessThan(1_600);
     }
 
     @Test

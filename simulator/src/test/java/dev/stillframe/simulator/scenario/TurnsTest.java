@@ -3,6 +3,8 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.simulator.LinkFault;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,11 +31,11 @@ class TurnsTest {
             }
             """);
 
-    private final Stage stage = new Stage(JAR, 3);
-
     @ParameterizedTest
-    @CsvSource({"id, 150", "time, 150", "id, 400"})
-    void theyHoldUpOtherUpdatesNoLongerThanASlowGroupMay(String passed, int lateMs) {
+    @CsvSource({"3, 0, id, 150", "3, 0, time, 150", "3, 0, id, 400", "2, 0, id, 150", "2, 0, time, 150", "2, 1, id, 400"
+    })
+    void theyHoldUpOtherUpdatesNoLongerThanASlowGroupMay(int groups, int readers, String passed, int lateMs) {
+        var stage = new Stage(JAR, new Topology(groups, 3).withReadersApart(readers), Limits.DEFAULTS, 256 << 20, 1);
         String what = "'" + passed + "'";
         stage.cluster
                 .network()

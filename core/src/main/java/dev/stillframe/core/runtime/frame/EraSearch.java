@@ -22,7 +22,10 @@ final class EraSearch {
 
     private static final long CANVASS_MICROS = 2_000_000;
     private static final long LEAST_BACKOFF_MICROS = 300_000;
-    private static final long MOST_BACKOFF_MICROS = 2_400_000;
+
+    /** Well within the usual staleness limit, since groups in rival eras share no new frame meanwhile. */
+    private static final long MOST_BACKOFF_MICROS = 1_200_000;
+
     private static final long AUDIT_MICROS = 500_000;
 
     /** A timekeeper is replaced once it has missed so many audits in a row. */
@@ -55,9 +58,10 @@ final class EraSearch {
 
     /**
      * @param silentSince since when this leader has waited for a round of its era, or {@link #NEVER}
+     * @param alone whether it has given those timekeepers up
      * @param audits whether it is the one to look after the timekeepers
      */
-    void turn(long silentSince, boolean audits) {
+    void turn(long silentSince, boolean alone, boolean audits) {
         boolean silent = node.timers().isDue(silentSince + SILENCE_MICROS);
         if (eras.hasRival()) {
             tryRival(silent || !eras.inUse().exists() || register.usualMicros() > SILENCE_MICROS);
@@ -69,7 +73,7 @@ final class EraSearch {
         long searchAt = Math.min(Math.max(silentSince, adoptedAt) + patience, rivalSince + backoffMicros);
         if (node.timers().isDue(searchAt + jitterMicros)) {
             audit = null;
-            search();
+            search(alone);
         } else {
             search = null;
             if (audits && eras.inUse().exists() && node.timers().isDue(auditAt)) {
@@ -89,7 +93,7 @@ final class EraSearch {
         }
     }
 
-    private void search() {
+    private void search(boolean alone) {
         if (search == null || node.now() - search.beganAt >= CANVASS_MICROS) {
             search = register.canvass();
             waveAt = 0;
@@ -97,7 +101,8 @@ final class EraSearch {
 
         if (search.haveMostAnswered()
                 ? search.haveAllAnswered() || node.timers().isDue(search.beganAt + GRACE_MICROS)
-                : search.hasStranger() && node.timers().isDue(search.beganAt + MINORITY_MICROS)) {
+                : (search.hasStranger() || (alone && sharesItsNode()))
+                        && node.timers().isDue(search.beganAt + MINORITY_MICROS)) {
             if (eras.hasRival()) {
                 backoffMicros = Math.min(2 * backoffMicros, MOST_BACKOFF_MICROS);
             }
@@ -107,6 +112,11 @@ final class EraSearch {
             node.timers().wakeAt(waveAt);
             search.askMore();
         }
+    }
+
+    /** The groups of a shared node can be read together though they reach no other. */
+    private boolean sharesItsNode() {
+        return node.topology().groupsOn(node.topology().holderOf(node.self())).size() > 1;
     }
 
     private void audit() {
@@ -133,7 +143,6 @@ final class EraSearch {
     }
 
     private void name(Canvass canvass) {
-
         adopt(new Era(eras.highest().number() + 1, node.host().random().nextLong() | 1, canvass.pick()));
     }
 

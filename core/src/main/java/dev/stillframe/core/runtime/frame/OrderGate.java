@@ -174,6 +174,9 @@ final class OrderGate {
         if (state != State.ALONE && (isOnlyGroup() || node.timers().isDue(giveUpAt(heldSince)))) {
             change(State.ALONE);
             low = lastStamp + 1;
+            // Whatever has waited may start, even if a probe returns first. It arrived before any round that will
+            // enter.
+            cleared = arrived;
         }
 
         if (isOnlyGroup()) {

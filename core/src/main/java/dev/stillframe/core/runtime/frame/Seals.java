@@ -88,7 +88,7 @@ public final class Seals {
         overdue = pastSeal.follow(ownSeal, node.now(), node.limits().micros(Limit.HOLD_MS));
 
         if (node.topology().groupCount() > 1) {
-            search.turn(gate.silentSince(), exchange.isLastHub());
+            search.turn(gate.silentSince(), gate.isAlone(), exchange.isLastHub());
         }
         stores.note(ownSeal, needed);
         gate.turn(ownSeal, stores.heldSince());

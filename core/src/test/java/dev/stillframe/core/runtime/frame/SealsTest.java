@@ -80,6 +80,15 @@ class SealsTest {
     }
 
     @Test
+    void p8WorkThatHasOutwaitedItsRoundStartsThoughEveryProbeReturnsAtOnce() {
+        seals.admit(() -> done.add("work"));
+        run(800);
+
+        assertThat(done).containsExactly("work");
+        assertThat(seals.warnings()).noneMatch(warning -> warning.contains("no timekeepers"));
+    }
+
+    @Test
     void itReturnsAboveAllThatItHasMissed() {
         goAlone();
         storeElsewhere(900);

@@ -1,0 +1,68 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Groups that lose their timekeepers find their way into one era again. */
+class ErasTest {
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
+
+            @Service(name = "front") class Front {
+                @Exposed public static long note(Update cx, int key) { return cx.newId(); }
+
+                @Exposed public static int page(Read cx, int key) { return cx.call(Back::get, key); }
+            }
+
+            @Service(name = "back") class Back {
+                static final Table<Integer, Integer> ROWS = Table.of("rows", Integer.class, Integer.class);
+
+                public static int get(Read cx, int key) { return cx.get(ROWS, key).orElse(0); }
+            }
+            """);
+
+    @Test
+    void theGroupsOfSharedNodesAreReadTogetherThoughNoOtherNodeIsLeft() {
+        Stage stage = start(new Topology(2, 1).withReadersApart(2).onSharedNodes(1));
+        stage.cluster.machines().stream()
+                .filter(machine -> stage.cluster.topology().isApart(machine.node()))
+                .forEach(Machine::kill);
+
+        assertServedFor(4_000, stage);
+    }
+
+    @Test
+    void aGroupThatReachesOnlyOneOtherIsStillReadWithIt() {
+        Stage stage = start(new Topology(4, 3));
+        stage.cluster
+                .network()
+                .add(LinkFault.cut(
+                        stage.cluster.nodes(node -> node / 3 == 1), stage.cluster.nodes(node -> node / 3 > 1)));
+
+        assertServedFor(12_000, stage);
+    }
+
+    private static Stage start(Topology topology) {
+        var stage = new Stage(JAR, topology, Limits.DEFAULTS, 256 << 20, 1);
+        stage.runFor(1_000);
+        return stage;
+    }
+
+    private static void assertServedFor(int millis, Stage stage) {
+        List<Stage.Reply> calls = new ArrayList<>();
+        for (int passed = 0; passed < millis; passed += 50) {
+            calls.add(stage.startUpdate(0, "front.note", 0, null));
+            calls.add(stage.startRead(0, "front.page", 0));
+            stage.runFor(50);
+        }
+        assertThat(calls).map(call -> stage.await(call).code()).containsOnly("ok");
+    }
+}
