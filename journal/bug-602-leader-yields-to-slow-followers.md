@@ -11,11 +11,12 @@ In one run 130 of 372 pages failed. The simulator did not show it.
 
 A slow leader compares its round trips with its followers' (`RoundTrips`). A follower answered with the last that it had measured, however long ago. So for three
 surveys in a row, a leader's 306 ms lost to a follower's old 19 ms. Simulated followers had never measured any, whereas on real machines a hiccup soon causes a survey.
+The leader also kept its followers' answers through the 5 s for which its surveys rest.
 
 ## Fix
 
-A follower counts a ping that is still unanswered for as long as it has been out. Forgetting old trips would not do, since links may also slow down between two surveys.
+A follower counts a ping that is still unanswered for as long as it has been out. The leader forgets their answers after a rest. Forgetting would not do for followers, since links may also slow down between two surveys.
 
-## Test
+## Tests
 
-`LateGroupTest.aLeaderWhoseFollowersHaveBecomeAsSlowKeepsItsPlace` begins with such a hiccup, and fails without the fix.
+`LateGroupTest.aLeaderWhoseFollowersHaveBecomeAsSlowKeepsItsPlace` and `soDoesOneWhoseSurveysRestJustAsTheLinksSlowDown` begin with such a hiccup. Each fails without its half of the fix.

@@ -227,6 +227,14 @@ final class OrderBugs {
                             "return reachMicros(trips);"),
                     "LateGroupTest",
                     "aLeaderWhoseFollowersHaveBecomeAsSlowKeepsItsPlace"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Order: a leader goes by the reaches from before its rest",
+                            "group/certify/RoundTrips.java",
+                            "surveyedAt > 2 * SURVEY_MICROS",
+                            "surveyAt > SURVEY_MICROS"),
+                    "LateGroupTest",
+                    "soDoesOneWhoseSurveysRestJustAsTheLinksSlowDown"),
             bug(
                     "lost timekeepers are never replaced",
                     "EraSearch",

@@ -139,16 +139,25 @@ class LateGroupTest {
 
     @Test
     void aLeaderWhoseFollowersHaveBecomeAsSlowKeepsItsPlace() {
-        // A hiccup has the followers measure their links while those are quick.
+        assertSlowLinksMoveNoLeader(250, 3_000);
+    }
+
+    @Test
+    void soDoesOneWhoseSurveysRestJustAsTheLinksSlowDown() {
+        assertSlowLinksMoveNoLeader(700, 8_000);
+    }
+
+    /** The hiccup has the followers measure their links while those are still quick. */
+    private void assertSlowLinksMoveNoLeader(int hiccupMillis, int slowMillis) {
         int leader = stage.cluster.awaitLeader(1).node();
-        stage.cluster.network().add(LinkFault.lag(Set.of(leader), LATE, 70_000));
-        play(250);
+        stage.cluster.network().add(LinkFault.lag(LATE, LATE, 30_000));
+        play(hiccupMillis);
         stage.cluster.network().heal();
         play(1_000);
         long term = stage.cluster.machine(leader).replica().status().term();
 
         stage.cluster.network().add(LinkFault.lag(LATE, LATE, 150_000));
-        List<Stage.Reply> pages = play(3_000);
+        List<Stage.Reply> pages = play(slowMillis);
 
         assertThat(stage.cluster.machine(leader).replica().status().term()).isEqualTo(term);
         assertThat(pages).map(page -> stage.await(page).code()).containsOnly("ok");

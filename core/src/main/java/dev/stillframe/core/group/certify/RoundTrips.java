@@ -33,6 +33,7 @@ public final class RoundTrips {
     private final long[] awaitedSince = new long[trips.length];
 
     private long surveyAt;
+    private long surveyedAt;
     private int surveys;
     private int lost;
 
@@ -61,13 +62,14 @@ public final class RoundTrips {
         if (!slow) {
             lost = 0;
         } else if (node.timers().isDue(surveyAt)) {
-            boolean first = node.now() - surveyAt > SURVEY_MICROS;
+            boolean first = node.now() - surveyedAt > 2 * SURVEY_MICROS;
             if (first) {
                 forget();
             }
             long best = Arrays.stream(reaches).min().orElseThrow();
             lost = best != UNKNOWN && reachMicros(trips) > 3 * best + SLOW_MICROS ? lost + 1 : 0;
             long gapMicros = first ? SECOND_SURVEY_MICROS : SURVEY_MICROS;
+            surveyedAt = node.now();
             surveyAt = node.now() + (++surveys % SURVEYS_IN_A_BURST == 0 && lost == 0 ? REST_MICROS : gapMicros);
             pingSiblings(Ping.Kind.SURVEY);
         }
