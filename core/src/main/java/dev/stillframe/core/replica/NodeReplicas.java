@@ -299,10 +299,13 @@ public final class NodeReplicas {
                 lives.add(life);
                 continue;
             }
-            bySeat[life.seat()] = null;
-            if (!holds(life.seat())) {
+            Disk folder = nodeHost.hostOf(life.seat()).disk();
+            if (holds(life.seat())) {
+                logs.release(folder, () -> bySeat[life.seat()] = null);
+            } else {
+                bySeat[life.seat()] = null;
                 disk.forget(life.seat());
-                logs.forget(nodeHost.hostOf(life.seat()).disk(), () -> nodeHost.release(life.seat()));
+                logs.forget(folder, () -> nodeHost.release(life.seat()));
             }
         }
         List<Integer> wanted = settings.topology().heldBy(settings.self());

@@ -52,6 +52,16 @@ final class Journal {
         relying.putIfAbsent(log, rounds);
     }
 
+    /** Syncs a replica's log, which then needs nothing here. */
+    void release(Disk replica) throws IOException {
+        for (Segments log : relying.keySet()) {
+            if (log.disk().equals(replica)) {
+                log.sync();
+            }
+        }
+        forget(replica);
+    }
+
     void forget(Disk replica) {
         relying.keySet().removeIf(log -> log.disk().equals(replica));
     }

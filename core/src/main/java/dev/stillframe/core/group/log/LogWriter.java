@@ -4,9 +4,11 @@ import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -95,12 +97,29 @@ public final class LogWriter {
 
     /** For a replica that has left for good, and whose writes have ended. {@code done} runs once nothing will touch its folder. */
     public void forget(Disk replica, Runnable done) {
+        betweenRounds(shared -> shared.forget(replica), done);
+    }
+
+    /** The same for a replica whose log will be opened again, which replaces the file that the journal would sync. It blocks. */
+    public void release(Disk replica, Runnable done) {
+        betweenRounds(
+                shared -> {
+                    try {
+                        shared.release(replica);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                done);
+    }
+
+    private void betweenRounds(Consumer<Journal> change, Runnable done) {
         if (writing) {
-            afterRound.add(() -> forget(replica, done));
+            afterRound.add(() -> betweenRounds(change, done));
             return;
         }
         if (journal != null) {
-            journal.forget(replica);
+            change.accept(journal);
         }
         done.run();
     }

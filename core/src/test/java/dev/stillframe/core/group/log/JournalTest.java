@@ -92,6 +92,25 @@ class JournalTest {
     }
 
     @Test
+    void aReleasedLogIsDurableAndIsNotTouchedAgain() throws IOException {
+        var node = new Machine(1, 4);
+        node.segmentBytes = 64 << 10;
+        node.start();
+        node.work(20);
+        Held failed = node.replicas.removeLast();
+
+        node.writer.release(failed.opened, () -> node.closed = failed.disk);
+        node.work(2_000);
+        assertThat(node.closed).isNotNull();
+
+        node.closed = null;
+        node.replicas.add(failed);
+        node.losePower();
+        node.start();
+        assertThat(node.replicas).allMatch(each -> each.isWhole() && !each.isBlank());
+    }
+
+    @Test
     void theFolderOfAReplicaThatHasLeftIsNotTouchedAgain() throws IOException {
         var node = new Machine(1, 4);
         node.segmentBytes = 64 << 10;
