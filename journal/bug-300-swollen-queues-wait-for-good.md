@@ -35,5 +35,5 @@ A handler that sends large messages waits from 6% past its group's limit, in the
 
 ## How it ended
 
-The reserves that this entry describes are gone. Queues [lie on disk, in a room of their own](rows-on-disk.md#room), and no handler waits for one.
+The reserves that this entry describes are gone. Queues [lie on disk, in a room of their own](rows-on-disk.md#room), and a handler waits only when that room runs short.
 `SwellingQueuesTest` and `DiskRoomTest` hold that rule.

@@ -26,5 +26,5 @@ Outcomes could overtake requests, or have a queue of their own. A callback would
 
 ## How it ended
 
-The reserves that this entry describes are gone. Queues [lie on disk, in a room of their own](rows-on-disk.md#room), and no handler waits for one.
+The reserves that this entry describes are gone. Queues [lie on disk, in a room of their own](rows-on-disk.md#room), and a handler waits only when that room runs short.
 `SwellingQueuesTest` and `DiskRoomTest` hold that rule.

@@ -30,5 +30,5 @@ The rest was ruled out by argument:
 
 ## How it ended
 
-The reserves that this entry describes are gone. Queues [lie on disk, in a room of their own](rows-on-disk.md#room), and no handler waits for one.
+The reserves that this entry describes are gone. Queues [lie on disk, in a room of their own](rows-on-disk.md#room), and a handler waits only when that room runs short.
 `SwellingQueuesTest` and `DiskRoomTest` hold that rule.

@@ -47,12 +47,16 @@ final class RowBugs {
                     "anOperatorCancelsTimersThatLieOnDisk"),
             new ScriptedBug(
                     new PlantedBug(
-                            "A handler waits for the queues",
+                            "A handler fails for want of room in the queues",
                             "updates/lead/StateQuota.java",
-                            "new Failure(Code.OVER_BUDGET, noRoomInQueues())",
-                            "new Failure(Code.OVERLOADED, noRoomInQueues())"),
+                            "throw noted(Overload.DISK.failure(noRoomInQueues())); } }",
+                            "throw noted(new Failure(Code.OVER_BUDGET, noRoomInQueues())); } }"),
                     "DiskRoomTest",
-                    "aHandlerThatFindsNoRoomInTheQueuesFailsAndIsKept"),
+                    "aTimerWaitsWhileKeptRepliesFillTheRoom"),
+            new ScriptedBug(new PlantedBug("A handler's long queue takes all the room",
+                            "updates/lead/StateQuota.java",
+                            "room.queueBytes() / 4 * 3",
+                            "room.queueBytes()"), "DiskRoomTest", "handlersThatSendToAGroupThatIsDownWaitAndLeaveRoomForClients"),
             new ScriptedBug(
                     new PlantedBug(
                             "The updates of one block pass a table's limit",

@@ -2,6 +2,8 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.across.message.Triage;
+import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
@@ -35,12 +37,15 @@ class DiskRoomTest {
                     return new Taken(key, text + "x".repeat(200));
                 }
                 @Exposed public static void post(Update cx, int turn) { cx.send(Back::hear, "x".repeat(50_000)); }
+                @Exposed public static void later(Update cx) { cx.sendAt(cx.now().plusSeconds(5), Front::post, 0); }
                 @Exposed public static void flood(Update cx) { for (int i = 0; i < 100; i++) { cx.send(Front::post, i); } }
             }
             @Service(name = "back") class Back {
                 static final Table<Integer, String> ROWS = Table.of("rows", Integer.class, String.class);
                 @Exposed public static void add(Update cx, int key) { cx.put(ROWS, key, "x".repeat(100_000)); }
-                public static void hear(Update cx, String text) {}
+                static final Table<Integer, Integer> HEARD = Table.of("heard", Integer.class, Integer.class);
+                public static void hear(Update cx, String text) { cx.put(HEARD, 0, cx.get(HEARD, 0).orElse(0) + 1); }
+                @Exposed public static int heard(Read cx) { return cx.get(HEARD, 0).orElse(0); }
             }
             """);
 
@@ -95,15 +100,54 @@ class DiskRoomTest {
     }
 
     @Test
-    void aHandlerThatFindsNoRoomInTheQueuesFailsAndIsKept() {
-        Stage stage = onDisksOf(SMALL_DISK_BYTES);
-        stage.cluster.group(1).forEach(Machine::kill);
-        stage.update(0, "front.flood", "{}").body();
+    void handlersThatSendToAGroupThatIsDownWaitAndLeaveRoomForClients() {
+        Stage stage = floodedDuringAnOutage();
+        assertThat(gauge(stage, "failed_messages")).isZero();
+        assertThat(gauge(stage, "stalled_inboxes")).isOne();
+        assertThat(keyed(stage, "front.talk", 5)).containsOnly("ok");
+
+        stage.cluster.group(1).forEach(Machine::start);
+        stage.runFor(8_000);
+        assertThat(stage.read(0, "back.heard", "{}").result().asInt()).isEqualTo(100);
+    }
+
+    @Test
+    void anOperatorCanFailTheMessagesThatWaitForRoom() {
+        Stage stage = floodedDuringAnOutage();
+        stage.administer(0, 0, new Command.Messages(new Triage(Triage.Verb.SKIP, "front:front")))
+                .body();
         stage.runFor(2_000);
-        assertThat(gauge(stage, "failed_messages")).isBetween(30L, 70L);
+        assertThat(gauge(stage, "failed_messages")).isPositive();
         assertThat(gauge(stage, "failed_messages") + gauge(stage, "waiting_messages"))
                 .isEqualTo(100);
         assertThat(gauge(stage, "stalled_inboxes")).isZero();
+    }
+
+    @Test
+    void aBurstOfLongRepliesStopsAtTheRoomAndGivesItBack() {
+        Stage stage = onDisksOf(SMALL_DISK_BYTES);
+        List<Stage.Reply> replies = IntStream.range(0, 200)
+                .mapToObj(turn -> stage.startUpdate(0, "front.talk", turn, null))
+                .toList();
+
+        assertThat(replies).map(reply -> stage.await(reply).code()).containsOnly("ok", "overloaded");
+        assertThat(gauge(stage, "state_bytes")).isLessThan((2L << 20) * 11 / 10);
+        stage.runFor(10_000);
+        assertThat(stage.update(0, "front.talk", 0).code()).isEqualTo("ok");
+    }
+
+    @Test
+    void aTimerWaitsWhileKeptRepliesFillTheRoom() {
+        Stage stage = onDisksOf(SMALL_DISK_BYTES);
+        stage.update(0, "front.later", "{}").body();
+        assertThat(keyed(stage, "front.talk", 70)).endsWith("overloaded");
+        stage.runFor(8_000);
+        assertThat(gauge(stage, "failed_messages")).isZero();
+        assertThat(stage.read(0, "back.heard", "{}").result().asInt()).isZero();
+
+        stage.cluster.machines().forEach(machine -> machine.drive().resize(2 * SMALL_DISK_BYTES));
+        stage.runFor(3_000);
+        assertThat(stage.read(0, "back.heard", "{}").result().asInt()).isOne();
     }
 
     @Test
@@ -126,6 +170,14 @@ class DiskRoomTest {
         assertThat(stage.update(0, "front.audit", 5).code()).as("no larger").isEqualTo("ok");
         assertThat(stage.update(0, "front.forget", 0).code()).isEqualTo("ok");
         assertThat(stage.update(0, "front.audit", 300).code()).isEqualTo("ok");
+    }
+
+    private static Stage floodedDuringAnOutage() {
+        Stage stage = onDisksOf(SMALL_DISK_BYTES);
+        stage.cluster.group(1).forEach(Machine::kill);
+        stage.update(0, "front.flood", "{}").body();
+        stage.runFor(4_000);
+        return stage;
     }
 
     private static Stage onDisksOf(long bytes) {

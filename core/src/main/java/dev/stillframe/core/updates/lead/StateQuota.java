@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Refuses what would outgrow a group's {@link DiskRoom}, or a table's declared limit. Rows and queues have separate rooms, so
  * neither ever waits for the other. An update that adds no rows never needs room for rows, so a full group can delete.
  *
- * <p>Only clients are held back by a full queue. A handler never waits for one, since that queue may be waiting for this very
- * handler. If the queues' whole room is used up, a handler that would add to them fails.
+ * <p>Only clients are held back by one queue's own limits, since that queue may be waiting for the very handler that adds to it.
+ * Handlers wait only when the queues' room runs short. None fails for that, since an outage elsewhere may be the cause.
  *
  * <p>It belongs to whoever the {@link WorkerHandoff} says.
  */
@@ -58,6 +58,9 @@ public final class StateQuota {
     /** Of the state before the present block, or negative until that is needed. */
     private long queuedBytes = -1;
 
+    /** What the present block has been allowed to add to that. */
+    private long newlyQueuedBytes;
+
     private volatile @Nullable Refused lastRefused;
 
     public StateQuota(Node node, DiskRoom room, Backlog backlog, RepairPace repairs) {
@@ -71,6 +74,7 @@ public final class StateQuota {
     /** Call it before each block, with the last one in the log. */
     public void renew(AppliedBlock logged) {
         queuedBytes = -1;
+        newlyQueuedBytes = 0;
         tables.renew(logged.state(), logged.header());
     }
 
@@ -95,23 +99,31 @@ public final class StateQuota {
         }
         checkRows(cut, shard, ready, false);
         repairs.check(ready.execution());
+        newlyQueuedBytes += moreBytes;
     }
 
     /** A message may be {@code inTheWay} of one that would make room. */
     public void checkHandler(BlockBuilder cut, UpdateAttempt.Ready ready, Message message, boolean inTheWay)
             throws Refusal {
-        long moreBytes =
-                sendingsOf(ready).stream().mapToLong(Sending::storedBytes).sum();
+        Collection<Sending> sendings = sendingsOf(ready);
+        long moreBytes = sendings.stream().mapToLong(Sending::storedBytes).sum();
         if (message.letter().callback() != null && ready.inputs().failure() == null) {
             moreBytes += Objects.requireNonNull(ready.execution().result()).size();
         }
         long freedBytes = ENTRY_BYTES
                 + (message.fromGroup() == node.group() ? message.letter().bytes() : 0L);
-        if (moreBytes > freedBytes && !queuesFit(cut, moreBytes, room.queueBytes())) {
-            throw noted(new Failure(Code.OVER_BUDGET, noRoomInQueues()));
+        if (moreBytes > freedBytes) {
+            // The last quarter is for the queues that still move, and for the replies to this group's own clients.
+            for (Sending sending : sendings) {
+                checkLongQueue(cut, sending.channel(), room.queueBytes() / 4 * 3);
+            }
+            if (!queuesFit(cut, moreBytes, room.queueBytes())) {
+                throw noted(Overload.DISK.failure(noRoomInQueues()));
+            }
         }
         checkRows(cut, message.channel().to(), ready, inTheWay);
         repairs.check(ready.execution());
+        newlyQueuedBytes += moreBytes;
     }
 
     /** A small jar always has room, so that a full group can be given the code that empties it. */
@@ -175,7 +187,7 @@ public final class StateQuota {
     }
 
     private boolean queuesFit(BlockBuilder cut, long moreBytes, long mostBytes) {
-        return cut.run().stateBytes() + moreBytes <= mostBytes || queuedBytes(cut) + moreBytes <= mostBytes;
+        return cut.run().stateBytes() + moreBytes <= mostBytes || queuedBytes(cut) + newlyQueuedBytes + moreBytes <= mostBytes;
     }
 
     private long queuedBytes(BlockBuilder cut) {
@@ -224,9 +236,14 @@ public final class StateQuota {
             throw Overload.MESSAGE_QUEUE.refusal(nameOf(sending.channel()) + " is full ("
                     + node.limits().describe(passed) + "): its receiver is down or slow");
         }
-        if (queued.bytes() > SHORT_QUEUE_BYTES && !queuesFit(cut, 0, room.queueBytes() / 2)) {
-            throw Overload.MESSAGE_QUEUE.refusal("the queues of " + group + " are full, and "
-                    + nameOf(sending.channel()) + " is long: its receiver is down or slow");
+        checkLongQueue(cut, sending.channel(), room.queueBytes() / 2);
+    }
+
+    /** Once all queues together take so much, only short ones may grow. */
+    private void checkLongQueue(BlockBuilder cut, Channel channel, long mostBytes) throws Refusal {
+        if (!queuesFit(cut, 0, mostBytes) && channel.backlog(cut.run().state()).bytes() > SHORT_QUEUE_BYTES) {
+            throw Overload.MESSAGE_QUEUE.refusal("the queues of " + group + " are full, and " + nameOf(channel)
+                    + " is long: its receiver is down or slow");
         }
     }
 
