@@ -53,10 +53,14 @@ final class RowBugs {
                             "throw noted(new Failure(Code.OVER_BUDGET, noRoomInQueues())); } }"),
                     "DiskRoomTest",
                     "aTimerWaitsWhileKeptRepliesFillTheRoom"),
-            new ScriptedBug(new PlantedBug("A handler's long queue takes all the room",
+            new ScriptedBug(
+                    new PlantedBug(
+                            "A handler's long queue takes all the room",
                             "updates/lead/StateQuota.java",
                             "room.queueBytes() / 4 * 3",
-                            "room.queueBytes()"), "DiskRoomTest", "handlersThatSendToAGroupThatIsDownWaitAndLeaveRoomForClients"),
+                            "room.queueBytes()"),
+                    "DiskRoomTest",
+                    "handlersThatSendToAGroupThatIsDownWaitAndLeaveRoomForClients"),
             new ScriptedBug(
                     new PlantedBug(
                             "The updates of one block pass a table's limit",

@@ -1,5 +1,7 @@
 package dev.stillframe.core.group.state;
 
+import dev.stillframe.core.base.wire.HeapBytes;
+
 /**
  * Counts the rows at a range's two ends, and judges the subtrees between by their bytes and their first leaves. Where it misses
  * a page at an end, it takes half of that subtree to lie in the range.
@@ -30,8 +32,7 @@ final class RowEstimate {
         try {
             int last = Page.countBelow(node.page(), to);
             if (!(node instanceof Inner inner)) {
-                int rows = Math.max(0, last - Page.countBelow(node.page(), from));
-                return node.bytes() * rows / Math.max(1, node.asLeaf().count());
+                return bytesOfRows(node.asLeaf(), Page.countBelow(node.page(), from), last);
             }
             int first = inner.indexFor(from);
             long bytes = 0;
@@ -43,6 +44,20 @@ final class RowEstimate {
         } catch (PageMiss _) {
             return node.bytes() / 2;
         }
+    }
+
+    /** Each row gets its own large value, and an even share of the rest. */
+    private static long bytesOfRows(Leaf leaf, int from, int to) {
+        int count = leaf.count();
+        long inRangeBytes = 0;
+        long restBytes = leaf.bytes();
+        for (int i = 0; i < count; i++) {
+            Blob blob = leaf.blob(i);
+            long blobBytes = blob == null ? 0 : HeapBytes.of(blob.length);
+            restBytes -= blobBytes;
+            inRangeBytes += from <= i && i < to ? blobBytes : 0;
+        }
+        return inRangeBytes + restBytes * Math.max(0, to - from) / Math.max(1, count);
     }
 
     private static long ofWhole(Subtree subtree) {

@@ -187,7 +187,8 @@ public final class StateQuota {
     }
 
     private boolean queuesFit(BlockBuilder cut, long moreBytes, long mostBytes) {
-        return cut.run().stateBytes() + moreBytes <= mostBytes || queuedBytes(cut) + newlyQueuedBytes + moreBytes <= mostBytes;
+        return cut.run().stateBytes() + moreBytes <= mostBytes
+                || queuedBytes(cut) + newlyQueuedBytes + moreBytes <= mostBytes;
     }
 
     private long queuedBytes(BlockBuilder cut) {
