@@ -44,6 +44,12 @@ class MovedCallsTest {
                 @Exposed public static int store(Update cx) { return cx.call(Back::total, 0); }
 
                 @Recursive @Exposed public static int ring(Read cx, int n) { return cx.call(Back::ring, n); }
+
+                @Exposed public static int spin(Read cx, int rounds) {
+                    int rows = cx.call(Back::heavy, "x".repeat(6_400));
+                    for (int round = 0; round < rounds; round++) { rows |= 0; }
+                    return rows;
+                }
             }
 
             @Service(name = "back") class Back {
@@ -80,6 +86,8 @@ class MovedCallsTest {
                     for (int stop = 1; stop <= stops; stop++) { cx.call(Side::name, stop); }
                     return key;
                 }
+
+                @Recursive public static int heavy(Read cx, String unused) { return cx.scan(LINKS, null, null, 1_000_000).size(); }
 
                 @Recursive public static int ring(Read cx, int n) {
                     cx.scan(LINKS, null, null, 1_000_000);
@@ -188,6 +196,19 @@ class MovedCallsTest {
                         .asInt())
                 .isEqualTo(9_999);
         assertThat(stage.read(1, "front.fan_chases", 5_000).message()).contains("sub_reads = 10000");
+    }
+
+    @Test
+    void aRecursiveCallThatMovesPaysForItsArgumentOnce() {
+        int most = 0;
+        for (int more = 1 << 22; more > 0; more /= 2) {
+            most += stage.read(3, "front.spin", most + more).outcome().equals("" + ROWS) ? more : 0;
+        }
+        assertThat(stage.count(Counter.CALLS_MOVED)).isZero();
+
+        assertThat(stage.read(0, "front.spin", most).outcome()).isEqualTo("" + ROWS);
+        assertThat(stage.read(0, "front.spin", most + 1).outcome()).isEqualTo("over_budget");
+        assertThat(stage.count(Counter.CALLS_MOVED)).isPositive();
     }
 
     @Test

@@ -37,8 +37,8 @@ final class Moves {
         call.away = true;
         tree.host.counters.increment(Counter.CALLS_MOVED);
         Budget left = chain.terms.budget();
-        // The call itself has been counted here, and will be counted there again.
-        Budget share = new Budget(left.subReads() + 1, left.steps(), left.bytes());
+        // The call and its argument have been paid for here, and will be paid for there again.
+        Budget share = new Budget(left.subReads() + 1, left.steps() + call.steps, left.bytes());
         Terms terms = new Terms(chain.terms.frame(), chain.terms.deadlineAt(), trail, share);
         chain.await();
         tree.groups.callLeft();
@@ -64,7 +64,7 @@ final class Moves {
         tree.lookups.note(conclusion);
         Budget used = conclusion.spent();
         chain.rowBytes += used.bytes();
-        if (!tree.charge(call, used.subReads() - 1, used.steps(), used.bytes())
+        if (!tree.charge(call, used.subReads() - 1, used.steps() - call.steps, used.bytes())
                 || !tree.hold(call, conclusion.result().size())) {
             return;
         }
