@@ -28,7 +28,7 @@ public final class BadValueException extends RuntimeException {
     }
 
     static BadValueException notA(Class<?> expected, @Nullable Object found) {
-        String actual = found == null ? "null" : found.getClass().getName();
+        String actual = found == null ? "null" : ClassNames.of(found.getClass(), Class::getName);
         return new BadValueException("expected " + expected.getSimpleName() + ", found " + actual);
     }
 

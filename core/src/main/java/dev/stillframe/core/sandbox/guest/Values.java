@@ -2,6 +2,7 @@ package dev.stillframe.core.sandbox.guest;
 
 import dev.stillframe.api.Outcome;
 import dev.stillframe.api.Row;
+import dev.stillframe.core.codec.ClassNames;
 import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Sandbox;
 import java.lang.reflect.Array;
@@ -153,13 +154,12 @@ public final class Values {
         return text.toString();
     }
 
-    /** A lambda's class is named after its address. */
     public static String getName(Class<?> type) {
-        return type.isHidden() ? "lambda" : Sandbox.asDeclared(type).getName();
+        return ClassNames.of(type, shown -> Sandbox.asDeclared(shown).getName());
     }
 
     public static String getSimpleName(Class<?> type) {
-        return type.isHidden() ? "lambda" : Sandbox.asDeclared(type).getSimpleName();
+        return ClassNames.of(type, shown -> Sandbox.asDeclared(shown).getSimpleName());
     }
 
     /** What a value holds, or null if it is no container. */
