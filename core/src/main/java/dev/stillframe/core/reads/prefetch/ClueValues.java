@@ -32,7 +32,7 @@ final class ClueValues {
     void set(int at, KeyCodec codec, @Nullable Object value) {
         if (value instanceof Integer number) {
             setNumber(at, number);
-        } else if (value instanceof Long number) {
+        } else if (value instanceof Long number && KeyWord.of(number) != KeyWord.NONE) {
             setNumber(at, number);
         } else if (value == null || !Plan.fitsInKey(value)) {
             clues[WIDTH * at + WORD] = UNKNOWN;

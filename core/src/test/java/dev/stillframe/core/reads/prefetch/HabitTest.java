@@ -125,6 +125,17 @@ class HabitTest {
         assertThat(done).containsExactly(orderKey(77), "prefetch");
     }
 
+    @Test
+    void numbersOfEveryLengthNameTheirRows() {
+        teach(this::readOrder);
+        long[] numbers = {Long.MIN_VALUE, -1L << 50, -1, (1L << 48) - 1, 1L << 48, Long.MAX_VALUE};
+
+        warm(numbers);
+
+        assertThat(done)
+                .startsWith(Arrays.stream(numbers).mapToObj(this::orderKey).toArray(String[]::new));
+    }
+
     private void teach(BiConsumer<Lesson, Long> reads) {
         for (long order = 1_000; ; order++) {
             Lesson lesson = habit.watch(call(order));
