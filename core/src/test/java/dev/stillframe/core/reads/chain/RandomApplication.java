@@ -145,7 +145,7 @@ public final class RandomApplication {
                         "var a = A; for (T v : cx.askEach(M, List.of(a, a)).get()) { U }",
                         "for (T v : cx.askAll(M, A).get()) { U }",
                         "try { T v = cx.call(M, A); U } catch (Rejected | ServiceError e) { x += e.getMessage().length(); }",
-                        "cx.ask(M, A);"))
+                        "x += List.of(cx, cx.ask(M, A), cx.askEach(M, List.of())).toString().hashCode();"))
                 .replaceAll("\\bT\\b", result.type())
                 .replaceAll("\\bM\\b", method)
                 .replaceAll("\\bA\\b", argument)
