@@ -54,6 +54,9 @@ class ConversionTest {
     private static final int ACCOUNTS = 10;
     private static final int ROUNDS = 4;
 
+    /** A second, by a node's clock, which may run a little fast. */
+    private static final long READ_DEADLINE_MICROS = 999_000;
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void everyKeyMessageAndRowOutlastsFaultsInTheMiddle(long seed) {
@@ -90,8 +93,7 @@ class ConversionTest {
 
         retries.forEach((reply, key) ->
                 assertThat(stage.await(reply).outcome()).isIn(replyTo(key), "unavailable", "outcome_unknown"));
-        reads.forEach(reply -> assertThat(stage.await(reply).outcome())
-                .isIn("" + KEYS / ACCOUNTS, "unavailable", "outcome_unknown", "deadline"));
+        reads.forEach(reply -> assertRightOrFairlyRefused(stage.await(reply)));
         assertWhole(stage);
         assertThat(interrupted).as("conversions that a fault has interrupted").isPositive();
     }
@@ -190,6 +192,15 @@ class ConversionTest {
             case 2 -> leader.pause();
             case 3 -> cluster.isolate(node -> node == leader.node());
             default -> cluster.machines().forEach(Machine::cutPower);
+        }
+    }
+
+    /** A read may wait out its time at a leader that is paused or cut off, and may lose its connection to one that is killed. */
+    private static void assertRightOrFairlyRefused(Stage.Reply read) {
+        switch (read.code()) {
+            case "deadline" -> assertThat(read.tookMicros()).isGreaterThanOrEqualTo(READ_DEADLINE_MICROS);
+            case "outcome_unknown" -> assertThat(read.message()).isEqualTo(Machine.LOST.message());
+            default -> assertThat(read.outcome()).isIn("" + KEYS / ACCOUNTS, "unavailable");
         }
     }
 
