@@ -61,6 +61,35 @@ The aim was 0.45, and this misses it. The rest is instructions, spread thin. Ste
 
 Reuse of subtrees is not built. By these counts it would take off about another quarter, which is an estimate.
 
+## Other applications, and short strings
+
+The other examples ran over a store in one process, old and new on one core at the same time, on a shared machine. Their first 300
+answers were the same in both. Each figure is against the old engine. Earlier rounds, taken just after a JVM's start, were up to 1.6
+in the last column and 6.5 in the one before, and are left out.
+
+| Read | Compiled | Also with the two changes that were kept below |
+|---|---|---|
+| `feed`: a timeline of 30 authors | 0.86, 0.87, 0.86 | 0.86, 0.86, 0.86 |
+| `documents`: 100 names, 1 to 12 levels deep | 0.95, 0.96, 0.96 | 0.95, 0.94, 0.98 |
+| `probe`: 1 or 3 rows | 0.96, 0.96, 0.96 | 0.94, 0.94, 0.95 |
+| `permissions`: a file of 4 KB, through 9 sets | 1.02, 1.02, 1.02 | 1.05, 1.06, 1.06 |
+| `permissions`: a list of 300 members | 1.05, 1.01, 1.04 | 0.87, 0.89, 0.88 |
+
+The aim was a third less for each, and none has it. Their time goes in scans (27 to 43% in the timeline, the names and the file), in
+string keys and in their own streams, which compiled calls leave as they were.
+
+Five small changes were then timed, each by itself, against compiled reads without it. Two JVMs with the same code differed by 1%.
+
+| Change | Time | Verdict |
+|---|---|---|
+| Find the end of a key's string in its first three words, with no loop | Members 0.88, 0.87, 0.88; the file 0.99 | Kept |
+| Write a key's ASCII with one test for each character | Members 0.94, 0.93, 0.93; the file 1.00 | Kept |
+| Decode `true` without a varint | Members 0.99; the file 1.00 | Too little |
+| Make short ASCII strings without the JDK's decoder | `peak` 0.99, 0.99, 1.01 | Too little |
+| Prefetch with whole words, through the constant segment | `peak` 1.07, 1.08, 1.06 | Lost |
+
+Together, the two that were kept make `peak` at scale 0.05 take 0.98, 0.98 and 0.98 of its time without them.
+
 ## What failed
 
 - A read that fell back kept its room counted, so the general engine refused the same read. `LentRowsTest` showed it.

@@ -55,12 +55,31 @@ final class StringKey extends KeyCodec {
 
     /** How many bytes are ASCII above {@link #ESCAPE}. It looks at eight at a time. */
     private static int plainLength(byte[] bytes, int start, int most) {
+        // Most strings end within three words, and setting up a loop costs more than looking at those.
+        if (start > bytes.length - 3 * Long.BYTES) {
+            return longPlainLength(bytes, start, most);
+        }
+        int plain = plainInWord(bytes, start);
+        if (plain == Long.BYTES) {
+            plain += plainInWord(bytes, start + Long.BYTES);
+        }
+        if (plain == 2 * Long.BYTES) {
+            plain += plainInWord(bytes, start + 2 * Long.BYTES);
+        }
+        return plain == 3 * Long.BYTES ? longPlainLength(bytes, start, most) : Math.min(most, plain);
+    }
+
+    private static int plainInWord(byte[] bytes, int at) {
+        long word = (long) WORD.get(bytes, at);
+        return Long.numberOfTrailingZeros((word | (word - (ESCAPE + 1) * ONES)) & (ONES << 7)) / Byte.SIZE;
+    }
+
+    private static int longPlainLength(byte[] bytes, int start, int most) {
         int plain = 0;
         while (plain < most && start + plain <= bytes.length - Long.BYTES) {
-            long word = (long) WORD.get(bytes, start + plain);
-            long others = (word | (word - (ESCAPE + 1) * ONES)) & (ONES << 7);
-            if (others != 0) {
-                return Math.min(most, plain + Long.numberOfTrailingZeros(others) / Byte.SIZE);
+            int more = plainInWord(bytes, start + plain);
+            if (more < Long.BYTES) {
+                return Math.min(most, plain + more);
             }
             plain += Long.BYTES;
         }

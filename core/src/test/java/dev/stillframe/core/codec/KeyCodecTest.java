@@ -116,4 +116,19 @@ class KeyCodecTest {
         assertThat(keyCodec(String.class).cannotRead(keyCodec(Line.class)))
                 .containsExactly("String: the type changed from record to String");
     }
+
+    @Test
+    void aStringIsReadBackWhereverItsFirstUnusualCharacterLies() {
+        KeyCodec strings = keyCodec(String.class);
+        for (int plain = 0; plain < 40; plain++) {
+            for (String rest : new String[] {"", "\0x", "\1x", "\2x", "\177x", "\200x", "\u0141x"}) {
+                String text = "a".repeat(plain) + rest;
+                byte[] key = strings.toBytes(text);
+                for (int spare : new int[] {0, 7, 32}) {
+                    assertThat(strings.read(new Decoder(Arrays.copyOf(key, key.length + spare), 0, key.length)))
+                            .isEqualTo(text);
+                }
+            }
+        }
+    }
 }

@@ -85,10 +85,15 @@ public final class Encoder {
     /** Writes a text up to its first character that is below {@code least} or not ASCII, and returns how many that was. */
     public int asciiStart(String text, int least) {
         reserve(text.length());
+        byte[] bytes = buffer;
+        int start = size;
         int count = 0;
-        while (count < text.length() && text.charAt(count) >= least && text.charAt(count) < 0x80) {
-            buffer[size + count] = (byte) text.charAt(count);
-            count++;
+        for (int length = text.length(); count < length; count++) {
+            char next = text.charAt(count);
+            if (((next - least) | (0x7F - next)) < 0) {
+                break;
+            }
+            bytes[start + count] = (byte) next;
         }
         size += count;
         return count;
