@@ -20,3 +20,8 @@ A follower counts a ping that is still unanswered for as long as it has been out
 ## Tests
 
 `LateGroupTest.aLeaderWhoseFollowersHaveBecomeAsSlowKeepsItsPlace` and `soDoesOneWhoseSurveysRestJustAsTheLinksSlowDown` begin with such a hiccup. Each fails without its half of the fix.
+
+## What remains
+
+With the fix, four real rounds of `slow-group` had no election, whereas three of four had one before. But 65 of their 891 pages still failed, and the slow group's
+updates took 1.6 to 1.9 s at the median, against a deadline of 2 s. Ten nodes shared four cores of a busy machine. Why those calls take so many round trips is not known.
