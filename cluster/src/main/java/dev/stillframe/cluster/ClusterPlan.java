@@ -124,13 +124,13 @@ public record ClusterPlan(
         Topology whole = whole();
         List<String> apart = readers.hosts().isEmpty() ? hosts.reversed() : readers.hosts();
         List<Integer> nodes = withPorts(whole);
-        int voters = (int) nodes.stream().filter(node -> !whole.isApart(node)).count();
+        int voters = (int) whole.processes().stream().filter(node -> !whole.isApart(node)).count();
         var members = new Member[whole.nodes()];
         for (int place = 0; place < nodes.size(); place++) {
             int node = nodes.get(place);
             boolean voter = place < voters;
             Address address =
-                    Address.parse(voter ? hostOf(node, whole, hosts) : apart.get((place - voters) % apart.size()));
+                    Address.parse(whole.isApart(node) ? apart.get((place - voters) % apart.size()) : hostOf(node, whole, hosts));
             members[node] = new Member(
                     node,
                     whole.nodeName(node),
@@ -145,12 +145,12 @@ public record ClusterPlan(
         return new Roster(whole, List.of(members));
     }
 
-    /** The seats of groups that were removed before a backup are among them. */
+    /** The seats of groups that were removed before a backup come last, so that they move no node's ports. */
     private static List<Integer> withPorts(Topology whole) {
-        return IntStream.range(0, whole.nodes())
+        Stream<Integer> all = IntStream.range(0, whole.nodes())
                 .filter(node -> !whole.isHeld(node))
-                .boxed()
-                .toList();
+                .boxed();
+        return Stream.concat(whole.processes().stream(), all).distinct().toList();
     }
 
     private static Topology whole(Topology shape, int sharedNodes, List<String> hosts, Readers readers) {
