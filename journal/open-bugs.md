@@ -1,13 +1,15 @@
 # Open bugs
 
-Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, which `expected-failures` there lists.
-A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 740.
+Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
+A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 750.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
+| 740 | A second jar whose constants are 22% of the heap is refused, though 0.3.0 took it | Bug 406's fix counts two bytes for each character that is allocated. The script stops in its set-up. No fix was tried | `rollback-loads-too-many-jars` |
+| 300, 320 | Queues stand still once large messages or outcomes fill their room on disk | Raising `data_mib` frees them. The scripts show it only with `CRAMPED=1` | `short-queues-fill-the-reserve`, `own-outcomes-fill-their-group` |
 | 408 | A `throw` that is never reached counts as allocation in each round of its loop, as in 0.2.0 | A loop's whole body is paid for. Found by the tester of the second fixes to types (a model). No fix was tried | `untaken-throw-is-charged` |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl | No fix was tried, since a shorter wait adds elections to bug 282 | `slow-successor-keeps-its-place` |
 | 105 | Messages wait while only the link between two leaders is cut | A detour (`a459f37b`) passed the script, and was undone: `BackupTest` holds messages in flight by that very cut, and failed now and then. It can return once that test holds them in another way | `cut-leaders-stop-messages` |
@@ -74,6 +76,9 @@ None of these is known to lose data or to answer wrongly.
 | Part | What is left |
 |---|---|
 | Order | With no fault, a page with a new token is slower than under the hold. While any group is late, unrelated ones become fresh reads. If a late group holds a timekeeper, its token pages fail for a moment. A relay holds a round up to 10 ms for a late group |
+| Order, 602 to 604 | Under a partial partition, rival eras can take turns, and pages are refused (603). With two groups, one of them 400 ms late, most updates that read the late one fail (604). The drill's `slow-group` loses 65 of 891 pages (602). Random seeds miss the planted bug "work is stamped without regard to its round", which `SealsTest` catches. Timekeepers' rounds add 1.4 batches to each message in `RidesTest` |
+| Compiled reads | `files.open` of the permissions example takes 1.06 of the old time. A lane's first read after a move can name one more group's height than the other engine does. Voters seldom run compiled code |
+| Status | Its count of rows is far too high when most pages are on disk. Under a flood, `reshard` can give up with `bad_request` |
 | Shared nodes | An update that ends its node is kept from a second node only if it had run for 150 ms, with the same argument. One replica's I/O error or damaged page restarts the whole node, and its recovery runs on the node's thread. Handing leads back stalls updates for 230 to 390 ms. A cold cluster on starved cores held elections for over a minute |
 | Memory | Seven accountants still count beside the ledger |
 | Paged state | A group whose replicas are all damaged stays down, even in different pages. A blank replica's copy begins again if it is interrupted. On a disk at its limit, that copy or a slow backup may fill it. A job that runs inline can hold the replica's thread for 4 ms on a page. `upgrade --check` reads a whole state into memory. The simulator excuses every later recovery of a replica that once had a damaged page |

@@ -1,15 +1,19 @@
 package dev.stillframe.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.core.across.backup.Pins;
 import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,7 +39,7 @@ public final class BackupRun {
             var run = new BackupRun(cluster.config(), admin, path);
             List<NodeStatus> nodes = run.requireEveryGroup();
             NewCluster.requireEmpty(DataFolder.createDurably(path));
-            return run.copy(nodes);
+            return run.copyOrRetry(nodes, _ -> {});
         } catch (IOException e) {
             throw ClusterException.of("cannot write a backup to " + path, e);
         }
@@ -53,6 +57,27 @@ public final class BackupRun {
         return config.topology().groupNumbers().stream()
                 .map(group -> source(group, nodes))
                 .toList();
+    }
+
+    /** Tries once more after a refusal that passes by itself, as when the groups have yet to agree on their timekeepers. */
+    Backup copyOrRetry(List<NodeStatus> nodes, Consumer<String> progress) throws IOException {
+        try {
+            return copy(nodes);
+        } catch (ClusterException e) {
+            if (!Pins.isPassing(ClusterException.reason(e))) {
+                throw e;
+            }
+            progress.accept("trying once more, when the nodes have let go of the last try");
+            LockSupport.parkNanos((Pins.SILENCE_MICROS + NodeStatus.FRAME_MARGIN_MICROS) * 1000);
+            deleteCopies();
+            return copy(requireEveryGroup());
+        }
+    }
+
+    void deleteCopies() throws IOException {
+        for (int group : config.topology().groupNumbers()) {
+            Files.deleteIfExists(Backup.fileOf(path, group));
+        }
     }
 
     Backup copy(List<NodeStatus> nodes) {

@@ -2,14 +2,12 @@ package dev.stillframe.cluster;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.stillframe.core.across.backup.Pins;
 import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Stops every group for good, and then takes a {@link Backup}. Each step can be repeated, so a command that is interrupted
@@ -103,24 +101,9 @@ public final class FinalBackup {
     }
 
     private static Backup copy(ClusterConfig config, AdminClient admin, Path path, Watch watch) throws IOException {
-        try {
-            return copyAfresh(config, admin, path);
-        } catch (ClusterException e) {
-            if (!Pins.isPassing(ClusterException.reason(e))) {
-                throw e;
-            }
-            watch.progress().accept("trying once more, when the nodes have let go of the last try");
-            LockSupport.parkNanos((Pins.SILENCE_MICROS + NodeStatus.FRAME_MARGIN_MICROS) * 1000);
-            return copyAfresh(config, admin, path);
-        }
-    }
-
-    private static Backup copyAfresh(ClusterConfig config, AdminClient admin, Path path) throws IOException {
-        for (int group : config.topology().groupNumbers()) {
-            Files.deleteIfExists(Backup.fileOf(path, group));
-        }
         var run = new BackupRun(config, admin, path);
-        return run.copy(run.requireEveryGroup());
+        run.deleteCopies();
+        return run.copyOrRetry(run.requireEveryGroup(), watch.progress());
     }
 
     static boolean isIn(Path path) {

@@ -127,6 +127,10 @@ class SharedDocumentsTest {
     @RepeatedTest(10)
     void aRevokedUserNeverSeesALaterEdit() {
         cluster.advance(Duration.ofSeconds(1));
+        // A read that is still under way at the revocation may see either state, so these end before it.
+        assertThat(openEverywhere())
+                .map(read -> outcome(read, Documents.Document::text))
+                .containsOnly("draft");
         cluster.groups().forEach(group -> group.follower().lag(Duration.ofMillis(400)));
         List<Pending<Documents.Document>> reads = new ArrayList<>(openEverywhere());
         cluster.advance(Duration.ofMillis(20));
@@ -140,7 +144,10 @@ class SharedDocumentsTest {
         }
 
         assertThat(edit.get()).isEqualTo(2);
-        assertThat(reads).map(read -> outcome(read, Documents.Document::text)).containsOnly("draft", BOB_IS_REFUSED);
+        assertThat(reads)
+                .map(read -> outcome(read, Documents.Document::text))
+                .isSubsetOf("draft", BOB_IS_REFUSED)
+                .contains(BOB_IS_REFUSED);
     }
 
     private List<Pending<Documents.Document>> openEverywhere() {
