@@ -8,6 +8,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
+| 743 | The whole drill fails on shared nodes: 16 of 51,581 calls that P8 owed failed, and 4 of 2,090 in a rolling restart. No answer was wrong | Not diagnosed. It has run only on a busy machine, and the first failures were in the cold start | `drill-on-shared-nodes` |
 | 741 | With two groups whose round trip is 300 ms, every backup is refused as out of order. The hold allowed it | By the code, a leader that has gone alone enters again only after a round of under 219 ms (`OrderGate.probe`). Bug 604 is alike. No fix was tried | `final-backup-meets-changes` |
 | 661 | With far less than 128 MiB of heap for each replica, large updates in many groups at once can end a shared node | A call's limit of allocation follows the whole heap. Found by the tester of shared nodes (a model), in two runs of three with 12 groups in 512 MiB | None |
 | 742 | Just after `group add` on shared nodes, `replace` is refused, since too few nodes can be told | Seen once. Probably a node was restarting itself to divide its heap, which `group add` does not wait for | `shared-nodes-keys` |
@@ -82,7 +83,7 @@ None of these is known to lose data or to answer wrongly.
 | Order, 602 to 604 | Under a partial partition, rival eras can take turns, and pages are refused (603). With two groups, one of them 400 ms late, most updates that read the late one fail (604). The drill's `slow-group` loses 65 of 891 pages (602). Random seeds miss the planted bug "work is stamped without regard to its round", which `SealsTest` catches. Timekeepers' rounds add 1.4 batches to each message in `RidesTest` |
 | Compiled reads | `files.open` of the permissions example takes 1.06 of the old time. A lane's first read after a move can name one more group's height than the other engine does. Voters seldom run compiled code |
 | Status | Its count of rows is far too high when most pages are on disk. Under a flood, `reshard` can give up with `bad_request` |
-| Shared nodes | An update that ends its node is kept from a second node only if it had run for 150 ms, with the same argument. One replica's I/O error or damaged page restarts the whole node, and its recovery runs on the node's thread. Handing leads back stalls updates for 230 to 390 ms. A cold cluster on starved cores held elections for over a minute. A failed replica leaves about ten files open. The whole drill has run only on a saturated machine, where it broke the rules about time |
+| Shared nodes | An update that ends its node is kept from a second node only if it had run for 150 ms, with the same argument. One replica's I/O error or damaged page restarts the whole node, and its recovery runs on the node's thread. Handing leads back stalls updates for 230 to 390 ms. A cold cluster on starved cores held elections for over a minute. A failed replica leaves about ten files open |
 | Memory | Seven accountants still count beside the ledger |
 | Paged state | A group whose replicas are all damaged stays down, even in different pages. A blank replica's copy begins again if it is interrupted. On a disk at its limit, that copy or a slow backup may fill it. A job that runs inline can hold the replica's thread for 4 ms on a page. `upgrade --check` reads a whole state into memory. The simulator excuses every later recovery of a replica that once had a damaged page |
 | Cold rows | An update that is put off four times makes its block wait for the disk. A voter's read that scans over 16 MiB of cold rows is `unavailable`. Expiry and limits are in scenarios, but not in random seeds |

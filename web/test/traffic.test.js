@@ -10,12 +10,13 @@ import { Traffic } from "../../server/src/main/resources/console/traffic.js";
 function survey(...answers) {
   const nodes = answers.map((answer, i) => ({
     id: `g0-r${i}`,
+    node: `g0-r${i}`,
     reader: false,
     vitals: answer
       ? /** @type {Vitals} */ (/** @type {unknown} */ ({ at_us: answer[0] * 1e6, calls: { auth: answer[1] } }))
       : undefined,
   }));
-  return { node: "g0-r0", applications: {}, groups: [{ name: "g0", shards: [], nodes }], readers: [] };
+  return { node: "g0-r0", applications: {}, groups: [{ name: "g0", shards: [], nodes }], readers: [], shared_nodes: [] };
 }
 
 /** @param {Survey[]} surveys */
