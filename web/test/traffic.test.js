@@ -16,7 +16,13 @@ function survey(...answers) {
       ? /** @type {Vitals} */ (/** @type {unknown} */ ({ at_us: answer[0] * 1e6, calls: { auth: answer[1] } }))
       : undefined,
   }));
-  return { node: "g0-r0", applications: {}, groups: [{ name: "g0", shards: [], nodes }], readers: [], shared_nodes: [] };
+  return {
+    node: "g0-r0",
+    applications: {},
+    groups: [{ name: "g0", shards: [], nodes }],
+    readers: [],
+    shared_nodes: [],
+  };
 }
 
 /** @param {Survey[]} surveys */
