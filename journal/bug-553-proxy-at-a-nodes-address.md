@@ -1,5 +1,7 @@
 # Bug 553: a proxy at a node's own address was taken for the node
 
+[Tickets](tickets.md) have since replaced this rule, and closed what it left.
+
 - **Found by** the tester of [settling](settling-refusals.md) (a model).
 - **How it showed.** A proxy listened at the address that a node has in `cluster.toml`, passed on `Keep-Alive`, and resent an update to that node. The client
   reported that refusal without settling it, though the first try ran. HAProxy passes the header on by default.

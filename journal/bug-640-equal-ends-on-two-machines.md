@@ -1,5 +1,7 @@
 # Bug 640: two connections on two machines had equal ends
 
+[Tickets](tickets.md) have since replaced this rule, and closed what it left.
+
 - **Found by** the second reader of [bug 553](bug-553-proxy-at-a-nodes-address.md) (a model). No release had it.
 - **How it showed.** A client called a sidecar at `127.0.0.1:7000` on its own machine. A sidecar on the node's machine called the node at `127.0.0.1:7000`, passed on
   `Keep-Alive`, and sent an update twice. When both connections had the same source port, both clients reported the second try's refusal, though the first had run.

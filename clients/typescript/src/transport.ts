@@ -4,12 +4,12 @@ import { json as readJson } from "node:stream/consumers";
 import { Authority } from "./authority.js";
 import type { Code } from "./error.js";
 import { parse } from "./json.js";
+import { Tickets } from "./tickets.js";
 
 const MAX_ANSWER_BYTES = 256 << 20;
 /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
 const VERDICT = "stillframe-verdict";
-/** On every refusal, a node names in this the two ends of the connection that the request came by, and its own URL. */
-const KEEP_ALIVE = "keep-alive";
+const UPDATE_PATH = /\/v1\/update\/.*/;
 
 /** What a client has seen: a frame in decimal, and the text by which the cluster vouches for it. */
 export interface Token {
@@ -57,21 +57,29 @@ export const NOT_RUN: Refused = {
   proxied: false,
 };
 
-/** How one request to one node ended. `lost`: nothing came back, or nothing that a node said. */
-export type Attempt =
-  | Answered
-  | Refused
-  | {
-      readonly kind: "lost";
-      readonly code: "deadline" | "unavailable";
-      readonly message: string;
-      readonly sent: boolean;
-    };
+/** Nothing came back, or nothing that a node said. */
+interface Lost {
+  readonly kind: "lost";
+  readonly code: "deadline" | "unavailable";
+  readonly message: string;
+  readonly sent: boolean;
+}
+
+/** How one request to one node ended. */
+export type Attempt = Answered | Refused | Lost;
+
+interface Reply {
+  readonly kind: "reply";
+  readonly direct: boolean;
+  readonly response: http.IncomingMessage;
+  readonly json: string;
+}
 
 /** Makes single attempts. Not with `fetch`, which takes no private authority and hides whether a request has left. */
 export class Transport {
   readonly #plain = new http.Agent({ keepAlive: true });
   readonly #secure = new https.Agent({ keepAlive: true, rejectUnauthorized: true });
+  readonly #tickets = new Tickets();
   readonly #authority: Authority | undefined;
 
   constructor(authority: string | URL | undefined) {
@@ -88,7 +96,7 @@ export class Transport {
   }
 
   /** With no body it is a GET. An answer that keeps arriving may take `mostMs`. */
-  attempt(
+  async attempt(
     url: string,
     headers: Record<string, string>,
     body: string | undefined,
@@ -96,10 +104,36 @@ export class Transport {
     mostMs: number,
     abandon: AbortSignal,
   ): Promise<Attempt> {
+    const origin = UPDATE_PATH.test(url) ? new URL(url).origin : undefined;
+    const ticketsOf = () => (origin !== undefined && this.#tickets.areGivenBy(origin) ? origin : undefined);
+    let spentMs = 0;
+    if (ticketsOf() && !this.#tickets.isAtHand(`${origin}`, url.startsWith("https:") ? this.#secure : this.#plain)) {
+      const began = performance.now();
+      const health = url.replace(UPDATE_PATH, "/v1/health");
+      const asked = await this.#send(health, {}, undefined, origin, waitMs, waitMs, abandon);
+      if (asked.kind === "lost") {
+        return { ...asked, sent: false };
+      }
+      spentMs = Math.floor(performance.now() - began);
+    }
+    const reply = await this.#send(url, headers, body, ticketsOf(), waitMs - spentMs, mostMs - spentMs, abandon);
+    return reply.kind === "lost" ? reply : interpret(reply.direct, reply.response, reply.json);
+  }
+
+  #send(
+    url: string,
+    headers: Record<string, string>,
+    body: string | undefined,
+    ticketsOf: string | undefined,
+    waitMs: number,
+    mostMs: number,
+    abandon: AbortSignal,
+  ): Promise<Reply | Lost> {
     const secure = url.startsWith("https:");
     const request = this.#request(url, { method: body === undefined ? "GET" : "POST", headers });
     return new Promise((resolve) => {
       let sent = false;
+      let tookTicket: ((response: http.IncomingMessage) => boolean) | undefined;
       const end = performance.now() + mostMs;
       const expire = () => {
         if (request.reusedSocket) {
@@ -120,12 +154,13 @@ export class Transport {
       }
       const giveUp = () => lose("deadline", "abandoned");
       abandon.addEventListener("abort", giveUp);
-      request.on("socket", (socket) =>
-        socket.connecting ? socket.once(secure ? "secureConnect" : "connect", send) : send(),
-      );
+      request.on("socket", (socket) => {
+        tookTicket = ticketsOf === undefined ? undefined : this.#tickets.spend(ticketsOf, request, socket);
+        socket.connecting ? socket.once(secure ? "secureConnect" : "connect", send) : send();
+      });
       request.on("error", (error) => lose("unavailable", String(error)));
       request.on("response", (response) => {
-        const direct = isDirect(url, response);
+        const direct = tookTicket?.(response) ?? false;
         const chunks: Buffer[] = [];
         let size = 0;
         response.on("error", (error) => lose("unavailable", String(error)));
@@ -143,7 +178,7 @@ export class Transport {
         response.on("end", () => {
           clearTimeout(timer);
           abandon.removeEventListener("abort", giveUp);
-          resolve(interpret(direct, response, Buffer.concat(chunks).toString()));
+          resolve({ kind: "reply", direct, response, json: Buffer.concat(chunks).toString() });
         });
       });
     });
@@ -194,28 +229,6 @@ function interpret(direct: boolean, { statusCode, headers }: http.IncomingMessag
     message: `status ${statusCode} in a reply that is not a node's`,
     sent: true,
   };
-}
-
-/** Whether the node took the request from this very connection. A proxy's has other ends, or is on another machine. */
-function isDirect(url: string, { headers, socket }: http.IncomingMessage): boolean {
-  const named = /^from="(.*)", to="(.*)", node="(.*)"$/.exec(`${headers[KEEP_ALIVE]}`);
-  return (
-    named !== null &&
-    isEnd(`${named[1]}`, `${socket.localAddress}`, socket.localPort) &&
-    isEnd(`${named[2]}`, `${socket.remoteAddress}`, socket.remotePort) &&
-    URL.canParse(`${named[3]}`) &&
-    originOf(`${named[3]}`) === originOf(url)
-  );
-}
-
-function originOf(url: string): string {
-  return new URL(url).origin.replace("//localhost:", "//127.0.0.1:");
-}
-
-/** A URL gives each address one spelling. */
-function isEnd(named: string, address: string, port: number | undefined): boolean {
-  const [theirs, own] = [`http://${named}`, `http://${address.includes(":") ? `[${address}]` : address}:${port}`];
-  return URL.canParse(theirs) && URL.canParse(own) && new URL(theirs).host === new URL(own).host;
 }
 
 function tryParse(json: string): Partial<AnswerBody> & { ran?: unknown; error?: { code?: Code; message?: string } } {

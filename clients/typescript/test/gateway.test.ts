@@ -1,17 +1,17 @@
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
 import { type CallError, StillframeClient } from "../src/index.js";
-import { answer, ends, mockNode, refuse, reply, type Step, verdict } from "./mock.js";
+import { answer, mockNode, refuse, reply, type Step, verdict } from "./mock.js";
 
 const NOT_RUN = reply(200, '{"ran":false}');
 const BAD = verdict({ error: { code: "bad_request", message: "no such field" } }, 400);
 const TOO_LARGE = verdict({ error: { code: "bad_request", message: "too large" } }, 413);
 const DENIED = verdict({ error: { code: "unauthorized", message: "no such key" } }, 401);
 const REJECTED = verdict({ error: { code: "rejected", message: "taken" }, frame: "12", token: "t12" });
-const PASSED_ON: Step = (response) =>
-  BAD(response.setHeader("Keep-Alive", ends(response.req.socket, `http://${response.req.headers.host}`, 1)));
-const EQUAL_ENDS: Step = (response) =>
-  BAD(response.setHeader("Keep-Alive", ends(response.req.socket, "https://db1:7000")));
+const MISDIRECTED: Step = (response) => {
+  response.removeHeader("Keep-Alive");
+  verdict({ error: { code: "unavailable", message: "the ticket is used" } }, 421)(response);
+};
 const BUSY: Step = (response) => (response.req.url?.includes("settle") ? NOT_RUN : refuse("overloaded"))(response);
 
 async function behindProxy(t: TestContext, script: Step[], key = "secret") {
@@ -32,8 +32,6 @@ const CASES: [string, Step[], string][] = [
   ["that cannot be settled", [BAD, reply(502, "<html>"), refuse("unavailable")], "outcome_unknown"],
   ["for overload", [BUSY], "overloaded"],
   ["that every node gives alike", [BAD], "bad_request"],
-  ["with the name of the node behind it", [PASSED_ON, answer(7, "1")], "1"],
-  ["with equal ends on another machine", [EQUAL_ENDS, answer(7, "1")], "1"],
 ];
 
 for (const [name, script, outcome] of CASES) {
@@ -81,10 +79,26 @@ test("an argument that is too large is settled without it", async (t) => {
   assert.equal(proxy.seen[1]?.body, "");
 });
 
-test("a service's refusal and a node's own need no settling", async (t) => {
-  const { proxy, update } = await behindProxy(t, [REJECTED, BAD]);
+test("a service's refusal needs no settling", async (t) => {
+  const { proxy, update } = await behindProxy(t, [REJECTED]);
   assert.equal(await update(), "rejected");
+  assert.deepEqual(proxy.header("stillframe-ticket"), [undefined]);
+});
+
+test("a refusal whose ticket was taken needs no settling, and no ticket is used twice", async (t) => {
+  const { proxy, update } = await behindProxy(t, [BAD]);
   proxy.direct = true;
-  assert.equal(await update(), "bad_request");
-  assert.equal(proxy.seen.length, 2);
+  assert.deepEqual([await update(), await update()], ["bad_request", "bad_request"]);
+  assert.deepEqual(proxy.header("stillframe-ticket"), ["0", "1"]);
+  await Promise.all(Array.from({ length: 20 }, update));
+  assert.equal(proxy.seen.length, 22);
+  assert.equal(new Set(proxy.header("stillframe-ticket")).size, 22);
+});
+
+test("a proxy that passes on tickets, and sends a request twice, is not taken for a node", async (t) => {
+  const { proxy, update } = await behindProxy(t, [MISDIRECTED, BAD, answer(7, "1")]);
+  proxy.direct = true;
+  assert.equal(await update(), "1");
+  assert.deepEqual(proxy.header("stillframe-ticket"), ["0", undefined, undefined]);
+  assert.equal(proxy.seen.at(-1)?.path, "/v1/settle/kv/add");
 });

@@ -15,7 +15,7 @@ export interface MockNode {
   readonly seen: { path: string | undefined; headers: http.IncomingHttpHeaders; body: string }[];
   /** What it says of the cluster's nodes. */
   readonly nodes: object[];
-  /** Whether it names itself, as a node does and a proxy does not. */
+  /** Whether it gives tickets, as a node does and a proxy does not. */
   direct: boolean;
   /** What it says when a client checks its key. */
   check: Step;
@@ -47,8 +47,16 @@ export function verdict(body: object, status = 503): Step {
 export async function mockNode(t: TestContext, script: Step[], tls?: https.ServerOptions): Promise<MockNode> {
   const seen: MockNode["seen"] = [];
   const nodes: object[] = [];
+  let tickets = 0;
   const server = tls ? https.createServer(tls) : http.createServer();
   server.on("request", async (request, response) => {
+    if (node.direct && request.headers["stillframe-ticket"]) {
+      response.setHeader("Keep-Alive", `ticket=${tickets++}`);
+    }
+    if (request.url?.endsWith("/v1/health")) {
+      response.end('{"ok":true}');
+      return;
+    }
     if (request.url?.endsWith("/v1/nodes")) {
       response.end(JSON.stringify({ cluster: "ours", nodes }));
       return;
@@ -56,9 +64,6 @@ export async function mockNode(t: TestContext, script: Step[], tls?: https.Serve
     if (request.method === "GET" && request.url?.includes("/v1/settle/")) {
       node.check(response);
       return;
-    }
-    if (node.direct) {
-      response.setHeader("Keep-Alive", ends(request.socket, node.url));
     }
     seen.push({ path: request.url, headers: request.headers, body: await text(request) });
     script[Math.min(seen.length, script.length) - 1]?.(response);
@@ -84,9 +89,4 @@ async function listen(server: http.Server): Promise<number> {
       }
     }
   }
-}
-
-/** What the node with this URL says of a connection, or of one from another port. */
-export function ends(socket: http.IncomingMessage["socket"], url: string, fromPort = socket.remotePort): string {
-  return `from="${socket.remoteAddress}:${fromPort}", to="${socket.localAddress}:${socket.localPort}", node="${url}"`;
 }

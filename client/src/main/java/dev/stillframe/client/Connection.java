@@ -3,22 +3,19 @@ package dev.stillframe.client;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.Inet6Address;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.net.SocketAddress;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.Locale;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
@@ -28,8 +25,8 @@ import org.apache.hc.core5.http.protocol.HttpCoreContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection, which carries one exchange at a time. It is not the JDK's client, since that does not tell a connection's
- * two ends, and those show whether a proxy stands between.
+ * One connection, which carries one exchange at a time. It is not the JDK's client, since an update must go by
+ * the very connection that its ticket came by.
  */
 final class Connection implements AutoCloseable {
     private static final int MAX_ANSWER_BYTES = 256 << 20;
@@ -37,13 +34,16 @@ final class Connection implements AutoCloseable {
     /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
     private static final String VERDICT = "Stillframe-Verdict";
 
-    /** @param direct whether a node says that it took the request from this very connection */
+    private static final String TICKET = "Stillframe-Ticket";
+    private static final String NEXT_TICKET = "ticket=";
+
+    /** @param direct whether a node took the request's ticket, so that no other try of it can run */
     record Reply(int status, String body, boolean isVerdict, boolean direct) {}
 
     private final SocketChannel channel = SocketChannel.open();
     private final DefaultBHttpClientConnection http = new DefaultBHttpClientConnection(null);
     private final byte[] part = new byte[8 << 10];
-    private String ends = "";
+    private @Nullable String ticket;
     private long idleSinceNanos;
 
     Connection() throws IOException {}
@@ -58,8 +58,6 @@ final class Connection implements AutoCloseable {
         Socket plain = channel.socket();
         plain.setTcpNoDelay(true);
         plain.connect(new InetSocketAddress(url.getHost(), port));
-        ends = "from=\"" + text(channel.getLocalAddress()) + "\", to=\"" + text(channel.getRemoteAddress())
-                + "\", node=\"" + url.getScheme() + "://" + url.getHost() + ":" + port + "\"";
         http.bind(secure ? secured(plain, url.getHost(), tls) : plain);
     }
 
@@ -73,23 +71,37 @@ final class Connection implements AutoCloseable {
         return socket;
     }
 
-    private static String text(SocketAddress end) {
-        var address = (InetSocketAddress) end;
-        String host = address.getAddress().getHostAddress().replaceFirst("%.*", "");
-        return (address.getAddress() instanceof Inet6Address ? "[" + host + "]" : host) + ":" + address.getPort();
+    boolean hasTicket() {
+        return ticket != null;
     }
 
-    private static String oneSpelling(String ends) {
-        return ends.toLowerCase(Locale.ROOT).replace("//localhost:", "//127.0.0.1:");
+    boolean isOpen() {
+        return channel.isOpen();
+    }
+
+    /** A proxy gives none, and may hang up. */
+    void askForTicket(URI update) throws IOException, HttpException {
+        exchange(
+                HttpRequest.newBuilder(update.resolve("../../health"))
+                        .header(TICKET, "new")
+                        .build(),
+                null,
+                false,
+                () -> {});
     }
 
     /** With no body it is a GET. {@code heard} runs as each part of the answer comes. */
-    Reply exchange(HttpRequest head, byte @Nullable [] body, Runnable heard) throws IOException, HttpException {
+    Reply exchange(HttpRequest head, byte @Nullable [] body, boolean withTicket, Runnable heard)
+            throws IOException, HttpException {
         URI url = head.uri();
         String target = url.getRawQuery() == null ? url.getRawPath() : url.getRawPath() + "?" + url.getRawQuery();
         var request = new BasicClassicHttpRequest(body == null ? "GET" : "POST", null, null, target);
         request.addHeader("Host", url.getRawAuthority());
         head.headers().map().forEach((name, values) -> values.forEach(value -> request.addHeader(name, value)));
+        if (withTicket) {
+            request.addHeader(TICKET, ticket);
+            ticket = null;
+        }
         if (body != null) {
             request.addHeader("Content-Length", body.length);
             request.setEntity(new ByteArrayEntity(body, null));
@@ -102,9 +114,11 @@ final class Connection implements AutoCloseable {
             close();
         }
         idleSinceNanos = System.nanoTime();
-        boolean direct = Arrays.stream(response.getHeaders("Keep-Alive"))
-                .anyMatch(named -> oneSpelling(ends).equals(oneSpelling(named.getValue())));
-        return new Reply(response.getCode(), text, response.containsHeader(VERDICT), direct);
+        Header next = response.getFirstHeader("Keep-Alive");
+        if (next != null && next.getValue().startsWith(NEXT_TICKET)) {
+            ticket = next.getValue().substring(NEXT_TICKET.length());
+        }
+        return new Reply(response.getCode(), text, response.containsHeader(VERDICT), withTicket && hasTicket());
     }
 
     private boolean send(BasicClassicHttpRequest request) throws HttpException {

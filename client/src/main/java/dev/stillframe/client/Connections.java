@@ -17,7 +17,11 @@ final class Connections implements AutoCloseable {
     /** A frozen or overloaded node is silent too, and must not cause a storm of handshakes. */
     private static final long LEAST_LIFE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** For this long, an address that gave no ticket is asked for none. */
+    private static final long PROXY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
     private final Map<String, Deque<Connection>> idle = new HashMap<>();
+    private final Map<String, Long> proxyUntilNanos = new HashMap<>();
     private long emptiedAtNanos = System.nanoTime() - LEAST_LIFE_NANOS;
     private long sweptAtNanos = System.nanoTime();
     private boolean closed;
@@ -47,6 +51,20 @@ final class Connections implements AutoCloseable {
             connection.close();
         } else {
             idle.computeIfAbsent(originOf(url), _ -> new ArrayDeque<>()).addFirst(connection);
+        }
+    }
+
+    synchronized boolean isProxy(URI url) {
+        Long until = proxyUntilNanos.get(originOf(url));
+        return until != null && until - System.nanoTime() > 0;
+    }
+
+    /** For a connection whose last reply should have brought a ticket. */
+    void judge(URI url, Connection connection) {
+        if (!connection.hasTicket()) {
+            synchronized (this) {
+                proxyUntilNanos.put(originOf(url), System.nanoTime() + PROXY_NANOS);
+            }
         }
     }
 

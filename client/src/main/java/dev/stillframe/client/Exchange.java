@@ -1,6 +1,7 @@
 package dev.stillframe.client;
 
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
@@ -21,13 +22,22 @@ final class Exchange {
 
     void run(Connections pool, @Nullable SSLContext tls, HttpRequest head, byte @Nullable [] body) {
         try {
-            Connection connection = pool.take(head.uri());
-            hold(connection, false);
-            connection.connect(head.uri(), tls);
+            URI url = head.uri();
+            Connection connection = connected(pool.take(url), url, tls);
+            boolean wantsTicket = url.getRawPath().contains("/v1/update/") && !pool.isProxy(url);
+            if (wantsTicket && !connection.hasTicket()) {
+                connection.askForTicket(url);
+                pool.judge(url, connection);
+                connection = connection.isOpen() ? connection : connected(new Connection(), url, tls);
+            }
+            boolean withTicket = wantsTicket && connection.hasTicket();
             hold(connection, true);
-            Connection.Reply answer = connection.exchange(head, body, () -> heardNanos = System.nanoTime());
+            Connection.Reply answer = connection.exchange(head, body, withTicket, () -> heardNanos = System.nanoTime());
+            if (withTicket) {
+                pool.judge(url, connection);
+            }
             if (release()) {
-                pool.giveBack(head.uri(), connection);
+                pool.giveBack(url, connection);
             }
             reply.complete(answer);
         } catch (IOException | HttpException | RuntimeException e) {
@@ -35,6 +45,12 @@ final class Exchange {
         } finally {
             abandon();
         }
+    }
+
+    private Connection connected(Connection connection, URI url, @Nullable SSLContext tls) throws IOException {
+        hold(connection, false);
+        connection.connect(url, tls);
+        return connection;
     }
 
     private synchronized void hold(Connection connection, boolean sending) throws IOException {

@@ -43,7 +43,7 @@ final class MockNode implements AutoCloseable {
     /** What it says of the cluster's nodes. */
     volatile String nodes = "[]";
 
-    /** Whether it names itself, as a node does and a proxy does not. */
+    /** Whether it gives tickets, as a node does and a proxy does not. */
     volatile boolean direct = true;
 
     /** What it says when a client checks its key. */
@@ -51,6 +51,7 @@ final class MockNode implements AutoCloseable {
 
     final AtomicInteger checks = new AtomicInteger();
 
+    private final AtomicInteger tickets = new AtomicInteger();
     private final HttpServer server;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -61,6 +62,13 @@ final class MockNode implements AutoCloseable {
         server.createContext("/", exchange -> {
             String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
             try {
+                if (direct && exchange.getRequestHeaders().containsKey("Stillframe-Ticket")) {
+                    exchange.getResponseHeaders().add("Keep-Alive", "ticket=" + tickets.getAndIncrement());
+                }
+                if (exchange.getRequestURI().getPath().endsWith("/v1/health")) {
+                    reply(200, "{\"ok\":true}").run(exchange);
+                    return;
+                }
                 if (exchange.getRequestURI().getPath().endsWith("/v1/nodes")) {
                     reply(200, "{\"nodes\":" + nodes + "}").run(exchange);
                     return;
@@ -71,10 +79,6 @@ final class MockNode implements AutoCloseable {
                     check.run(exchange);
                     return;
                 }
-                if (direct) {
-                    exchange.getResponseHeaders()
-                            .add("Keep-Alive", ends(exchange.getRemoteAddress().getPort(), exchange, url()));
-                }
                 seen.add(new Seen(exchange.getRequestURI().toString(), exchange.getRequestHeaders(), body));
                 script[Math.min(seen.size(), script.length) - 1].run(exchange);
             } catch (InterruptedException closing) {
@@ -82,17 +86,6 @@ final class MockNode implements AutoCloseable {
             }
         });
         server.start();
-    }
-
-    /** What the node with this URL says of a connection from that port. */
-    static String ends(int fromPort, HttpExchange exchange, String url) {
-        return "from=\"%s:%d\", to=\"%s:%d\", node=\"%s\""
-                .formatted(
-                        exchange.getRemoteAddress().getAddress().getHostAddress(),
-                        fromPort,
-                        exchange.getLocalAddress().getAddress().getHostAddress(),
-                        exchange.getLocalAddress().getPort(),
-                        url);
     }
 
     private void bind() throws IOException {

@@ -113,34 +113,31 @@ class ResendingGatewayTest {
     }
 
     @Test
-    void aServicesRefusalAndANodesOwnNeedNoSettling() throws IOException {
-        start(true, reject(5), BAD);
+    void aServicesRefusalNeedsNoSettling() throws IOException {
+        start(true, reject(5));
         assertThat(update()).isEqualTo("rejected");
+        assertThat(headers("Stillframe-Ticket")).singleElement().isNull();
+    }
+
+    @Test
+    void aRefusalWhoseTicketWasTakenNeedsNoSettlingAndNoTicketIsUsedTwice() throws IOException {
+        start(true, BAD);
         proxy.direct = true;
-        assertThat(update()).isEqualTo("bad_request");
-        assertThat(proxy.seen).hasSize(2);
+        assertThat(List.of(update(), update())).containsOnly("bad_request");
+        assertThat(headers("Stillframe-Ticket")).containsExactly("0", "1");
     }
 
     @Test
-    void aProxyAtTheNodesAddressThatPassesOnEveryHeaderIsNotTakenForIt() throws IOException {
-        Step named = exchange -> {
-            exchange.getResponseHeaders()
-                    .add("Keep-Alive", MockNode.ends(exchange.getRemoteAddress().getPort() + 1, exchange, proxy.url()));
-            BAD.run(exchange);
+    void aProxyThatPassesOnTicketsAndSendsARequestTwiceIsNotTakenForANode() throws IOException {
+        Step misdirected = exchange -> {
+            exchange.getResponseHeaders().remove("Keep-Alive");
+            refuse(421, "unavailable", "the ticket is used").run(exchange);
         };
-        start(true, named, answer(7, "1"));
+        start(true, misdirected, BAD, answer(7, "1"));
+        proxy.direct = true;
         assertThat(update()).isEqualTo("1");
-    }
-
-    @Test
-    void equalEndsOnAnotherMachineAreNotTakenForItsOwnConnection() throws IOException {
-        Step named = exchange -> {
-            int port = exchange.getRemoteAddress().getPort();
-            exchange.getResponseHeaders().add("Keep-Alive", MockNode.ends(port, exchange, "https://db1:7000"));
-            BAD.run(exchange);
-        };
-        start(true, named, answer(7, "1"));
-        assertThat(update()).isEqualTo("1");
+        assertThat(headers("Stillframe-Ticket")).containsExactly("0", null, null);
+        assertThat(proxy.seen.getLast().path()).isEqualTo("/v1/settle/kv/add");
     }
 
     private void start(boolean withKey, Step... script) throws IOException {

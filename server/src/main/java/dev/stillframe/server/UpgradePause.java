@@ -81,7 +81,6 @@ final class UpgradePause implements Inbox {
         var budget =
                 new HttpBudget(HttpBudget.connectionsWithin(heapBytes, Machine.descriptorsForClients()), HTTP_BYTES);
         this.http = new HttpServer(transport, keys.tls(), budget, routes);
-        http.nameRefusals(config.url(folder.member()));
         InetSocketAddress address =
                 NodeLoop.address(folder.member(), folder.member().httpPort());
         Opening.requireFree(address);

@@ -33,6 +33,7 @@ final class Exchange {
 
     private int bodyBytes;
     private @Nullable Reply reply;
+    private @Nullable String nextTicket;
 
     Exchange(HttpRequest head) {
         wantsBody = !head.method().equals(HttpMethod.HEAD);
@@ -141,8 +142,14 @@ final class Exchange {
         last = true;
     }
 
-    String connectionHeader() {
-        return last ? "connection: close\r\n" : oldClient ? "connection: keep-alive\r\n" : "";
+    void give(String ticket) {
+        nextTicket = ticket;
+    }
+
+    /** A proxy should drop these, and its clients then use no tickets. */
+    String hopHeaders() {
+        String connection = last ? "connection: close\r\n" : oldClient ? "connection: keep-alive\r\n" : "";
+        return nextTicket == null ? connection : connection + "keep-alive: ticket=" + nextTicket + "\r\n";
     }
 
     private static Reply tooLarge(Route route) {

@@ -24,13 +24,14 @@ final class HeadScanner {
     private static final int MOST_LENGTH_DIGITS = 4;
     private static final int ABSENT = -1;
 
-    /** How the lines begin whose values are taken out: the length, and then the particulars in their order. */
+    /** How the lines begin whose values are taken out: the length, the particulars in their order, and the ticket. */
     private static final byte[][] NAMES = Stream.of(
                     HttpHeaderNames.CONTENT_LENGTH,
                     Particulars.TOKEN,
                     Particulars.DEADLINE,
                     Particulars.IDEMPOTENCY_KEY,
-                    Particulars.CALL)
+                    Particulars.CALL,
+                    Tickets.HEADER)
             .map(name -> name.toLowerCase().concat(":").toByteArray())
             .toArray(byte[][]::new);
 
@@ -86,6 +87,11 @@ final class HeadScanner {
 
     Particulars particulars() {
         return new Particulars(value(1), value(2), value(3), value(4));
+    }
+
+    @Nullable
+    String ticket() {
+        return value(5);
     }
 
     int hashOfForm() {

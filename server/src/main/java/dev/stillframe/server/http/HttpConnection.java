@@ -54,6 +54,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Exchange reading;
 
     private HttpServer server;
+    private @Nullable Tickets tickets;
 
     /** Whether its seat is at another server, where it goes as soon as it has no request under way. */
     private boolean leaving;
@@ -125,7 +126,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private Exchange open(Exchange exchange) {
+    private Exchange open(Exchange exchange, @Nullable String ticket) {
+        if (ticket != null) {
+            tickets = tickets == null ? new Tickets() : tickets;
+            tickets.check(ticket, exchange);
+        }
         quietSeconds = 0;
         reading = exchange;
         exchanges.add(exchange);
@@ -134,11 +139,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void begin(KnownHeads.Head head) {
-        changed(open(new Exchange(head)), 0);
+        changed(open(new Exchange(head), head.ticket()), 0);
     }
 
     private void begin(HttpRequest head) {
-        Exchange exchange = open(new Exchange(head));
+        Exchange exchange = open(new Exchange(head), head.headers().get(Tickets.HEADER));
         try {
             long declaredBytes = HttpUtil.getContentLength(head, 0L);
             exchange.follow(server.route(head), declaredBytes);
@@ -311,10 +316,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             exchange.makeLast();
             takesRequests = false;
         }
-        String hop = reply.status() < 400
-                ? exchange.connectionHeader()
-                : exchange.connectionHeader() + Ends.headerOf(channel, server.ownUrl());
-        ByteBuf bytes = reply.encode(channel.alloc(), exchange.wantsBody(), hop);
+        ByteBuf bytes = reply.encode(channel.alloc(), exchange.wantsBody(), exchange.hopHeaders());
         unsentReplies++;
         channel.write(bytes).addListener(_ -> {
             unsentReplies--;

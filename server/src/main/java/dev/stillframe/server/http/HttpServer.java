@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.HttpRequest;
-import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,7 +46,6 @@ public final class HttpServer {
     private final AtomicLong shedCount = new AtomicLong();
     private volatile int connectionCount;
     private volatile int longestQuietSeconds;
-    private String ownUrl = "";
     private boolean shedding;
     private boolean draining;
     private long requestCount;
@@ -63,15 +61,6 @@ public final class HttpServer {
         this.budget = budget;
         this.router = router;
         this.share = budget.share(() -> transport.loop().execute(() -> hold(0)));
-    }
-
-    /** Gives the node's URL for its refusals' {@link Ends}. Call this before the server takes a connection. */
-    public void nameRefusals(URI own) {
-        ownUrl = own.toString();
-    }
-
-    String ownUrl() {
-        return ownUrl;
     }
 
     /** Any thread may ask. */

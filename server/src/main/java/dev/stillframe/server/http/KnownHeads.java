@@ -19,7 +19,7 @@ final class KnownHeads {
     private static final int MOST_FORMS = 512;
 
     /** The head of a POST that keeps its connection open and waits for nothing, and whose body has this length. */
-    record Head(Route route, int bodyBytes) {}
+    record Head(Route route, int bodyBytes, @Nullable String ticket) {}
 
     private record Known(long[] form, Route.Repeat repeat) {}
 
@@ -45,7 +45,7 @@ final class KnownHeads {
         }
         scanned = false;
         in.skipBytes(scanner.headBytes());
-        return new Head(route, scanner.bodyBytes());
+        return new Head(route, scanner.bodyBytes(), scanner.ticket());
     }
 
     /** Hears what the parser has made, in one go and of so many bytes, of the head that was just not taken. */

@@ -64,7 +64,6 @@ public final class HttpLane implements Executor {
         this.stats = stats;
         this.http =
                 new HttpServer(transport, setup.tls(), budget, setup.routes().apply(this));
-        http.nameRefusals(setup.url());
     }
 
     /** Runs a task on the lane's thread. Any thread may call this. */

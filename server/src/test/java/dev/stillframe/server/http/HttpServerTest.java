@@ -525,6 +525,23 @@ class HttpServerTest {
     }
 
     @Test
+    void aTicketRunsOneRequestAndOnlyOnItsOwnConnection() {
+        var own = new Client();
+        String ticket = own.send(withTicket("new", "<0>")).await("<0>").replaceFirst("(?s).*ticket=(\\S+).*", "$1");
+        var other = new Client().send(withTicket("new", "<1>") + withTicket(ticket, "<2>"));
+        other.await("421 Misdirected");
+
+        own.send(withTicket(ticket, "<3>") + withTicket(ticket, "<4>"));
+        assertThat(own.await("through a proxy")).containsSubsequence("<0>", "ticket=", "<3>", "421 Misdirected");
+        assertThat(own.received.toString().split("ticket=", -1)).hasSize(1 + 2);
+        assertThat(echoes).isEqualTo(3);
+    }
+
+    private static String withTicket(String ticket, String body) {
+        return post("/echo", body).replaceFirst("\r\n", "\r\nStillframe-Ticket: " + ticket + "\r\n");
+    }
+
+    @Test
     void damagedRequestsLeakNothing() {
         var random = new SplittableRandom(1);
         String sound = post("/echo", "<1>")

@@ -1,0 +1,43 @@
+import type http from "node:http";
+import type { Socket } from "node:net";
+
+const HEADER = "Stillframe-Ticket";
+/** For this long, an address that gave no ticket is asked for none. */
+const PROXY_MS = 600_000;
+
+/**
+ * The tickets that nodes have given. Each is good for one request on the connection that it came by, so a proxy cannot
+ * make a second try of that request run.
+ */
+export class Tickets {
+  readonly #held = new WeakMap<Socket, { origin: string; ticket: string }>();
+  readonly #proxyUntil = new Map<string, number>();
+
+  areGivenBy(origin: string): boolean {
+    return (this.#proxyUntil.get(origin) ?? 0) <= performance.now();
+  }
+
+  /** Whether the connection that the agent would use next has one. */
+  isAtHand(origin: string, agent: http.Agent): boolean {
+    return Object.values(agent.freeSockets).some((sockets) => {
+      const next = sockets?.at(-1);
+      return next !== undefined && !next.destroyed && this.#held.get(next)?.origin === origin;
+    });
+  }
+
+  /** Gives a request its connection's ticket, or has it ask for one. The result tells whether a node took a ticket. */
+  spend(origin: string, request: http.ClientRequest, socket: Socket): (response: http.IncomingMessage) => boolean {
+    const spent = this.#held.get(socket)?.ticket;
+    this.#held.delete(socket);
+    request.setHeader(HEADER, spent ?? "new");
+    return ({ headers }) => {
+      const ticket = /^ticket=(.+)$/.exec(`${headers["keep-alive"]}`)?.[1];
+      if (ticket === undefined) {
+        this.#proxyUntil.set(origin, performance.now() + PROXY_MS);
+        return false;
+      }
+      this.#held.set(socket, { origin, ticket });
+      return spent !== undefined;
+    };
+  }
+}
