@@ -26,7 +26,7 @@ class BothEnginesTest {
     private static final int APPLICATIONS = Integer.getInteger("applications", 2);
     private static final int GROUPS = 3;
     private static final int READS = 120;
-    private static final String HEIGHTS = "\"heights\":[^}]*";
+    
 
     @Test
     void aReadIsAnsweredAlikeWithATraceAndWithout() {
@@ -107,10 +107,7 @@ class BothEnginesTest {
             String read = "m%d(%d) of application %d".formatted(method, key, seed);
             String expected = withoutTrace(traced.getFirst());
             assertThat(withoutTrace(again.getFirst())).as(read).isEqualTo(expected);
-            // In either engine, a lane's first read after a move also enters the group that the shard has left.
-            assertThat(withoutTrace(first.getFirst()).replaceFirst(HEIGHTS, ""))
-                    .as(read)
-                    .isEqualTo(expected.replaceFirst(HEIGHTS, ""));
+            assertThat(withoutTrace(first.getFirst())).as(read).isEqualTo(expected);
         }
 
         /** Goes past the network, whose delays would give two reads two frames. */

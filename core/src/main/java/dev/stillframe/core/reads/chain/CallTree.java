@@ -194,7 +194,7 @@ final class CallTree {
         try {
             Invocation placed = decode(
                     question::toString,
-                    () -> groups.place(asked, catalog -> question.bind(catalog, host.limits, host.source.isStrict())));
+                    () -> groups.follow(asked, catalog -> question.bind(catalog, host.limits, host.source.isStrict())));
             Call call = new Call(asker, caller, placed.shard(), placed.method(), placed.argument(), placed.byNumber());
             call.editNotes().callersCodec = asked.method().result();
             return call;

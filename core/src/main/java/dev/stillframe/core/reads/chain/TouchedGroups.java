@@ -42,7 +42,8 @@ final class TouchedGroups {
     /** By group, the release of the last call that was found to run there. */
     private @Nullable Placement[] running;
 
-    private Heights heights;
+    private int enteredCount;
+private Heights heights;
     private final List<Integer> guessed = new ArrayList<>(0);
     private boolean callsAway;
     private List<LostTime> lostElsewhere = List.of();
@@ -76,8 +77,21 @@ final class TouchedGroups {
         return group < running.length && running[group] == shard.placement();
     }
 
-    /** Binds a call again until it names a group whose own catalog agrees that the shard is there. */
+    /**
+     * Finds where a chain's first call runs. Its guess came from whatever the thread ran last, so the groups on the way are
+     * forgotten, and the answer is the one that a right guess would give.
+     */
     Invocation place(Invocation guess, Binding binding) throws Refusal {
+        Invocation placed = follow(guess, binding);
+        if (enteredCount > 1) {
+            clear();
+            enter(placed.shard().group());
+        }
+        return placed;
+    }
+
+    /** Binds a call again until it names a group whose own catalog agrees that the shard is there. */
+    Invocation follow(Invocation guess, Binding binding) throws Refusal {
         Invocation invocation = guess;
         for (int left = MOST_REDIRECTIONS; left > 0; left--) {
             Catalog catalog = enter(invocation.shard().group());
@@ -107,6 +121,7 @@ final class TouchedGroups {
             guessed.add(group);
         }
         catalogs[group] = catalog;
+enteredCount++;
         return catalog;
     }
 
@@ -134,7 +149,8 @@ final class TouchedGroups {
         Arrays.fill(catalogs, null);
         Arrays.fill(running, null);
         heights = new Heights(catalogs.length);
-        guessed.clear();
+        enteredCount = 0;
+guessed.clear();
         lostElsewhere = List.of();
     }
 
