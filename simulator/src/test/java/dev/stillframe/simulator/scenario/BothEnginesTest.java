@@ -26,7 +26,6 @@ class BothEnginesTest {
     private static final int APPLICATIONS = Integer.getInteger("applications", 2);
     private static final int GROUPS = 3;
     private static final int READS = 120;
-    
 
     @Test
     void aReadIsAnsweredAlikeWithATraceAndWithout() {

@@ -43,7 +43,7 @@ final class TouchedGroups {
     private @Nullable Placement[] running;
 
     private int enteredCount;
-private Heights heights;
+    private Heights heights;
     private final List<Integer> guessed = new ArrayList<>(0);
     private boolean callsAway;
     private List<LostTime> lostElsewhere = List.of();
@@ -121,7 +121,7 @@ private Heights heights;
             guessed.add(group);
         }
         catalogs[group] = catalog;
-enteredCount++;
+        enteredCount++;
         return catalog;
     }
 
@@ -150,7 +150,7 @@ enteredCount++;
         Arrays.fill(running, null);
         heights = new Heights(catalogs.length);
         enteredCount = 0;
-guessed.clear();
+        guessed.clear();
         lostElsewhere = List.of();
     }
 

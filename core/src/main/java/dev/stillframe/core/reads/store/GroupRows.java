@@ -71,6 +71,7 @@ public final class GroupRows {
             dropHot(table);
         }
         freeVersions(Long.MAX_VALUE);
+        store.stamps().stop(number);
     }
 
     public boolean isFollowed() {
@@ -92,6 +93,7 @@ public final class GroupRows {
             }
             byte[] key = store.keyOf(row);
             int length = row.keyLength();
+            store.stamps().raise(key, length, stamp);
             Table table = table(Table.idOf(key, length));
             Index whole = table == null ? null : table.whole;
             Index hot = table == null ? null : table.hot;

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.store;
 
+import dev.stillframe.core.codec.KeyWord;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -42,6 +43,16 @@ final class Keys {
             hash = mix(hash ^ word(key, length, from));
         }
         return hash;
+    }
+
+    /** Of a key that starts with a table's eight bytes. A short one has the same hash by its {@link KeyWord}. */
+    static long hashOfRow(byte[] key, int length) {
+        long keyWord = KeyWord.ofHighBytes(word(key, length, Long.BYTES), length - Long.BYTES);
+        return keyWord == KeyWord.NONE ? hash(key, length) : hashOfWord(word(key, length, 0), keyWord);
+    }
+
+    static long hashOfWord(long table, long keyWord) {
+        return mix(table * 0xD6E8FEB86659FD93L + keyWord);
     }
 
     /** Each bit of the number moves the result's upper half. */

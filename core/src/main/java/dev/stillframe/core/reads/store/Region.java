@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.ref.Reference;
 import java.nio.ByteOrder;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The memory of a store, which is taken only as it is used. A large one is mapped from the system, with huge pages where
@@ -49,9 +50,22 @@ final class Region {
     private long writableBytes;
 
     Region(long mostBytes) {
+        this(mostBytes, mostBytes <= MOST_HEAP_BYTES ? MemorySegment.ofArray(new byte[0]) : map(mostBytes));
+    }
+
+    private Region(long mostBytes, MemorySegment memory) {
         this.mostBytes = mostBytes;
-        this.memory = mostBytes <= MOST_HEAP_BYTES ? MemorySegment.ofArray(new byte[0]) : map(mostBytes);
+        this.memory = memory;
         this.address = memory.isNative() ? memory.address() : 0;
+    }
+
+    /** One that never moves, however small it is, so that any thread may write to it. Null if the system refuses it. */
+    static @Nullable Region mapped(long mostBytes) {
+        try {
+            return new Region(mostBytes, map(mostBytes));
+        } catch (IllegalStateException _) {
+            return null;
+        }
     }
 
     /** A reader takes this after the address that it will read, so that the address lies inside. */
@@ -82,6 +96,15 @@ final class Region {
         } finally {
             Reference.reachabilityFence(this);
         }
+    }
+
+    /** Writes the start of an array where {@link #growTo} has made room. */
+    void write(byte[] from, int length, long offset) {
+        MemorySegment.copy(from, 0, memory, ValueLayout.JAVA_BYTE, offset, length);
+    }
+
+    void setWord(long offset, long word) {
+        memory.set(BIG_ENDIAN, offset, word);
     }
 
     /** Makes the first bytes writable. Returns false if the system has no more for it. */

@@ -8,10 +8,10 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that a node has at hand, of any group. Only {@link #cursor} may be called from any thread. The rest belongs to
+ * The rows that a node has at hand, of any group. Only {@link #cursor}, {@link #stamps} and {@link #results} may be called from any thread. The rest belongs to
  * the one writer.
  *
- * <p>When memory runs short, hash indexes go first, then old versions, then hot rows, and last a whole table. Whatever goes is simply
+ * <p>When memory runs short, kept results go first, then hash indexes, then old versions, then hot rows, and last a whole table. Whatever goes is simply
  * unknown from then on.
  */
 public final class Store {
@@ -40,6 +40,10 @@ public final class Store {
     /** What hash indexes keep against hot rows. It is enough for the small tables that every page reads. */
     private static final int HASH_PERCENT = 3;
 
+    /** Kept results take what is left, but no more than this share of what the rows do, and {@link #FREE_RESULT_BYTES}. */
+    private static final int RESULTS_PERCENT = 12;
+
+    private static final long FREE_RESULT_BYTES = 96 << 20;
     private static final int VERSIONS_PERCENT = 8;
     private static final int EVICTED_AT_ONCE = 32;
 
@@ -60,6 +64,8 @@ public final class Store {
     final int mostValueBytes;
 
     private final HashIndexes hashIndexes;
+    private final ChangeStamps stamps;
+    private final ResultRing results;
     private final long mostHeapBytes;
     private final byte[] key = new byte[Rows.MAX_KEY_BYTES];
     private volatile GroupRows[] groups = {};
@@ -78,6 +84,8 @@ public final class Store {
         this.recent = new RecentKeys(bytes);
         this.mostValueBytes = cells.mostCellBytes() - KEYS_BYTES;
         this.mostHeapBytes = heapBytes;
+        this.stamps = new ChangeStamps(bytes, heapBytes);
+        this.results = new ResultRing(bytes);
     }
 
     /** A node with no group has little else to keep on its heap. */
@@ -94,6 +102,14 @@ public final class Store {
 
     public HashIndexes hashIndexes() {
         return hashIndexes;
+    }
+
+    public ChangeStamps stamps() {
+        return stamps;
+    }
+
+    public ResultRing results() {
+        return results;
     }
 
     /** Makes room for a group if it is new. Until then, lanes find nothing of it. */
@@ -214,6 +230,7 @@ public final class Store {
                     || shortenWindows()
                     || dropLargest();
         }
+        results.limit(Math.min(capacityBytes() - usedBytes(), usedBytes() / 100 * RESULTS_PERCENT + FREE_RESULT_BYTES));
     }
 
     private long hashShareLeft() {
