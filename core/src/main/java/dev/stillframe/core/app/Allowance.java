@@ -1,7 +1,9 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.core.sandbox.Balance;
+import dev.stillframe.core.sandbox.Meter;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,17 @@ public final class Allowance {
     /** {@code room} reserves the heap for all the values that a run has been given, or returns false, which ends it. */
     public Allowance(long steps, long bytes, LongPredicate room) {
         this.balance = new Balance(steps, bytes, room);
+    }
+
+    /** Has another method run on what the innermost run has left, which then pays for all that it used. */
+    public static <T extends @Nullable Object> T lend(long heapBytes, Function<Allowance, T> run) {
+        Meter meter = Meter.current();
+        Allowance lent = new Allowance(meter.steps(), meter.bytes()).withHeap(heapBytes);
+        T result = run.apply(lent);
+        if (lent.exceeded() == null) {
+            Meter.charge(meter.steps() - lent.steps(), meter.bytes() - lent.bytes());
+        }
+        return result;
     }
 
     /** Lets the values take so much of the heap, if that is more than they otherwise may. */

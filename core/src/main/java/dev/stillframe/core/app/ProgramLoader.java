@@ -103,7 +103,13 @@ final class ProgramLoader {
             List<String> boundBy = type.getAnnotation(Service.class).reshardable()
                     ? List.of()
                     : sandbox.apiCalls().numbersOfShardsOf(type);
-            var service = new ServiceType(program, declaration.name(), declaration.shards(), slot, boundBy);
+            var service = new ServiceType(
+                    program,
+                    declaration.name(),
+                    declaration.shards(),
+                    slot,
+                    boundBy,
+                    sandbox.apiCalls().mayUpdate(type));
             service.define(methods(declaration, service), tables(declaration, service));
             services.put(type, service);
             slot += service.shards();

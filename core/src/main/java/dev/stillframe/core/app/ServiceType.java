@@ -20,13 +20,15 @@ public final class ServiceType {
     /** The calls that may depend on the numbers of its shards, unless it says that none does. */
     private final List<String> boundBy;
 
+    private final boolean lendsRows;
     private final long salt;
     private final Map<String, ServiceMethod> methodsByName = new HashMap<>();
     private List<ServiceMethod> methods = List.of();
     private List<TableType> tables = List.of();
     private TableType[] searched = {};
 
-    ServiceType(Program program, String name, int shards, int firstSlot, List<String> boundBy) {
+    ServiceType(Program program, String name, int shards, int firstSlot, List<String> boundBy, boolean lendsRows) {
+        this.lendsRows = lendsRows;
         this.program = program;
         this.name = name;
         this.shards = shards;
@@ -72,6 +74,11 @@ public final class ServiceType {
         return program.apiCalls().usesTimerIds()
                 && isSharded()
                 && !(hasShardKey && tables.stream().allMatch(table -> table.owner() != null));
+    }
+
+    /** Whether another group may borrow its rows to change them. Only then must reads look for such loans. */
+    public boolean lendsRows() {
+        return lendsRows;
     }
 
     /** How many shards the services before it have. */

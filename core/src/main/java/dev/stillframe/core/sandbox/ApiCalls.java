@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
@@ -22,12 +23,13 @@ import org.objectweb.asm.tree.analysis.SourceInterpreter;
 import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
- * The calls in a jar that a resharding could upset. Nothing asks which code can run them, or what becomes of their results.
+ * The calls in a jar that a resharding could upset, and those that change other shards. Nothing asks which code can run them, or what becomes of their results.
  *
  * @param numbered each call that gives or takes the number of a shard
  * @param usesTimerIds whether it cancels a timer, or does anything with a new timer's id but drop it
+ * @param updated for each call of {@code cx.update}, the class that it names, or an empty text if it takes its method from a variable
  */
-public record ApiCalls(List<Numbered> numbered, boolean usesTimerIds) {
+public record ApiCalls(List<Numbered> numbered, boolean usesTimerIds, List<String> updated) {
     /** For each such method, how many arguments follow the one that names the service. */
     private static final Map<String, Integer> NAMING =
             Map.of("shards", 0, "shardOf", 1, "askShard", 1, "sendToShard", 1);
@@ -47,9 +49,15 @@ public record ApiCalls(List<Numbered> numbered, boolean usesTimerIds) {
                 .toList();
     }
 
+    /** Whether an atomic update that begins elsewhere could change a service's rows. */
+    public boolean mayUpdate(Class<?> service) {
+        return updated.contains(service.getName()) || updated.contains("");
+    }
+
     /** Before the classes are rewritten. */
     static ApiCalls in(Classes classes) {
         List<Numbered> numbered = new ArrayList<>();
+        List<String> updated = new ArrayList<>();
         boolean usesTimerIds = false;
         for (ClassNode type : classes.all()) {
             for (MethodNode method : type.methods) {
@@ -57,9 +65,13 @@ public record ApiCalls(List<Numbered> numbered, boolean usesTimerIds) {
                 for (AbstractInsnNode instruction : method.instructions) {
                     String name = calledBy(instruction);
                     String service = null;
-                    if (NAMING.containsKey(name) && instruction instanceof MethodInsnNode) {
+                    if ((NAMING.containsKey(name) || name.equals("update")) && instruction instanceof MethodInsnNode) {
                         frames = frames == null ? framesOf(type, method) : frames;
-                        service = classNamed(frames.get(method.instructions.indexOf(instruction)), NAMING.get(name));
+                        service = classNamed(
+                                frames.get(method.instructions.indexOf(instruction)), NAMING.getOrDefault(name, 1));
+                    }
+                    if (name.equals("update")) {
+                        updated.add(Objects.requireNonNullElse(service, ""));
                     }
                     if (NAMING.containsKey(name) || name.equals("shard")) {
                         numbered.add(new Numbered(name + " at " + Site.of(type, method, instruction), service));
@@ -68,7 +80,7 @@ public record ApiCalls(List<Numbered> numbered, boolean usesTimerIds) {
                 }
             }
         }
-        return new ApiCalls(List.copyOf(numbered), usesTimerIds);
+        return new ApiCalls(List.copyOf(numbered), usesTimerIds, List.copyOf(updated));
     }
 
     /** Which instructions have pushed each operand. A frame is null where that cannot be told. */

@@ -50,7 +50,9 @@ public final class StateKeys {
         RESERVATION,
         SETBACK,
         SWEEP,
-        DISCARDS;
+        DISCARDS,
+        SHARED_LOANS,
+        BORROWERS;
 
         /** The start of a key in this space. */
         public Encoder key() {
@@ -77,6 +79,7 @@ public final class StateKeys {
             Space.FAILED,
             Space.FAILED_TOTALS,
             Space.MERGED_QUEUES,
+            Space.SHARED_LOANS,
             Space.TIMERS,
             Space.TIMER_IDS);
 

@@ -17,6 +17,7 @@ import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.Skew;
+import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.reads.prefetch.Lesson;
 import dev.stillframe.core.reads.prefetch.Plan;
@@ -326,6 +327,10 @@ final class CompiledRun {
     /** A row that has been paid for, or {@link Source#NO_ROW}. */
     Decoder row(Shard shard, TableType table, Object key) {
         Encoder written = Tables.writeKey(shard, table, key, host.key);
+        if (shard.service().lendsRows()
+                && require(shard.group(), new Encoder().raw(Loan.markOf(written.toBytes()))) != Source.NO_ROW) {
+            throw giveUp(Fallback.LENT_ROWS);
+        }
         Decoder row = require(shard.group(), written);
         if (lesson != null) {
             lesson.read(shard, table, written, row);
@@ -357,9 +362,24 @@ final class CompiledRun {
             if (lesson != null) {
                 lesson.scanned(shard, table, range);
             }
-            return found.decode(table);
+            Range seen = shard.service().lendsRows() && !affordable.isEmpty() ? affordable : null;
+            List<? extends Row<?, ?>> rows = found.decode(table);
+            if (seen != null) {
+                requireUnlent(shard.group(), seen, found);
+            }
+            return rows;
         } finally {
             found.clear();
+        }
+    }
+
+    private void requireUnlent(int group, Range rows, ScannedRows marks) {
+        marks.clear();
+        if (!host.source.scan(group, Loan.marksIn(rows), frame, 0, marks)) {
+            throw giveUp(Fallback.MISSING_ROWS);
+        }
+        if (marks.count() > 0) {
+            throw giveUp(Fallback.LENT_ROWS);
         }
     }
 

@@ -9,6 +9,7 @@ enum Fallback {
     LIMIT(Counter.GENERAL_READS_LIMIT),
     EXCEPTION(Counter.GENERAL_READS_EXCEPTION),
     FEATURE(Counter.GENERAL_READS_FEATURE),
+    LENT_ROWS(Counter.GENERAL_READS_LENT_ROWS),
     PAUSED(Counter.GENERAL_READS_PAUSED);
 
     final Counter counter;

@@ -11,6 +11,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.metrics.Counter;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,11 +71,24 @@ final class Lookups implements Guesser.Rows {
         if (readings != null || own != null) {
             note(call, new Reading(call.group(), Range.of(key.toBytes())));
         }
-        Decoder row = source.find(call.group(), key.buffer(), key.size(), frame);
+        return find(call, call.group(), key.buffer(), key.size());
+    }
+
+    /** The same for one of the platform's rows, in any group. */
+    @Nullable
+    Decoder row(Call call, int group, byte[] key) {
+        if (readings != null) {
+            note(new Reading(group, Range.of(key)));
+        }
+        return find(call, group, key, key.length);
+    }
+
+    private @Nullable Decoder find(Call call, int group, byte[] key, int length) {
+        Decoder row = source.find(group, key, length, frame);
         if (row != null) {
             return row;
         }
-        Lookup lookup = await(call.group(), key.toBytes());
+        Lookup lookup = await(group, Arrays.copyOf(key, length));
         if (!lookup.isFilled()) {
             return null;
         }
@@ -86,6 +100,18 @@ final class Lookups implements Guesser.Rows {
     Scan range(Call call, Range range, long maxBytes, ScannedRows into) {
         Reading reading = new Reading(call.group(), range);
         note(call, reading);
+        return scan(call, reading, maxBytes, into);
+    }
+
+    /** The same for the marks of lent rows, of which a group has a bounded number. */
+    Scan marks(Call call, Range range, ScannedRows into) {
+        Reading reading = new Reading(call.group(), range);
+        note(reading);
+        return scan(call, reading, Integer.MAX_VALUE, into);
+    }
+
+    private Scan scan(Call call, Reading reading, long maxBytes, ScannedRows into) {
+        Range range = reading.range();
         Lookup lookup = fetched == null ? null : fetched.get(reading);
         boolean filled = lookup != null && lookup.isFilled();
         if (lookup != null && filled && !(lookup.isCutShort() && lookup.maxBytes() < maxBytes)) {

@@ -18,11 +18,14 @@ final class TableTemplate extends CompiledTable {
     private static final KeyCodec KEY = TABLE.key();
     private static final Shortcuts VALUE = TABLE.value().shortcuts();
 
+    /** The mark of a lent row is found by the bytes of its key. */
+    private static final boolean LENDS_ROWS = TABLE.service().lendsRows();
+
     @Override
     @Nullable
     Object get(Callee reader, TableHandle table, Object key) {
         CompiledRun run = reader.run;
-        Cursor found = run.find(table, KEY.word(key));
+        Cursor found = LENDS_ROWS ? null : run.find(table, KEY.word(key));
         if (found != null) {
             return VALUE.read(new Decoder(found.buffer(), found.offset(), found.length()));
         }

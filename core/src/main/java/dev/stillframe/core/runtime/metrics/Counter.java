@@ -21,6 +21,8 @@ public enum Counter {
     GENERAL_READS_EXCEPTION("reads left to the general engine because a method threw anything but Rejected"),
     GENERAL_READS_FEATURE(
             "reads left to the general engine for a trace, a proof, a log line, consensus, a moved call or an update's own shard"),
+    GENERAL_READS_LENT_ROWS(
+            "reads left to the general engine because an atomic update of another group was using a row"),
     GENERAL_READS_PAUSED("reads left to the general engine because others of their method had just been"),
     CALLS_MOVED("calls moved to the group whose rows they kept waiting for"),
     ROWS_READ("rows and ranges that calls asked for"),
@@ -49,6 +51,9 @@ public enum Counter {
     ROWS_AWAITED("rows and ranges that this leader had to load from its disk before it could go on"),
     ROWS_EXPIRED("rows that this leader deleted because their time had come"),
     CONFLICTS("chained updates tried again at a new frame"),
+    ATOMIC_UPDATES("atomic updates whose writes this leader put into a block"),
+    LOANS_GRANTED("rows and ranges that this leader lent to other groups, for their atomic updates"),
+    LOANS_RECALLED("those of them that another update had to wait for"),
     RUNS_GIVEN_UP("runs of updates that passed the limit on processor time"),
     BLOCKS_REPRODUCED("blocks whose updates this follower ran, to check its leader"),
     CROWDED_BLOCKS("blocks that this leader cut at the longer interval"),
