@@ -48,6 +48,10 @@ final class Canvass {
         }
     }
 
+    boolean hasAnyAnswered() {
+        return !answers.isEmpty();
+    }
+
     boolean haveAllAnswered() {
         return answers.size() >= asked.size();
     }

@@ -101,7 +101,7 @@ final class EraSearch {
 
         if (search.haveMostAnswered()
                 ? search.haveAllAnswered() || node.timers().isDue(search.beganAt + GRACE_MICROS)
-                : (search.hasStranger() || (alone && sharesItsNode()))
+                : (search.hasStranger() || (alone && sharesItsNode() && search.hasAnyAnswered()))
                         && node.timers().isDue(search.beganAt + MINORITY_MICROS)) {
             if (eras.hasRival()) {
                 backoffMicros = Math.min(2 * backoffMicros, MOST_BACKOFF_MICROS);
