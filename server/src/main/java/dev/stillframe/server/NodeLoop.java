@@ -9,6 +9,7 @@ import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Roster;
 import dev.stillframe.core.base.cluster.Kinship;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
@@ -88,7 +89,6 @@ final class NodeLoop {
     /** The held replicas that run, by name. Lanes read this. */
     private final Map<String, HostedReplica> held = new ConcurrentHashMap<>();
 
-    private final HttpBudget httpBudget;
     private final Lanes lanes;
     private final Stalls stalls = new Stalls(this::restart);
     private final Health health = new Health(System::nanoTime);
@@ -180,9 +180,9 @@ final class NodeLoop {
         };
         health.beat();
         Shared shared = routesOf.apply(replicas.own());
-        httpBudget = new HttpBudget(
+        var httpBudget = new HttpBudget(
                 HttpBudget.connectionsWithin(heapBytes, Machine.descriptorsForClients()),
-                replica.memory().httpBytes());
+                replica.memory().pool(Memory.Holder.HTTP));
         int laneCount = Machine.lanes(config, self);
         stalls.allowFor(laneCount);
         Opening.requireFree(address(self, self.httpPort()));
@@ -285,7 +285,6 @@ final class NodeLoop {
             replicas.own().run(_ -> {});
         }
         long idleMicros = replicas.round();
-        httpBudget.resize(replica.memory().httpBytes());
         listenIfDue();
         sweepIfDue();
         if (log.hasKept()) {
@@ -444,9 +443,7 @@ final class NodeLoop {
             health.beat();
             links.sweep();
             stalls.check(sweptNanos);
-            if (seats.isOvercommitted()) {
-                restart("it has gained replicas, and must divide its heap again");
-            }
+
             lendToStore();
             chores.run();
         }

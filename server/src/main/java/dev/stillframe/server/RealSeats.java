@@ -14,7 +14,6 @@ import dev.stillframe.core.runtime.host.Host;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -45,7 +44,6 @@ final class RealSeats implements NodeHost {
     private final DataFolder ownData;
     private final Parts parts;
     private final Map<Integer, Seat> seats = new LinkedHashMap<>();
-    private final Map<Integer, Long> budgetBytes = new HashMap<>();
 
     /** {@code whole} has all of the process's memory. */
     RealSeats(Settings whole, DataFolder ownData, Parts parts) {
@@ -94,14 +92,7 @@ final class RealSeats implements NodeHost {
 
     @Override
     public Settings settingsOf(int number, Topology topology) {
-        Settings settings = NodeSettings.partOf(whole, number, topology);
-        budgetBytes.put(number, settings.heapBytes());
-        return settings;
-    }
-
-    /** Whether it has gained replicas since the others were given their budgets. */
-    boolean isOvercommitted() {
-        return budgetBytes.values().stream().mapToLong(Long::longValue).sum() > whole.heapBytes();
+        return NodeSettings.partOf(whole, number, topology);
     }
 
     @Override
@@ -116,7 +107,6 @@ final class RealSeats implements NodeHost {
 
     @Override
     public void release(int number) {
-        budgetBytes.remove(number);
         Seat seat = seats.remove(number);
         try {
             if (seat != null) {

@@ -194,7 +194,7 @@ public final class Machine {
         return life.replica();
     }
 
-    /** For its next start. */
+    /** For its next start, or if it is held, its next epoch. */
     public void setHeap(long bytes) {
         heapBytes = bytes;
     }
@@ -212,7 +212,8 @@ public final class Machine {
             note(wrongJar == null ? "starts" : "starts with the wrong code");
             clocks.restartAt(random.nextLong(1, MOST_UPTIME_MICROS));
             try {
-                process = new ReplicaProcess(cluster, this, settingsUnder(known), random.split(), wrongJar);
+                settings = settingsUnder(known);
+                process = new ReplicaProcess(cluster, this, settings, random.split(), wrongJar);
                 life = process.replicas().own();
             } catch (IOException e) {
                 housemates().forEach(each -> each.life = null);
@@ -221,9 +222,8 @@ public final class Machine {
         }
     }
 
-    /** For each start of its seat. */
     Settings settingsUnder(Topology topology) {
-        settings = new Settings(
+        return new Settings(
                 topology,
                 node(),
                 settings.limits(),
@@ -231,7 +231,6 @@ public final class Machine {
                 settings.signingKey(),
                 heapBytes,
                 settings.storeBytes());
-        return settings;
     }
 
     /** Ends the process at once. What it wrote stays in the machine's memory, synced or not. */
@@ -375,6 +374,7 @@ public final class Machine {
 
     void lives(HostedReplica started) {
         life = started;
+        settings = started.settings();
     }
 
     void turned() {

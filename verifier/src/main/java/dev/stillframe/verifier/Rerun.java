@@ -2,6 +2,7 @@ package dev.stillframe.verifier;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
@@ -18,7 +19,6 @@ import dev.stillframe.core.reads.chain.Chain;
 import dev.stillframe.core.reads.chain.Chains;
 import dev.stillframe.core.reads.chain.Conclusion;
 import dev.stillframe.core.reads.chain.Extras;
-import dev.stillframe.core.reads.chain.Footprint;
 import dev.stillframe.core.reads.chain.GroupState;
 import dev.stillframe.core.reads.chain.Lookup;
 import dev.stillframe.core.reads.chain.Question;
@@ -104,8 +104,8 @@ final class Rerun implements Source {
     private Chain runFrom(Catalog catalog, Chain.Opening bind, Proof.Call call, long frame) throws InvalidProof {
         opening = catalog;
         gap = null;
-        Chains chains =
-                new Chains(settings, this, Footprint.ofLargestNode(), new Counters(), () -> 0, ServiceLog.STANDARD);
+        Chains chains = new Chains(
+                settings, this, Memory.ofHeap(Long.MAX_VALUE / 2), new Counters(), () -> 0, ServiceLog.STANDARD);
         Terms terms = new Terms(frame, Long.MAX_VALUE, Trail.outside(call.caller()), Budget.of(settings.limits()));
         Chain chain = chains.start(terms, Extras.NONE, bind, () -> {});
         chain.advance();

@@ -7,6 +7,7 @@ import dev.stillframe.bench.workload.Workload;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.run.Arguments;
@@ -14,7 +15,6 @@ import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.reads.chain.Chain;
 import dev.stillframe.core.reads.chain.Chains;
 import dev.stillframe.core.reads.chain.Extras;
-import dev.stillframe.core.reads.chain.Footprint;
 import dev.stillframe.core.reads.chain.Source;
 import dev.stillframe.core.reads.chain.StoreSource;
 import dev.stillframe.core.reads.chain.Terms;
@@ -64,7 +64,7 @@ public final class PageStages {
         Source source = new StoreSource(filled.store.cursor(), filled.catalog, true);
         this.store = filled.store;
         this.pages = pages;
-        this.chains = new Chains(settings, source, new Footprint(MEMORY_BYTES), counters, () -> 0, ServiceLog.STANDARD);
+        this.chains = new Chains(settings, source, new Memory(settings), counters, () -> 0, ServiceLog.STANDARD);
         this.tokens = new Tokens(settings::secrets);
     }
 

@@ -103,11 +103,8 @@ public final class HostedReplica {
 
     /** As a crash would, but for the jobs under way, which go on unheard. */
     void end() {
-        Replica ending = replica;
         replica = null;
-        if (ending != null) {
-            owner.memory.close(ending.memory());
-        }
+        owner.memory.close(settings);
         if (seatHost != null) {
             seatHost.abandonServiceWorker();
         }

@@ -14,7 +14,7 @@ public interface NodeHost {
      */
     Host hostOf(int seat) throws IOException;
 
-    /** For each start of a seat. Its heap is its budget. */
+    /** For each start of a seat, and each later topology. Its heap is its budget. */
     Settings settingsOf(int seat, Topology topology);
 
     /** Hears of a held replica before its first turn. */

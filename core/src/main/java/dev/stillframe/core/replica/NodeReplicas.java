@@ -151,12 +151,16 @@ public final class NodeReplicas {
         return seats;
     }
 
-    /** As {@link Replica#adopt}. The replicas that it removes end at once, and those that it adds start in the next round. */
+    /** As {@link Replica#adopt}. The replicas that it removes end at once, and those that it adds start in the next round. The others take their new budgets. */
     public void adopt(Topology later) {
         own.run(replica -> replica.adopt(later));
         for (HostedReplica life : held) {
             if (holds(life.seat())) {
-                life.run(replica -> replica.adopt(later));
+                life.settings().resize(nodeHost.settingsOf(life.seat(), later));
+                life.run(replica -> {
+                    replica.adopt(later);
+                    replica.limitStore(life.settings().storeBytes());
+                });
             } else if (life.isRunning()) {
                 LOG.info("{} has left this node", later.nodeName(life.seat()));
                 end(life, null);

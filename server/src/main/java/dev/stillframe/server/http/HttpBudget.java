@@ -1,5 +1,6 @@
 package dev.stillframe.server.http;
 
+import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.base.wire.HeapBytes;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -17,26 +18,23 @@ public final class HttpBudget {
 
     private final int connections;
     private final List<Share> shares = new CopyOnWriteArrayList<>();
-    private final AtomicLong toldBytes = new AtomicLong();
     private final AtomicLong runningLargeBytes = new AtomicLong();
     private final AtomicLong stirs = new AtomicLong();
-    private volatile long roomBytes;
+    private final MemoryPool pool;
 
-    public HttpBudget(int connections, long roomBytes) {
+    /** For a server that is no running node's. */
+    public HttpBudget(int connections, long mostBytes) {
+        this(connections, new MemoryPool(() -> mostBytes));
+    }
+
+    public HttpBudget(int connections, MemoryPool pool) {
         this.connections = connections;
-        this.roomBytes = roomBytes;
+        this.pool = pool;
     }
 
     /** How many connections suit this heap, and this number of descriptors that the node can spare. */
     public static int connectionsWithin(long heapBytes, long descriptors) {
         return (int) Math.min(Math.clamp(heapBytes / CONNECTION_BYTES, 256, 16_384), descriptors);
-    }
-
-    /** What the node can spare at the moment. */
-    public void resize(long bytes) {
-        if (Math.abs(bytes - roomBytes) >= STEP_BYTES) {
-            roomBytes = bytes;
-        }
     }
 
     /** Notes that a client of a draining lane is busy. It may use a connection on any other lane next. */
@@ -53,7 +51,7 @@ public final class HttpBudget {
     }
 
     long roomBytes() {
-        return roomBytes;
+        return pool.shareBytes();
     }
 
     /** {@code askToShed} is called from other lanes' threads. */
@@ -68,7 +66,7 @@ public final class HttpBudget {
      * heap is collected. Only bodies that have arrived count against it, so a stalled upload keeps out nobody.
      */
     boolean mayTake(long bodyBytes) {
-        return !isLarge(bodyBytes) || runningLargeBytes.get() < roomBytes / 4;
+        return !isLarge(bodyBytes) || runningLargeBytes.get() < roomBytes() / 4;
     }
 
     static boolean isLarge(long bytes) {
@@ -77,7 +75,7 @@ public final class HttpBudget {
 
     /** Whether it could be held even with nothing beside it. */
     boolean hasRoomFor(Reply reply) {
-        return !isLarge(reply.body().length) || HeapBytes.of(reply.body().length) + STEP_BYTES <= roomBytes;
+        return !isLarge(reply.body().length) || HeapBytes.of(reply.body().length) + STEP_BYTES <= roomBytes();
     }
 
     void began(int bodyBytes) {
@@ -110,14 +108,15 @@ public final class HttpBudget {
             long held = heldBytes.getPlain() + moreBytes;
             heldBytes.setRelease(held);
             if (Math.abs(held - told) >= STEP_BYTES) {
-                toldBytes.addAndGet(held - told);
+                pool.add(held - told);
                 told = held;
             }
         }
 
         /** Whether the budget is spent and this lane holds the most. If another does, that one is asked to shed. */
         boolean mustShed() {
-            if (toldBytes.get() - told + heldBytes.getPlain() <= roomBytes) {
+            long allBytes = pool.bytes() - told + heldBytes.getPlain();
+            if (allBytes <= STEP_BYTES || allBytes <= roomBytes()) {
                 return false;
             }
             // Another lane may be shedding. Each is read once, so that the sum and the largest are of the same figures.
@@ -132,7 +131,7 @@ public final class HttpBudget {
                     largest = share;
                 }
             }
-            if (sum <= roomBytes) {
+            if (sum <= roomBytes()) {
                 return false;
             }
             if (!largest.equals(this)) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.stillframe.cluster.FreePorts;
+import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.net.Polling;
@@ -36,7 +37,9 @@ class HttpServerTest {
     private static final int MAX_BODY_BYTES = 1 << 20;
 
     /** Room for one body of the largest size, and not for two. */
-    private final HttpBudget budget = new HttpBudget(8, HeapBytes.of(MAX_BODY_BYTES) + (1 << 20));
+    private volatile long roomBytes = HeapBytes.of(MAX_BODY_BYTES) + (1 << 20);
+
+    private final HttpBudget budget = new HttpBudget(8, new MemoryPool(() -> roomBytes));
 
     private final Transport transport = new Transport();
     private final InetSocketAddress address =
@@ -449,7 +452,7 @@ class HttpServerTest {
 
     @Test
     void aClientIsClosedOnlyOnceItHasTakenNothingOfAReplyForLong() {
-        budget.resize(64 << 20);
+        roomBytes = 64 << 20;
         var client = new Client();
         client.channel.config().setAutoRead(false);
         client.send(post("/vast", ""));
@@ -471,7 +474,7 @@ class HttpServerTest {
     @Test
     void aClientThatTakesTooLittleForTheKernelToAskForMoreHasNotStalled() throws InterruptedException {
         assumeTrue(transport.name().equals("epoll"));
-        budget.resize(64 << 20);
+        roomBytes = 64 << 20;
         var client = new Client();
         client.channel.config().setAutoRead(false).setOption(ChannelOption.SO_RCVBUF, 64 << 10);
         client.send(post("/vast", ""));
@@ -491,7 +494,7 @@ class HttpServerTest {
 
     @Test
     void aVerySlowReaderGetsAllOfAMegabyte() {
-        budget.resize(64 << 20);
+        roomBytes = 64 << 20;
         var client = new Client();
         client.channel.config().setAutoRead(false).setOption(ChannelOption.SO_RCVBUF, 32 << 10);
         client.channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(16 << 10));

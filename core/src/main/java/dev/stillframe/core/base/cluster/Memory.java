@@ -1,15 +1,13 @@
 package dev.stillframe.core.base.cluster;
 
-import dev.stillframe.core.base.thread.Owner;
 import dev.stillframe.core.base.wire.HeapBytes;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * Divides one budget of the {@link MemoryLedger}. A replica cannot refuse what its group has committed, so the state comes first, and then the
  * standing shares of the snapshots, the caches and the log. Calls, which it can refuse, share the rest: the room.
  *
- * <p>Each kind of call also has a bound of its own, so that it leaves some room for the others. Owned by the replica's
- * thread.
+ * <p>Each kind of call also has a bound of its own, so that it leaves some room for the others. Any thread may use this.
  */
 public final class Memory {
     /** What {@link Settings#heapBytes} leaves out: the JVM's objects, the values in hand, and the least room. */
@@ -53,13 +51,19 @@ public final class Memory {
     /** Enough for a page of rows, or for a large value as JSON. */
     private static final long LEAST_EXPORT_BYTES = 5 << 20;
 
-    /** What takes from the room. */
+    /** A leader's job that has fewer bytes than this beside it is nearly alone. */
+    private static final long FEW_BYTES = 512 << 10;
+
+    /** A reply that is sent again goes through no block, and so is copied this many times less often. */
+    private static final int REPEAT_SAVING = 3;
+
+    /** What holds memory for calls. Those before {@link #ANSWERS} take from the room. The rest have shares apart, and keep out no call. */
     public enum Holder {
-        CHAINS,
-        READ_ARGUMENTS,
+        READS,
         UNPARSED,
         SUBMISSIONS,
         EARLY_COMMANDS,
+        /** Updates that wait at a leader. Each sender bounds its own, but a leader has many senders. */
         JOBS,
         /** A leader's blocks that are not in its log yet, and the replies that it holds. */
         OUTGOING,
@@ -75,35 +79,39 @@ public final class Memory {
         /** What is overwritten while a backup is being copied. */
         BACKUP,
         /** The same while a peer copies the state, and the log that a leader keeps for it. */
-        REPAIR
+        REPAIR,
+        /** Answers to updates' reads that have reached a leader, and that no job has counted yet. */
+        ANSWERS,
+        /** Messages that wait at a leader. A sender repeats whatever finds no room. */
+        INBOXES,
+        /** Clients' bodies and replies. */
+        HTTP
     }
 
-    private final Owner owner = Owner.current();
+    private final Settings settings;
     private final MemoryLedger ledger;
-    private final long heapBytes;
-    private final long besideStateBytes;
-    private final long recentShareBytes;
-    private final long mostHttpBytes;
-    private final long[] held = new long[Holder.values().length];
-    private long heldBytes;
-    private long roomBytes;
-    private long stateBytes;
-    private long recentBytes;
-    private long codeBytes;
-    private long borrowedBytes;
+    private final AtomicReferenceArray<MemoryPool> pools = new AtomicReferenceArray<>(Holder.values().length);
+    private volatile long stateBytes;
+    private volatile long recentBytes;
+    private volatile long codeBytes;
 
     /** For a budget that is its node's only one. */
     public Memory(Settings settings) {
         this(settings, new MemoryLedger());
     }
 
+    /** For reads that run outside any node. */
+    public static Memory ofHeap(long heapBytes) {
+        return new Memory(new Settings(
+                new Topology(1, 1), 0, Limits.DEFAULTS.within(heapBytes), new byte[32], new byte[32], heapBytes));
+    }
+
     Memory(Settings settings, MemoryLedger ledger) {
         this.ledger = ledger;
-        heapBytes = settings.heapBytes();
-        besideStateBytes = settings.heapBytes() - standingBytes(settings);
-        recentShareBytes = recentShareBytes(settings);
-        mostHttpBytes = Math.max(LEAST_HTTP_BYTES, settings.heapBytes() / 8);
-        roomBytes = besideStateBytes;
+        this.settings = settings;
+        for (Holder holder : Holder.values()) {
+            clear(holder);
+        }
     }
 
     /** The part of a JVM's heap that the limits' shares refer to. */
@@ -120,18 +128,15 @@ public final class Memory {
 
     /** The part of that for the snapshots, the log and the history. */
     private static long recentShareBytes(Settings settings) {
-        long recent = Stream.of(Limit.SNAPSHOT_HEAP_PERCENT, Limit.LOG_HEAP_PERCENT)
-                .mapToLong(settings::heapShareBytes)
-                .sum();
+        long recent =
+                settings.heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT) + settings.heapShareBytes(Limit.LOG_HEAP_PERCENT);
         long log = settings.checkpointDistanceBytes()
                 + (Settings.LOG_TAIL_UNITS + Settings.UNCOMMITTED_UNITS) * settings.logUnitBytes();
         return recent + log;
     }
 
     public void stateTakes(long bytes) {
-        owner.check();
         stateBytes = bytes;
-        roomBytes = besideStateBytes - bytes;
     }
 
     /** What the snapshots, the log and the history take of their standing shares. */
@@ -146,28 +151,36 @@ public final class Memory {
 
     /** What the constants of a new application may take, beside the state and the code that is loaded. */
     public long roomForCode() {
-        return Math.max(LEAST_LARGE_BYTES, heapBytes - stateBytes - codeBytes - heldBytes);
+        return Math.max(LEAST_LARGE_BYTES, settings.heapBytes() - stateBytes - codeBytes - heldBytes());
+    }
+
+    public MemoryPool pool(Holder holder) {
+        return pools.get(holder.ordinal());
+    }
+
+    /** Gives a holder a new, empty pool. Whatever is still done to the old one, as by a job of a term that has ended, counts for nothing. */
+    public void clear(Holder holder) {
+        pools.set(holder.ordinal(), new MemoryPool(() -> shareOf(holder)));
+    }
+
+    private long shareOf(Holder holder) {
+        return switch (holder) {
+            case READS -> HeapShare.READS.of(settings.heapBytes());
+            case JOBS, ANSWERS -> HeapShare.JOBS.of(settings.heapBytes());
+            case INBOXES -> HeapShare.INBOXES.of(settings.heapBytes());
+            case HTTP -> httpBytes();
+            default -> largeBytes();
+        };
     }
 
     /** Records all that a holder has now. */
     public void holds(Holder holder, long bytes) {
-        owner.check();
-        heldBytes += bytes - held[holder.ordinal()];
-        held[holder.ordinal()] = bytes;
-        long beyondBytes = Math.max(0, Math.min(heldBytes, LEAST_LARGE_BYTES) - partOfRoom(LARGE_PERCENT_OF_ROOM, 0));
-        if (beyondBytes != borrowedBytes) {
-            ledger.borrow(beyondBytes - borrowedBytes);
-            borrowedBytes = beyondBytes;
-        }
+        pool(holder).recount(bytes);
     }
 
     /** Records that a holder has taken more, or given some back. */
     public void add(Holder holder, long moreBytes) {
-        long bytes = held[holder.ordinal()] + moreBytes;
-        if (bytes < 0) {
-            throw new IllegalStateException(holder + " gave back more memory than it had taken");
-        }
-        holds(holder, bytes);
+        pool(holder).add(moreBytes);
     }
 
     /** Takes room if there is some. The holder gives it back with {@link #add}. */
@@ -177,20 +190,57 @@ public final class Memory {
         return hasRoom;
     }
 
+    /** What is taken of the room. */
     public long heldBytes() {
-        return heldBytes;
+        long readBytes = pool(Holder.READS).bytes();
+        return heldBesideReads() + (readBytes == 0 ? 0 : Math.max(0, readBytes - lentToReads()));
+    }
+
+    private long heldBesideReads() {
+        long bytes = 0;
+        for (int holder = Holder.READS.ordinal() + 1; holder < Holder.ANSWERS.ordinal(); holder++) {
+            bytes += pools.get(holder).bytes();
+        }
+        return bytes;
+    }
+
+    /** What all reads may hold together, for one of this size to grow. Small ones have half a share more, so that large ones cannot crowd them out. */
+    public long roomForReads(long ownBytes) {
+        long shareBytes = shareOf(Holder.READS);
+        long roomBytes = largeBytes() - heldBesideReads() + lentToReads();
+        return isSmall(ownBytes)
+                ? Math.min(shareBytes + shareBytes / 2, roomBytes + smallBytes() + pinnedBytes())
+                : Math.min(shareBytes, roomBytes);
+    }
+
+    /** Whether a leader's job may grow. One that is nearly alone needs no room, or the calls that wait for this leader could keep it from ever running one. */
+    public boolean admitsJob(long ownBytes, long moreBytes) {
+        MemoryPool jobs = pool(Holder.JOBS);
+        return ownBytes + moreBytes <= MemoryPool.TINY_BYTES
+                || (jobs.admits(ownBytes, moreBytes)
+                        && (hasRoom(moreBytes)
+                                || (jobs.bytes() - ownBytes < FEW_BYTES && pinnedBytes() < largeBytes())));
     }
 
     public boolean hasRoom(long moreBytes) {
-        owner.check();
-        return heldBytes + moreBytes <= largeBytes();
+        return heldBytes() + moreBytes <= largeBytes();
     }
 
     /** The largest jar or reply that can go through a block now. That takes a moment, for which it borrows what is unused of the standing shares. */
     public long mostCarriedBytes() {
-        long carriedBytes = held[Holder.OUTGOING.ordinal()] / COPIES_OUTGOING * COPIES_IN_A_BLOCK;
-        long spareBytes = heapBytes - stateBytes - recentBytes - codeBytes - pinnedBytes() - carriedBytes;
+        long carriedBytes = pool(Holder.OUTGOING).bytes() / COPIES_OUTGOING * COPIES_IN_A_BLOCK;
+        long spareBytes = settings.heapBytes() - stateBytes - recentBytes - codeBytes - pinnedBytes() - carriedBytes;
         return Math.max(SMALL_CALL_BYTES, spareBytes / COPIES_IN_A_BLOCK);
+    }
+
+    /** Whether the block that is being cut has room for a jar or a reply, and all the copies that are made of it. */
+    public boolean mayCarry(long valueBytes) {
+        return isSmall(HeapBytes.of(valueBytes)) || HeapBytes.of(valueBytes) <= mostCarriedBytes();
+    }
+
+    /** Whether there is room to send a reply that the state holds. */
+    public boolean mayRepeat(long replyBytes) {
+        return HeapBytes.of(replyBytes) <= REPEAT_SAVING * mostCarriedBytes();
     }
 
     /**
@@ -198,13 +248,18 @@ public final class Memory {
      * whatever nothing else holds, and keeps out no call.
      */
     public long exportBytes() {
-        long spareBytes = heapBytes - stateBytes - recentBytes - codeBytes - heldBytes;
+        long spareBytes = settings.heapBytes() - stateBytes - recentBytes - codeBytes - heldBytes();
         return Math.clamp(spareBytes / COPIES_OF_AN_EXPORT, LEAST_EXPORT_BYTES, 2 * answerBytes());
     }
 
-    /** What reads may borrow, since they end within seconds: half of what is unused of the shares for the recent past. */
-    public long lendableBytes() {
-        return Math.max(0, recentShareBytes + Math.min(0, roomBytes - codeBytes) - recentBytes - pinnedBytes()) / 2;
+    /**
+     * Reads end within seconds, so they may borrow half of what is unused of the shares for the recent past. A group's data, however
+     * much, then does not make it refuse the reads that it used to answer.
+     */
+    private long lentToReads() {
+        long unusedBytes =
+                Math.max(0, recentShareBytes(settings) + Math.min(0, roomBytes()) - recentBytes - pinnedBytes());
+        return Math.clamp(shareOf(Holder.READS) - largeBytes(), 0, unusedBytes / 2);
     }
 
     public static boolean isSmall(long callBytes) {
@@ -218,23 +273,25 @@ public final class Memory {
 
     /** A small call may also use a part that large ones cannot, and does not give way to a checkpoint or a backup. */
     public boolean hasRoomForSmall(long moreBytes) {
-        return moreBytes <= roomForSmall();
-    }
-
-    public long roomForSmall() {
-        owner.check();
-        return largeBytes() + smallBytes() - (heldBytes - pinnedBytes());
-    }
-
-    /** Whether copies of the state have taken all of the room, so that large writes must wait for its end. */
-    public boolean isPinnedFull() {
-        return pinnedBytes() >= largeBytes();
+        return moreBytes <= largeBytes() + smallBytes() - (heldBytes() - pinnedBytes());
     }
 
     /** What all holders may have together, before only small calls are taken. */
     public long largeBytes() {
-        return partOfRoom(
-                LARGE_PERCENT_OF_ROOM, Math.max(0, LEAST_LARGE_BYTES - ledger.borrowedBytes() + borrowedBytes));
+        long ownBytes = partOfRoom(LARGE_PERCENT_OF_ROOM, 0);
+        return ownBytes >= LEAST_LARGE_BYTES
+                ? ownBytes
+                : Math.max(ownBytes, LEAST_LARGE_BYTES - ledger.borrowedBeside(this));
+    }
+
+    /** What it has of the node's reserve. */
+    long borrowedBytes() {
+        long heldBytes = heldBesideReads() + pool(Holder.READS).bytes();
+        return Math.max(0, Math.min(heldBytes, LEAST_LARGE_BYTES) - partOfRoom(LARGE_PERCENT_OF_ROOM, 0));
+    }
+
+    boolean isOf(Settings seat) {
+        return settings.equals(seat);
     }
 
     long smallBytes() {
@@ -243,7 +300,9 @@ public final class Memory {
 
     /** For clients' bodies and replies. It is apart, so that a client that stalls keeps out no call. */
     public long httpBytes() {
-        return Math.min(partOfRoom(HTTP_PERCENT_OF_ROOM, LEAST_HTTP_BYTES), mostHttpBytes);
+        return Math.min(
+                partOfRoom(HTTP_PERCENT_OF_ROOM, LEAST_HTTP_BYTES),
+                Math.max(LEAST_HTTP_BYTES, settings.heapBytes() / 8));
     }
 
     /** The longest JSON that a read may answer with now. It grows with the room for HTTP. */
@@ -252,10 +311,16 @@ public final class Memory {
     }
 
     private long pinnedBytes() {
-        return held[Holder.CHECKPOINT.ordinal()] + held[Holder.BACKUP.ordinal()] + held[Holder.REPAIR.ordinal()];
+        return pool(Holder.CHECKPOINT).bytes()
+                + pool(Holder.BACKUP).bytes()
+                + pool(Holder.REPAIR).bytes();
     }
 
     private long partOfRoom(int percent, long leastBytes) {
-        return Math.max(leastBytes, (roomBytes - codeBytes) / 100 * percent);
+        return Math.max(leastBytes, roomBytes() / 100 * percent);
+    }
+
+    private long roomBytes() {
+        return settings.heapBytes() - standingBytes(settings) - stateBytes - codeBytes;
     }
 }

@@ -1,6 +1,7 @@
 package dev.stillframe.core.base.cluster;
 
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
  * A node's heap. Each of its replicas has a budget, which its {@link Memory} divides and no neighbour can take from. A budget
@@ -8,32 +9,31 @@ import java.util.concurrent.atomic.AtomicLong;
  * cannot outgrow the heap. Any thread may use this.
  */
 public final class MemoryLedger {
-    private final AtomicLong borrowedBytes = new AtomicLong();
+    private final List<Memory> budgets = new CopyOnWriteArrayList<>();
 
     /** The {@link Settings#heapBytes} for each of a node's replicas. */
     public static long budgetBytes(long sharedHeapBytes, int replicas) {
         return sharedHeapBytes / Math.max(1, replicas);
     }
 
-    /** The account for the budget that these settings give. It belongs to the calling thread. */
+    /** The account for the budget that these settings give, now and after each {@link Settings#resize}. */
     public Memory open(Settings settings) {
-        return new Memory(settings, this);
+        var memory = new Memory(settings, this);
+        budgets.add(memory);
+        return memory;
     }
 
-    /** Gives back all that an account holds, on its own thread. */
-    public void close(Memory memory) {
-        for (Memory.Holder holder : Memory.Holder.values()) {
-            memory.holds(holder, 0);
+    /** Gives back all that the account with these settings holds, and whatever its jobs go on to take. */
+    public void close(Settings settings) {
+        budgets.removeIf(memory -> memory.isOf(settings));
+    }
+
+    /** What the others have of the reserve. */
+    long borrowedBeside(Memory own) {
+        long bytes = 0;
+        for (Memory memory : budgets) {
+            bytes += memory.equals(own) ? 0 : memory.borrowedBytes();
         }
-    }
-
-    long borrowedBytes() {
-        return borrowedBytes.get();
-    }
-
-    void borrow(long moreBytes) {
-        if (borrowedBytes.addAndGet(moreBytes) < 0) {
-            throw new IllegalStateException("more of the reserve was given back than had been borrowed");
-        }
+        return bytes;
     }
 }

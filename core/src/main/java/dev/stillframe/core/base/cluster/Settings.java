@@ -1,6 +1,6 @@
 package dev.stillframe.core.base.cluster;
 
-/** What one node is told at its start. Only its topology and secrets change later. Any thread may read it. */
+/** What one node is told at its start. Only its topology, its secrets and its budget of memory change later. Any thread may read it. */
 public final class Settings {
     /** What a log keeps behind a checkpoint, and what it may hold uncommitted, in {@link #logUnitBytes}. */
     public static final int LOG_TAIL_UNITS = 8;
@@ -20,12 +20,13 @@ public final class Settings {
     private final int self;
     private final Limits limits;
     private final byte[] signingKey;
-    private final long heapBytes;
-    private final long storeBytes;
     private final int groupRoom;
     private final int nodeRoom;
     private volatile Topology topology;
     private volatile Secrets secrets;
+    private volatile long heapBytes;
+    private volatile long storeBytes;
+    private volatile long checkpointBytes;
 
     /** With a store of a quarter of the heap's size. */
     public Settings(Topology topology, int self, Limits limits, byte[] tokenSecret, byte[] signingKey, long heapBytes) {
@@ -47,6 +48,7 @@ public final class Settings {
         this.signingKey = signingKey;
         this.heapBytes = heapBytes;
         this.storeBytes = storeBytes;
+        this.checkpointBytes = limits.get(Limit.CHECKPOINT_BYTES);
         this.groupRoom = Math.max(LEAST_GROUP_ROOM, 2 * topology.groupBound());
         this.nodeRoom = Math.max(LEAST_NODE_ROOM, 2 * topology.nodes());
     }
@@ -107,7 +109,14 @@ public final class Settings {
         return signingKey;
     }
 
-    /** The heap that the limits' shares refer to. */
+    /** Takes the budget of memory that a new start would be given, as when its node has gained or lost replicas. */
+    public void resize(Settings fresh) {
+        heapBytes = fresh.heapBytes;
+        storeBytes = Math.min(storeBytes, fresh.storeBytes);
+        checkpointBytes = fresh.checkpointBytes;
+    }
+
+    /** The heap that the limits' shares refer to. Ask again for each use, and so for every share. */
     public long heapBytes() {
         return heapBytes;
     }
@@ -157,12 +166,12 @@ public final class Settings {
 
     /** The unit of the log's bounds. It shrinks with the heap, and with the distance between checkpoints. */
     public long logUnitBytes() {
-        return Math.clamp(Math.min(heapBytes / 256, limits.get(Limit.CHECKPOINT_BYTES) / 8), 256, 1 << 20);
+        return Math.clamp(Math.min(heapBytes / 256, checkpointBytes / 8), 256, 1 << 20);
     }
 
     /** What is logged between checkpoints, at any size of the state. Siblings are staggered. */
     public long checkpointDistanceBytes() {
-        long least = limits.get(Limit.CHECKPOINT_BYTES);
+        long least = checkpointBytes;
         return least + least * replica() / topology.replicas();
     }
 

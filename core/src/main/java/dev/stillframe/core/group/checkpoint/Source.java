@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sending side of a {@link Transfer}. */
@@ -34,13 +35,13 @@ final class Source {
         }
     }
 
-    private final long mostPinnedBytes;
+    private final LongSupplier mostPinnedBytes;
     private final Host host;
     private final Checkpoints checkpoints;
     private final Transfer.Events events;
     private final List<Pin> pins = new ArrayList<>();
 
-    Source(long mostPinnedBytes, Host host, Checkpoints checkpoints, Transfer.Events events) {
+    Source(LongSupplier mostPinnedBytes, Host host, Checkpoints checkpoints, Transfer.Events events) {
         this.checkpoints = checkpoints;
         this.mostPinnedBytes = mostPinnedBytes;
         this.host = host;
@@ -95,7 +96,7 @@ final class Source {
             return Long.MAX_VALUE;
         }
         long now = host.monotonicMicros();
-        pins.removeIf(pin -> now - pin.usedMicros >= PIN_MICROS || pin.state.bytes() > mostPinnedBytes);
+        pins.removeIf(pin -> now - pin.usedMicros >= PIN_MICROS || pin.state.bytes() > mostPinnedBytes.getAsLong());
         return pins.stream()
                 .mapToLong(pin -> pin.usedMicros + PIN_MICROS - now)
                 .min()

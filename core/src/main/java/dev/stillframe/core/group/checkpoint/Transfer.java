@@ -31,7 +31,7 @@ public final class Transfer {
     private final Fetcher fetcher;
 
     public Transfer(Settings settings, Host host, Checkpoints checkpoints, Events events) {
-        source = new Source(settings.repairBytes(), host, checkpoints, events);
+        source = new Source(settings::repairBytes, host, checkpoints, events);
         fetcher = new Fetcher(settings, host, checkpoints, events);
     }
 

@@ -62,7 +62,7 @@ public final class Raft {
 
     /** Recovers the log that follows the newest valid checkpoint, or {@link LogPosition#ORIGIN}. Blocks. */
     public static Raft open(Settings settings, Host host, LogPosition base, Events events) throws IOException {
-        Budget budget = Budget.of(settings);
+        Budget budget = new Budget(settings);
         long salt = host.random().nextLong();
         Log log = Log.open(
                 host.disk(),

@@ -24,7 +24,7 @@ public final class Ledger {
 
     private final Owner owner = Owner.current();
     private final long windowMicros;
-    private final long windowBytes;
+    private final Settings settings;
     private final List<AppliedBlock> blocks = new ArrayList<>();
     private AppliedBlock certified;
 
@@ -41,7 +41,7 @@ public final class Ledger {
 
     public Ledger(Settings settings, AppliedBlock base) {
         this.windowMicros = settings.limits().micros(Limit.SNAPSHOT_WINDOW_MS);
-        this.windowBytes = settings.heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT);
+        this.settings = settings;
         this.certified = base;
         this.applied = base;
         blocks.add(base);
@@ -269,7 +269,7 @@ public final class Ledger {
 
     /** Moves the window on if it has grown too large, whether or not that passes the certified height. */
     public void dropExcess() {
-        if (retainedBytes > 2 * windowBytes) {
+        if (retainedBytes > 2 * settings.heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT)) {
             dropOldest(tip().height(), Long.MIN_VALUE);
         }
     }
@@ -290,7 +290,8 @@ public final class Ledger {
     private void dropOldest(long below, long oldestFrame) {
         int dropped = 0;
         while (blocks.get(dropped).height() < below
-                && (retainedBytes > windowBytes || blocks.get(dropped + 1).stamp() < oldestFrame)) {
+                && (retainedBytes > settings.heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT)
+                        || blocks.get(dropped + 1).stamp() < oldestFrame)) {
             retainedBytes -= blocks.get(++dropped).retainedBytes();
         }
         // Later states are worked out from the oldest.

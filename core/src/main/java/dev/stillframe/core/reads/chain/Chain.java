@@ -54,7 +54,7 @@ public final class Chain {
 
     Chain(ChainHost host, Terms terms, Extras extras, Opening opening, Runnable wake) {
         this.host = host;
-        this.state = new ChainState(terms, extras, host.footprint.share(), wake, this::path);
+        this.state = new ChainState(terms, extras, new Reservation(host.memory), wake, this::path);
         this.tree = new CallTree(host, state);
         this.groups = tree.groups;
         this.opening = opening;
@@ -158,7 +158,7 @@ public final class Chain {
     /** The answer's body: the result as JSON, then the other fields. */
     public byte[] toJson(JsonOutput.Text fields) throws Refusal {
         Call first = first();
-        long mostBytes = host.footprint.answerBytes();
+        long mostBytes = host.memory.answerBytes();
         byte[] json = tree.convertResult(
                 first, codec -> Json.resultWithin(mostBytes, out -> codec.writeAdmittedJson(first.value, out), fields));
         if (json == null) {

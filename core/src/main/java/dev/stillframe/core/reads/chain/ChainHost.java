@@ -2,6 +2,7 @@ package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Placement;
@@ -21,7 +22,7 @@ final class ChainHost {
     final int mostDepth;
     final long mostValueBytes;
     final Source source;
-    final Footprint footprint;
+    final Memory memory;
     final Counters counters;
     final LongSupplier clock;
     final ServiceLog log;
@@ -37,20 +38,14 @@ final class ChainHost {
 
     private final Map<Placement, LinkedCode> linked = new HashMap<>();
 
-    ChainHost(
-            Settings settings,
-            Source source,
-            Footprint footprint,
-            Counters counters,
-            LongSupplier clock,
-            ServiceLog log) {
+    ChainHost(Settings settings, Source source, Memory memory, Counters counters, LongSupplier clock, ServiceLog log) {
         this.settings = settings;
         this.limits = settings.limits();
         this.mostDepth = Math.toIntExact(limits.get(Limit.CALL_DEPTH));
         this.mostValueBytes = limits.get(Limit.VALUE_BYTES);
         this.source = source;
-        this.footprint = footprint;
-        this.scanned = new ScannedRows(footprint);
+        this.memory = memory;
+        this.scanned = new ScannedRows(memory);
         this.counters = counters;
         this.clock = clock;
         this.log = log;

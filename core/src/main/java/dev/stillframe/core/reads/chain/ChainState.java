@@ -13,7 +13,7 @@ final class ChainState {
     final Terms terms;
     final Extras extras;
     final Budget spent = new Budget(0, 0, 0);
-    final Footprint.Share memory;
+    final Reservation memory;
 
     /** Of the rows that its finished calls read. For one that moved, all that it allocated stands in. */
     long rowBytes;
@@ -30,7 +30,7 @@ final class ChainState {
     private boolean tooLong;
     private boolean ended;
 
-    ChainState(Terms terms, Extras extras, Footprint.Share memory, Runnable wake, Supplier<String> path) {
+    ChainState(Terms terms, Extras extras, Reservation memory, Runnable wake, Supplier<String> path) {
         this.terms = terms;
         this.extras = extras;
         this.memory = memory;

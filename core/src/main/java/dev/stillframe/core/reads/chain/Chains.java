@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.chain;
 
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.metrics.Counters;
@@ -11,13 +12,8 @@ public final class Chains {
 
     /** {@code clock} is monotonic, in microseconds. */
     public Chains(
-            Settings settings,
-            Source source,
-            Footprint footprint,
-            Counters counters,
-            LongSupplier clock,
-            ServiceLog log) {
-        this.host = new ChainHost(settings, source, footprint, counters, clock, log);
+            Settings settings, Source source, Memory memory, Counters counters, LongSupplier clock, ServiceLog log) {
+        this.host = new ChainHost(settings, source, memory, counters, clock, log);
     }
 
     /**

@@ -13,14 +13,14 @@ import java.util.List;
  * refusal can say whether waiting would help.
  */
 final class CopiedRows implements RowSink {
-    private final Footprint.Share memory;
+    private final Reservation memory;
     private List<Entry> rows = new ArrayList<>();
     private int count;
     private long bytes;
     private long heapBytes;
     private long paidBytes;
 
-    CopiedRows(Footprint.Share memory) {
+    CopiedRows(Reservation memory) {
         this.memory = memory;
     }
 

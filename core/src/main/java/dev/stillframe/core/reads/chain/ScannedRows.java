@@ -2,6 +2,7 @@ package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.api.Row;
 import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.reads.store.RowSink;
@@ -27,8 +28,8 @@ public final class ScannedRows implements RowSink {
     private int buffered;
     private final CopiedRows later;
 
-    ScannedRows(Footprint footprint) {
-        later = new CopiedRows(footprint.share());
+    ScannedRows(Memory memory) {
+        later = new CopiedRows(new Reservation(memory));
     }
 
     @Override

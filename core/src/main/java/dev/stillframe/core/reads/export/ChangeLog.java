@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +39,7 @@ final class ChangeLog {
     private final Ledger ledger;
     private final Catalogs catalogs;
     private final int group;
-    private final long mostBytes;
+    private final LongSupplier mostBytes;
     private final byte[] deploymentKey = Deployment.key();
     private final Map<TableLog, Encoder> sorted = new LinkedHashMap<>();
     private Map<String, TableLog> tables = Map.of();
@@ -56,7 +57,7 @@ final class ChangeLog {
         this.ledger = ledger;
         this.catalogs = catalogs;
         this.group = settings.group();
-        this.mostBytes = settings.heapBytes() / 100 * Settings.CHANGES_HEAP_PERCENT;
+        this.mostBytes = () -> settings.heapBytes() / 100 * Settings.CHANGES_HEAP_PERCENT;
     }
 
     /** Takes in the heights that have been certified since the last time, as far as their code is loaded. */
@@ -157,7 +158,7 @@ final class ChangeLog {
     }
 
     private void write(Changes.Cursor row, int shard, Encoder out) {
-        if (out.size() > mostBytes) {
+        if (out.size() > mostBytes.getAsLong()) {
             // It will be forgotten as soon as it is added.
             return;
         }
@@ -219,7 +220,7 @@ final class ChangeLog {
 
     /** It takes a sixteenth at a time, so that most blocks need no search. */
     private void makeRoom(long stamp) {
-        while (bytes > mostBytes) {
+        while (bytes > mostBytes.getAsLong()) {
             TableLog largest = Collections.max(
                     tables.values(),
                     Comparator.comparingLong(

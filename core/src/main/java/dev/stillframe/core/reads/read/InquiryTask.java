@@ -6,9 +6,9 @@ import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.reads.chain.Chain;
 import dev.stillframe.core.reads.chain.Conclusion;
 import dev.stillframe.core.reads.chain.Extras;
-import dev.stillframe.core.reads.chain.Footprint;
 import dev.stillframe.core.reads.chain.OwnReadings;
 import dev.stillframe.core.reads.chain.Question;
+import dev.stillframe.core.reads.chain.Reservation;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -30,7 +30,7 @@ final class InquiryTask extends Task {
     private final List<@Nullable Chain> chains = new ArrayList<>();
     private final @Nullable Conclusion[] conclusions;
     private final OwnReadings ownReadings = new OwnReadings();
-    private final Footprint.Share answerMemory;
+    private final Reservation answerMemory;
     private long answerBytes;
     private int concluded;
 
@@ -43,7 +43,7 @@ final class InquiryTask extends Task {
     InquiryTask(Lane lane, OpenRead read, Inquiry inquiry) {
         super(lane, read);
         this.inquiry = inquiry;
-        this.answerMemory = lane.reads.footprint.share();
+        this.answerMemory = new Reservation(lane.reads.node.memory());
         this.conclusions = new Conclusion[inquiry.questions().size()];
     }
 

@@ -70,7 +70,7 @@ public final class Lane {
         this.chains = new Chains(
                 node.settings(),
                 source,
-                reads.footprint,
+                reads.node.memory(),
                 node.counters(),
                 this::clock,
                 node.host().serviceLog());

@@ -11,7 +11,7 @@ import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.reads.chain.Chain;
 import dev.stillframe.core.reads.chain.Chains;
 import dev.stillframe.core.reads.chain.Extras;
-import dev.stillframe.core.reads.chain.Footprint;
+import dev.stillframe.core.reads.chain.Reservation;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.reads.chain.Trail;
 import dev.stillframe.core.reads.fetch.FetchBudget;
@@ -98,7 +98,7 @@ final class ReadTask extends Task {
     /** Set while it counts among the {@link Reads#beingProved}. */
     private @Nullable Proven proving;
 
-    private Footprint.@Nullable Share argumentMemory;
+    private @Nullable Reservation argumentMemory;
     private @Nullable PaidRounds rounds;
     private boolean fresh;
     private boolean movedOn;
@@ -503,7 +503,7 @@ final class ReadTask extends Task {
 
     private void holdArgument() throws Refusal {
         if (request.argument().length > SMALL_ARGUMENT_BYTES) {
-            argumentMemory = reads.footprint.share();
+            argumentMemory = new Reservation(reads.node.memory());
             if (!argumentMemory.add((long) PARSED_PER_ARGUMENT_BYTE * request.argument().length)
                     || !argumentMemory.settle()) {
                 throw Overload.MEMORY.refusal("this node has too many large reads under way");

@@ -2,7 +2,6 @@ package dev.stillframe.core.reads.read;
 
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
-import dev.stillframe.core.reads.chain.Footprint;
 import dev.stillframe.core.reads.fetch.FetchBatch;
 import dev.stillframe.core.reads.fetch.Fetches;
 import dev.stillframe.core.reads.fetch.OwnRows;
@@ -74,7 +73,6 @@ public final class Reads {
     final Frames frames;
     final Fetches fetches;
     final Catalogs catalogs;
-    final Footprint footprint;
     final StalledCalls stalls = new StalledCalls();
     final RowsBeingProved beingProved = new RowsBeingProved();
 
@@ -109,7 +107,6 @@ public final class Reads {
         this.catalogs = parts.catalogs();
         this.proofs = parts.proofs();
         this.barriers = parts.barriers();
-        this.footprint = new Footprint(node.settings().heapBytes());
         this.mailbox = new Mailbox(() -> wake.run());
         this.errands = new Mailbox(() -> wake.run());
         this.assignments = new Assignments(node);
@@ -168,7 +165,6 @@ public final class Reads {
     /** Does what the lanes have asked for. It comes before the turns of those whom they ask. */
     public void turn() {
         ensureLanes();
-        footprint.reconcile(node.memory());
         fetches.checkLoans();
         if (code != catalogs.latest()) {
             code = catalogs.latest();

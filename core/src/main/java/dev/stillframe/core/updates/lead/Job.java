@@ -34,7 +34,7 @@ public interface Job {
         return Long.MAX_VALUE;
     }
 
-    /** What it adds to the {@link Backlog} while it waits. */
+    /** What it adds to the leader's pool of jobs while it waits. */
     default long heldBytes() {
         return 0;
     }

@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.lead;
 
 import dev.stillframe.core.across.message.Acknowledgements;
 import dev.stillframe.core.across.message.Courier;
+import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.work.PageLoads;
@@ -32,7 +33,7 @@ public record LeaderContext(
         Acknowledgements acknowledgements,
         RecentWrites recentWrites,
 
-        Backlog backlog,
+        MemoryPool backlog,
         StateQuota quota,
         ColdRows coldRows,
         PageLoads loads,

@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.lead;
 
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
@@ -92,7 +93,7 @@ final class Try {
 
     private long answerBytes;
 
-    Try(Node node, WorkerHandoff handoff, Backlog backlog, Asker asker, long frame, Catalog catalog, Rounds rounds) {
+    Try(Node node, WorkerHandoff handoff, MemoryPool backlog, Asker asker, long frame, Catalog catalog, Rounds rounds) {
         this.node = node;
         this.handoff = handoff;
         this.asker = asker;
@@ -101,7 +102,7 @@ final class Try {
         this.rounds = rounds;
         this.begunAt = node.now();
         this.budget = Budget.of(node.limits());
-        this.memory = new TryMemory(backlog);
+        this.memory = new TryMemory(node.memory(), backlog);
     }
 
     State state() {

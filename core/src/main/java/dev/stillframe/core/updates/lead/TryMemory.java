@@ -1,13 +1,17 @@
 package dev.stillframe.core.updates.lead;
 
+import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.reads.chain.Question;
 import java.util.Collection;
 
-/** What one {@link Try} keeps of the leader's {@link Backlog} while it waits. */
+/** What one {@link Try} keeps of the leader's {@link Memory} while it waits. */
 final class TryMemory {
-    private final Backlog backlog;
+    private final Memory memory;
+    private final MemoryPool backlog;
+    private final MemoryPool arriving;
     private long heldBytes;
 
     /** Of its questions and of the ranges that it has read, those that are not in {@link #heldBytes} yet. */
@@ -18,7 +22,9 @@ final class TryMemory {
     /** Of its answers that wait for the {@link WorkerHandoff}. It belongs to the replica's thread. */
     private long arrivingBytes;
 
-    TryMemory(Backlog backlog) {
+    TryMemory(Memory memory, MemoryPool backlog) {
+        this.memory = memory;
+        this.arriving = memory.pool(Memory.Holder.ANSWERS);
         this.backlog = backlog;
     }
 
@@ -37,13 +43,13 @@ final class TryMemory {
         for (Question question : questions) {
             uncountedBytes += HeapBytes.of(question.argument().length);
         }
-        long due = uncountedBytes > Backlog.SMALL_BYTES ? uncountedBytes : 0;
+        long due = uncountedBytes > MemoryPool.TINY_BYTES ? uncountedBytes : 0;
         uncountedBytes -= due;
         return due;
     }
 
     boolean hasRoom(long bytes) {
-        return backlog.hasRoom(heldBytes, bytes);
+        return memory.admitsJob(heldBytes, bytes);
     }
 
     void hold(long bytes) {
@@ -52,7 +58,7 @@ final class TryMemory {
     }
 
     boolean mayArrive(long bytes) {
-        return backlog.mayArrive(arrivingBytes, bytes);
+        return arriving.admits(arrivingBytes, bytes);
     }
 
     void addArriving(long bytes) {
@@ -60,6 +66,6 @@ final class TryMemory {
         if (arrivingBytes < 0) {
             throw new IllegalStateException("more answers have been handed over than have arrived");
         }
-        backlog.addArriving(bytes);
+        arriving.add(bytes);
     }
 }

@@ -329,7 +329,7 @@ final class CallJob implements Job {
     }
 
     private boolean replay(BlockBuilder cut, Receipt receipt) throws Refusal {
-        if (!leading.backlog().mayRepeat(receipt.result().size())) {
+        if (!leading.node().memory().mayRepeat(receipt.result().size())) {
             if (ticket.deadlineAt() <= node.now()) {
                 throw new Refusal(
                         Code.OUTCOME_UNKNOWN,
@@ -386,7 +386,9 @@ final class CallJob implements Job {
 
     /** One that may have run cannot be refused, since its receipt may be found only through its shard key. */
     private long mostDecodedBytes() {
-        return mayHaveRun && !neverRan ? Long.MAX_VALUE : leading.backlog().mostDecodedBytes();
+        return mayHaveRun && !neverRan
+                ? Long.MAX_VALUE
+                : leading.node().memory().largeBytes();
     }
 
     private Parsed parseWithinRoom(BlockBuilder cut, Request call) throws Refusal {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
@@ -184,7 +185,9 @@ final class Pipeline {
             bytes -= cuts.element().heldBytes();
             cuts.remove().logged();
         }
-        leading.backlog().recountOutgoing(bytes + leading.replies().heldBytes());
+        leading.node()
+                .memory()
+                .holds(Memory.Holder.OUTGOING, bytes + leading.replies().heldBytes());
     }
 
     /** The cuts that must be done again, newest first. Call it only while no cut is running. */

@@ -11,6 +11,7 @@ import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.across.rejoin.Rejoiner;
 import dev.stillframe.core.across.reshard.Resharder;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
@@ -166,7 +167,6 @@ public final class Proposer {
         var loads = new PageLoads(node, Long.MAX_VALUE);
         this.coldChores = new ColdChores(chores, loads, () -> news = true);
         Rides rides = new Rides(node, horizon);
-        var backlog = new Backlog(node.settings(), node.memory());
         var repairs = new RepairPace(node, ledger, raft);
         this.leading = new LeaderContext(
                 node,
@@ -183,8 +183,8 @@ public final class Proposer {
                 new Courier(node, ledger, parts.leaders(), rides, loads),
                 new Acknowledgements(rides),
                 new RecentWrites(),
-                backlog,
-                new StateQuota(node, parts.room(), backlog, repairs),
+                node.memory().pool(Memory.Holder.JOBS),
+                new StateQuota(node, parts.room(), new Backlog(node.memory()), repairs),
                 new ColdRows(node),
                 loads,
                 repairs,
@@ -231,7 +231,7 @@ public final class Proposer {
                 new Ticket(forward, route, node.now() + Math.clamp(forward.allowedMicros(), 0, Integer.MAX_VALUE));
         long bytes = forward.command() instanceof Command.Call call ? call.bytes() : 0;
         if (replies().unfinishedCount() >= MOST_COMMANDS
-                || !leading.backlog().hasRoom(0, bytes)
+                || !node.memory().admitsJob(0, bytes)
                 || !leading.replies().take(ticket)) {
             // When full it says nothing, as it cannot refuse before it has looked for a receipt. The sender tries
             // again.
@@ -414,7 +414,8 @@ public final class Proposer {
     public void abdicate() {
         abdicated = true;
         pipeline.abandon();
-        leading.backlog().close();
+        Stream.of(Memory.Holder.JOBS, Memory.Holder.ANSWERS, Memory.Holder.INBOXES, Memory.Holder.OUTGOING)
+                .forEach(node.memory()::clear);
         leading.coldRows().close();
         leading.loads().close();
         leading.replies().abdicate();

@@ -68,12 +68,12 @@ class MemoryTest {
     @Test
     void holdersShareTheRoomAndLeaveSomeForSmallCalls() {
         Memory memory = new Memory(lastOf(3, 256 * MIB));
-        memory.holds(Holder.CHAINS, memory.largeBytes() - MIB);
+        memory.holds(Holder.JOBS, memory.largeBytes() - MIB);
         memory.holds(Holder.SUBMISSIONS, MIB);
         assertThat(memory.hasRoom(1)).isFalse();
         assertThat(memory.hasRoomForSmall(MIB)).isTrue();
 
-        memory.holds(Holder.CHAINS, 0);
+        memory.holds(Holder.JOBS, 0);
         assertThat(memory.hasRoom(MIB)).isTrue();
     }
 
@@ -91,11 +91,11 @@ class MemoryTest {
         var ledger = new MemoryLedger();
         Settings settings = lastOf(3, 40 * MIB);
         Memory greedy = ledger.open(settings);
-        Memory neighbour = ledger.open(settings);
+        Memory neighbour = ledger.open(lastOf(3, 40 * MIB));
         assertThat(greedy.reserve(Holder.JOBS, 16 * MIB)).isTrue();
         assertThat(neighbour.hasRoom(16 * MIB)).isFalse();
         assertThat(neighbour.hasRoomForSmall(MIB)).isTrue();
-        ledger.close(greedy);
+        ledger.close(settings);
         assertThat(neighbour.hasRoom(16 * MIB)).isTrue();
     }
 

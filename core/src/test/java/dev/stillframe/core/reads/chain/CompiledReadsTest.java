@@ -9,6 +9,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -233,7 +234,7 @@ class CompiledReadsTest {
         private Chains chains(boolean compiles, Counters counts) {
             var settings = new Settings(new Topology(GROUPS, 1), 0, limits, new byte[32], new byte[32], HEAP_BYTES);
             Source source = new StoreSource(store.cursor(), catalog, compiles);
-            return new Chains(settings, source, new Footprint(HEAP_BYTES), counts, () -> 0, this);
+            return new Chains(settings, source, new Memory(settings), counts, () -> 0, this);
         }
 
         @Override

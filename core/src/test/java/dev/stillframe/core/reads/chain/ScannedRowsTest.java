@@ -7,6 +7,7 @@ import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.run.Budget;
@@ -31,9 +32,9 @@ class ScannedRowsTest {
 
     @Test
     void twoThreadsCopyNoMoreThanReadsMayHoldTogether() {
-        var footprint = new Footprint(0);
-        var first = new ScannedRows(footprint);
-        var second = new ScannedRows(footprint);
+        var memory = Memory.ofHeap(0);
+        var first = new ScannedRows(memory);
+        var second = new ScannedRows(memory);
         give(first, 1_200);
         give(second, 1_200);
 
@@ -48,12 +49,12 @@ class ScannedRowsTest {
 
     @Test
     void aChainThatHasNoRoomForItsRowsKeepsNone() {
-        var footprint = new Footprint(0);
+        var memory = Memory.ofHeap(0);
         List<ChainState> chains = new ArrayList<>();
         List<Integer> kept = new ArrayList<>();
         for (int read = 0; read < 3; read++) {
             var terms = new Terms(1, 1, Trail.outside(""), new Budget(1, 1, 1));
-            chains.add(new ChainState(terms, Extras.NONE, footprint.share(), () -> {}, () -> "shop.count"));
+            chains.add(new ChainState(terms, Extras.NONE, new Reservation(memory), () -> {}, () -> "shop.count"));
             var lookup = new Lookup(chains.getLast(), new Reading(0, Range.of(new byte[1])), true, 1 << 30, _ -> {});
             if (read < 2) {
                 lookup.copy(sink -> give(sink, 1_200), 1, 0);
@@ -78,7 +79,7 @@ class ScannedRowsTest {
     @ParameterizedTest(name = "{0} rows, every third of {1} characters")
     @CsvSource({"0, 0", "10, 5", "3000, 0", "100, 5000", "6, 100000"})
     void rowsKeepTheirOrderAndSizeWhetherOrNotTheyFitInTheBuffer(int count, int chars) {
-        var scanned = new ScannedRows(Footprint.ofLargestNode());
+        var scanned = new ScannedRows(Memory.ofHeap(Long.MAX_VALUE / 2));
         for (int use = 0; use < 2; use++) {
             scanned.clear();
             List<Row<Object, Object>> expected = new ArrayList<>();
