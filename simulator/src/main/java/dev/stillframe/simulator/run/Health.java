@@ -1,5 +1,7 @@
 package dev.stillframe.simulator.run;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.simulator.Machine;
@@ -30,6 +32,9 @@ final class Health implements Observer {
     private final Set<Machine> joined = new HashSet<>();
     private final Set<Machine> everJoined = new HashSet<>();
     private final Set<Machine> mayRepair = new HashSet<>();
+    /** How many repairs each of those had begun since its start, when it was last seen serving. */
+    private final Map<Machine, Long> repairs = new HashMap<>();
+
     private final Spells<Calm> calms;
     private final Spells<String> freezes;
     private final PartialPartitions partitions;
@@ -58,6 +63,7 @@ final class Health implements Observer {
     @Override
     public void stopping(Machine machine) {
         joined.remove(machine);
+        repairs.remove(machine);
         cluster.timeline().after(0, this::reassess);
     }
 
@@ -134,10 +140,18 @@ final class Health implements Observer {
         return machine.replica().status().role().equals("recovering");
     }
 
+    /** Only a repair is excused, and none of the replica's later recoveries. */
+    private boolean hasBegunRepair(Machine machine) {
+        long begun = machine.replica().status().gauges().getOrDefault("page_repairs", 0L);
+        if (!isRecovering(machine)) {
+            repairs.put(machine, begun);
+        }
+        return begun > repairs.getOrDefault(machine, 0L);
+    }
+
     private void pollJoins() {
         for (Machine machine : cluster.machines()) {
-            if (mayRepair.contains(machine) && joined.contains(machine) && isRecovering(machine)) {
-                joined.remove(machine);
+            if (mayRepair.contains(machine) && machine.isUp() && hasBegunRepair(machine) && joined.remove(machine)) {
                 reassess();
             }
             if (machine.isUp() && !machine.runsWrongCode() && !joined.contains(machine) && !isRecovering(machine)) {
