@@ -52,6 +52,7 @@ final class InlineWorker implements Worker {
     private @Nullable Task<?> kept;
     private @Nullable ServiceThread borrowed;
     private int quickInARow;
+    private boolean waitsForDisk;
 
     InlineWorker(Worker elsewhere, Executor loop, Standby standby, BooleanSupplier atEase) {
         this.elsewhere = elsewhere;
@@ -63,11 +64,16 @@ final class InlineWorker implements Worker {
     @Override
     public <T> void submit(Job<T> job, Consumer<T> done) {
         var task = new Task<>(job, done);
-        if (quickInARow == QUICK_IN_A_ROW && atEase.getAsBoolean() && standby.request()) {
+        if (quickInARow == QUICK_IN_A_ROW && !waitsForDisk && atEase.getAsBoolean() && standby.request()) {
             kept = task;
         } else {
             elsewhere.submit(task, Task::finish);
         }
+    }
+
+    /** A job that may wait for a page goes elsewhere, however quick the last ones were. */
+    void expectDiskWaits(boolean expected) {
+        waitsForDisk = expected;
     }
 
     /** Whether a job waits for {@link #runKept}. */

@@ -51,6 +51,11 @@ final class RealHost implements Host {
     }
 
     @Override
+    public void expectDiskWaits(boolean expected) {
+        serviceWorker.worker.expectDiskWaits(expected);
+    }
+
+    @Override
     public long serviceCpuMicros() {
         return serviceWorker.cpuMicros();
     }

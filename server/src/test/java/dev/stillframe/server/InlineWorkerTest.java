@@ -93,6 +93,16 @@ class InlineWorkerTest {
         assertThat(submit(false).kept()).isFalse();
     }
 
+    @Test
+    void norDoesOneWithPagesOnDisk() throws Exception {
+        while (!finished(submit(false)).kept()) {
+            Thread.sleep(1);
+        }
+        runner.worker.expectDiskWaits(true);
+
+        assertThat(submit(false).kept()).isFalse();
+    }
+
     private Submitted stallAKeptJob() throws Exception {
         Submitted job = submit(true);
         while (!job.kept()) {

@@ -49,6 +49,7 @@ final class PageUpkeep {
     void turn(boolean trusted) {
         Snapshot newest = ledger.newestState();
         cache.follow(newest);
+        node.host().expectDiskWaits(newest.hasPagesOnDisk());
         if (!sweeping && cache.isSweepDue()) {
             sweeping = true;
             node.host().pageWorker().submit(cache::sweep, _ -> sweeping = false);

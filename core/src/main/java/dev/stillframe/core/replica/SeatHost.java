@@ -154,6 +154,11 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
     }
 
     @Override
+    public void expectDiskWaits(boolean expected) {
+        host.expectDiskWaits(expected);
+    }
+
+    @Override
     public long serviceCpuMicros() {
         return host.serviceCpuMicros();
     }

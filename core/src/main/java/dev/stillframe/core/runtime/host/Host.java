@@ -52,6 +52,9 @@ public interface Host {
         return bulkWorker();
     }
 
+    /** Hears whether the service worker's jobs may have to wait for pages. If so, none may run on the replica's thread. */
+    default void expectDiskWaits(boolean expected) {}
+
     /** For hashing a large block while the service worker runs the next. */
     default Worker hashWorker() {
         return bulkWorker();
