@@ -21,6 +21,7 @@ public final class Drive extends FallibleDisk {
 
     private MemoryDisk disk = new MemoryDisk();
     private long slownessMicros;
+    private long fileBytes;
     private long capacityBytes = Long.MAX_VALUE;
     private int changesUntilFault = NEVER;
 
@@ -51,6 +52,17 @@ public final class Drive extends FallibleDisk {
     @Override
     public long capacityBytes() {
         return capacityBytes;
+    }
+
+    /** Has its replica believe that its files take over half of a disk that is too large to refuse anything. */
+    public void seemHalfFull() {
+        capacityBytes = 1L << 50;
+        fileBytes = capacityBytes;
+    }
+
+    @Override
+    public long fileBytes() {
+        return fileBytes;
     }
 
     /** Each job may take up to this much longer. */

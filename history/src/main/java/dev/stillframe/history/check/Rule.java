@@ -14,6 +14,8 @@ public enum Rule {
     ERASED_STAYS_ERASED("P2", "a field that `deploy --erase` has given up never shows an old value again"),
     ROWS_STAY_READABLE("P1", "the version that runs can read every row that was accepted"),
     NOTHING_IS_LEFT_BEHIND("P1", "across a final backup and its restore, each update and its messages run once"),
+    ROWS_EXPIRE_ON_TIME("P1", "a row that expires stays for its whole lifetime, and is deleted soon after"),
+    TABLE_KEEPS_ITS_LIMIT("P1", "a table with a limit stays within it, and loses no row"),
     CERTIFICATE_OF_ONE_EPOCH(
             "P2", "a proof's certificate is signed by a majority of the voters of the epoch that it names"),
     LOG_IS_WHOLE("P2", "heights have no gaps, and stamps rise with them"),

@@ -42,6 +42,7 @@ public final class Run {
     private static final int PARTITIONED_ONE_SEED_IN = 4;
     private static final int CHANGING_ERAS_ONE_SEED_IN = 16;
     private static final int SHARED_ONE_SEED_IN = 3;
+    private static final int HALF_FULL_ONE_SEED_IN = 7;
 
     private final Dice dice;
     private final Dice alarmDice;
@@ -66,6 +67,9 @@ public final class Run {
         if (seed % 5 < 2) {
             cluster.machines().forEach(machine -> machine.processor().hashApart());
         }
+        if (seed % HALF_FULL_ONE_SEED_IN == 0) {
+            cluster.machines().forEach(machine -> machine.drive().seemHalfFull());
+        }
         recorder = new Recorder(cluster, new CertificateWatch(cluster, coverage, violations::add));
         evolutions = new Evolutions(cluster, coverage, seed, violations::add);
         reshardings = new Reshardings(cluster, coverage, seed, violations::add);
@@ -83,7 +87,7 @@ public final class Run {
         Run run = new Run(seed, Plan::draw);
         run.judge(
                 trace,
-                () -> Stream.of(FollowRun.of(seed, run.coverage, trace), OldDisksRun.of(seed, run.coverage, trace))
+                () -> Stream.of(FollowRun.of(seed, run.coverage, trace), OldDisksRun.of(seed, run.coverage, trace), LeaseRun.of(seed, run.coverage, trace))
                         .flatMap(List::stream)
                         .toList());
         if (seed % PARTITIONED_ONE_SEED_IN == 1) {

@@ -83,7 +83,8 @@ class RunTest {
                         "splits",
                         "state_transfers",
                         "stricter_deployments",
-                        "updates_fenced"))
+                        "updates_fenced",
+"updates_refused_at_a_limit"))
                 .allSatisfy(
                         name -> assertThat(coverage.counts().get(name)).as(name).isPositive());
     }
