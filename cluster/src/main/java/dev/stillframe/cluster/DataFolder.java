@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * wherever that is moved, so a process that wakes after it was replaced cannot touch its successor's files.
  */
 public final class DataFolder implements Disk, Closeable {
+    // What is left must last until the snapshots that were let go have been collected.
+    private static final long NEARLY_FULL_BYTES = 256 << 20;
+    private static final int NEARLY_FULL_PART = 16;
+
     /** Earlier releases, and other machines that mount the folder, heed only this file's lock. */
     private static final String LOCK = "LOCK";
 
@@ -41,6 +45,7 @@ public final class DataFolder implements Disk, Closeable {
     private final FileStore store;
     private final List<Closeable> locks = new ArrayList<>();
     private volatile long freeBytes;
+    private volatile boolean crowded;
 
     private DataFolder(SecureDirectoryStream<Path> folder, FileStore store) {
         this.store = store;
@@ -134,7 +139,15 @@ public final class DataFolder implements Disk, Closeable {
             // The store knows the folder only by its path.
         }
         DeletedFiles.makeRoom(freeBytes);
-        return freeBytes + DeletedFiles.bytes() + fileBytes();
+        long deletedBytes = DeletedFiles.bytes();
+        long capacityBytes = freeBytes + deletedBytes + fileBytes();
+        crowded = freeBytes < Math.min(deletedBytes, Math.max(NEARLY_FULL_BYTES, capacityBytes / NEARLY_FULL_PART));
+        return capacityBytes;
+    }
+
+    @Override
+    public boolean isCrowdedByOldSnapshots() {
+        return crowded;
     }
 
     @Override

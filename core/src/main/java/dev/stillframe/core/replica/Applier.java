@@ -16,6 +16,7 @@ import dev.stillframe.core.group.consensus.Laggard;
 import dev.stillframe.core.group.consensus.LogPosition;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.DiskRoom;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Snapshot;
@@ -67,6 +68,7 @@ final class Applier {
     private final Checkpoints checkpoints;
     private final Transfer transfer;
     private final Raft raft;
+    private final DiskRoom room;
     private final LateApplier late;
     private final Upkeep upkeep;
     private final CheckpointSchedule schedule;
@@ -108,7 +110,9 @@ final class Applier {
             Checkpoints checkpoints,
             Raft raft,
             ServiceJobs jobs,
+            DiskRoom room,
             Runnable rebuilt) {
+        this.room = room;
         this.node = node;
         this.ledger = ledger;
         this.catalogs = catalogs;
@@ -421,13 +425,23 @@ final class Applier {
         return deposed >= 0 && node.now() < deposedUntil ? deposed : raft.leader();
     }
 
-    /** Lets go of a large state that the log cannot bring up to date, once a peer's is on its way. The disk keeps it. */
+    /**
+     * Lets go of a large state that the log cannot bring up to date, once a peer's is on its way. The disk keeps it. If the disk may
+     * not hold both, the copy begins again once the old state's files have been cleaned.
+     */
     private void makeRoom() {
-        if (transfer.isDownloading()
-                && (diverged || neededHeight > raft.lastIndex())
-                && ledger.newestState().bytes() > node.settings().heapBytes() / 100 * KEPT_STATE_PERCENT) {
-            leastHeight = lowestAhead();
+        if (!transfer.isDownloading() || !(diverged || neededHeight > raft.lastIndex())) {
+            return;
+        }
+        boolean cramped = room.isHalfFull() && !checkpoints.isSaving() && checkpoints.isWorthCompacting();
+        if (cramped || ledger.newestState().bytes() > node.settings().heapBytes() / 100 * KEPT_STATE_PERCENT) {
+            leastHeight = Math.max(leastHeight, lowestAhead());
             empty();
+        }
+        if (cramped) {
+            LOG.info("cleaning the page files, so that a peer's state fits beside them");
+            transfer.cancel();
+            checkpoints.compact();
         }
     }
 
@@ -497,7 +511,7 @@ final class Applier {
             inspection = Inspection.RUNNING;
             transfer.cancel();
             checkpoints.inspect(() -> inspection = Inspection.NONE);
-        } else if (inspection == Inspection.NONE) {
+        } else if (inspection == Inspection.NONE && !checkpoints.isCompacting()) {
             transfer.fetch(lowestUseful(), peerToAskLast());
             makeRoom();
         }

@@ -431,7 +431,7 @@ public final class Replica {
 
     /** Only a leader has any, so that a sum over nodes counts each shard once. */
     public List<ShardFigures> shardFigures() {
-        return isLeader() ? ShardFigures.of(node, catalog(), voter().ledger.newestState()) : List.of();
+        return isLeader() ? voter().replication.census.shards(catalog()) : List.of();
     }
 
     /** Sets how much of {@link Settings#storeBytes} the store may use for now. */

@@ -51,6 +51,7 @@ final class Replication implements Raft.Events {
     final RoundTrips roundTrips;
     final Reproducer reproducer;
     final Foresight foresight;
+    final Census census;
     final DiskRoom room;
     final ClockSearch clockSearch;
     final ClockPoll clockPoll;
@@ -79,11 +80,12 @@ final class Replication implements Raft.Events {
         this.reporter = new Reporter(node, ledger, horizon);
         this.reproducer = new Reproducer(node, ledger, catalogs, jobs);
         this.foresight = new Foresight(node, ledger);
+        this.census = new Census(node, ledger, catalogs);
         this.room = new DiskRoom(node);
         this.roundTrips = new RoundTrips(node);
         this.replies = new Replies(node, leaders, -1);
         this.raft = Raft.open(node.settings(), node.host(), Applier.positionOf(base), this);
-        this.applier = new Applier(node, ledger, catalogs, checkpoints, raft, jobs, this::rebuilt);
+        this.applier = new Applier(node, ledger, catalogs, checkpoints, raft, jobs, room, this::rebuilt);
         this.conversion = new Conversion(node, ledger, raft, applier::append);
         node.timers().refresh();
         this.clockSearch = new ClockSearch(node);
@@ -228,6 +230,7 @@ final class Replication implements Raft.Events {
         }
         applier.turn();
         foresight.turn();
+        census.turn(raft.isLeader());
         room.turn(ledger.newestState().bytes(), raft.leader());
         roundTrips.turn(certifier != null && certifier.isSlow());
         if (node.load().isSaturated() || roundTrips.isOutrun()) {

@@ -2,12 +2,9 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Snapshot;
-import dev.stillframe.core.runtime.node.Node;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -21,15 +18,12 @@ import java.util.TreeMap;
  */
 public record ShardFigures(
         String shard, String service, long updates, long rows, long bytes, Map<String, Long> tableBytes) {
-    /** For each shard of the node's own group. */
-    static List<ShardFigures> of(Node node, Catalog catalog, Snapshot state) {
-        return catalog.shards().stream()
-                .filter(shard -> shard.group() == node.group())
-                .map(shard -> of(shard, node.counters().updatesOf(shard.name()), state))
-                .toList();
+    ShardFigures with(long updateCount) {
+        return new ShardFigures(shard, service, updateCount, rows, bytes, tableBytes);
     }
 
-    private static ShardFigures of(Shard shard, long updates, Snapshot state) {
+    /** With no count of updates. Any thread may ask. */
+    static ShardFigures of(Shard shard, Snapshot state) {
         long rows = 0;
         Map<String, Long> tableBytes = new TreeMap<>();
         for (TableType table : shard.service().tables()) {
@@ -39,6 +33,6 @@ public record ShardFigures(
             tableBytes.put(table.name(), state.estimateBytes(from, to));
         }
         long bytes = tableBytes.values().stream().mapToLong(Long::longValue).sum();
-        return new ShardFigures(shard.name(), shard.service().name(), updates, rows, bytes, tableBytes);
+        return new ShardFigures(shard.name(), shard.service().name(), 0, rows, bytes, tableBytes);
     }
 }

@@ -4,9 +4,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Leftovers;
-import dev.stillframe.core.group.ledger.DiskRoom;
 import dev.stillframe.core.group.ledger.Ledger;
-import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.frame.Seals;
 import dev.stillframe.core.runtime.node.Node;
@@ -45,11 +43,12 @@ final class VoterStatuses {
         gauges.put("change_log_bytes", voter.exportServer.logBytes());
         replication.applier.addGauges(gauges);
         gauges.put("state_bytes", ledger.newestState().bytes());
-        gauges.put("data_bytes", DiskRoom.rowsIn(ledger.newestState()));
+        Census.Sizes sizes = replication.census.sizes();
+        gauges.put("data_bytes", sizes.dataBytes());
         gauges.put("data_limit_bytes", replication.room.rowBytes());
         gauges.put("queue_limit_bytes", replication.room.queueBytes());
-        gauges.put("queued_message_bytes", StateKeys.Space.OUTGOING.bytesIn(ledger.newestState()));
-        gauges.put("timer_bytes", StateKeys.Space.TIMERS.bytesIn(ledger.newestState()));
+        gauges.put("queued_message_bytes", sizes.messageBytes());
+        gauges.put("timer_bytes", sizes.timerBytes());
         gauges.put("snapshots", ledger.tip().height() - ledger.oldest().height() + 1);
         gauges.put("unapplied_bytes", ledger.unappliedBytes());
         gauges.put("snapshot_bytes", ledger.retainedBytes());
@@ -60,6 +59,7 @@ final class VoterStatuses {
         if (proposer != null) {
             gauges.put("cannot_commit", cannotCommit(replication) ? 1L : 0L);
             proposer.gauges(gauges::put);
+            gauges.put("waiting_timers", sizes.timers());
             replication.clockPoll.gauges(gauges::put);
         }
     }

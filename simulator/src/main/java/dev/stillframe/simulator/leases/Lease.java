@@ -46,7 +46,8 @@ public final class Lease {
     public static void renew(Update cx, int key) {
         Term granted = cx.get(GRANTED, key).orElse(null);
         Term term = cx.get(TERMS, key).orElse(null);
-        boolean mayBeGone = granted == null || !cx.now().isBefore(granted.since().plusMillis(LIFETIME_MS));
+        boolean mayBeGone =
+                granted == null || !cx.now().isBefore(granted.since().plusMillis(LIFETIME_MS));
         if (term == null ? !mayBeGone : !term.equals(granted)) {
             cx.put(WRONGS, Wrong.EXPIRY, "at " + cx.now() + " row " + key + " is " + term + ", not " + granted);
         }

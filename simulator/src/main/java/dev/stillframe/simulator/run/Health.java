@@ -1,7 +1,5 @@
 package dev.stillframe.simulator.run;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.simulator.Machine;
@@ -9,8 +7,10 @@ import dev.stillframe.simulator.Network;
 import dev.stillframe.simulator.Observer;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;

@@ -1,7 +1,5 @@
 package dev.stillframe.simulator.run;
 
-import java.util.Collections;
-import java.nio.charset.StandardCharsets;
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Overload;
@@ -13,6 +11,8 @@ import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.simulator.leases.Lease;
 import dev.stillframe.simulator.leases.Leases;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -30,7 +30,8 @@ final class LeaseRun {
     private static final long LATEST_MICROS = Lease.LIFETIME_MS * 1_000L + 2_000_000;
 
     /** The application judges by the time of day, which rightly steps back after a majority's clocks were ahead. */
-    private static final List<Fault> STEPS_OF_TIME = List.of(Fault.WALL_CLOCK_JUMP, Fault.RETURN_FROM_THE_FUTURE, Fault.RETURN_FROM_THE_PAST);
+    private static final List<Fault> STEPS_OF_TIME =
+            List.of(Fault.WALL_CLOCK_JUMP, Fault.RETURN_FROM_THE_FUTURE, Fault.RETURN_FROM_THE_PAST);
 
     private final SimulatedCluster cluster;
     private final Coverage coverage;
@@ -51,7 +52,8 @@ final class LeaseRun {
         }
         Dice dice = new Dice(new SplittableRandom(~seed));
         Plan plan = Stream.generate(() -> Plan.draw(dice.split()))
-                .filter(drawn -> drawn.topology().nodeNumbers().size() <= MOST_NODES && Collections.disjoint(drawn.faults(), STEPS_OF_TIME))
+                .filter(drawn -> drawn.topology().nodeNumbers().size() <= MOST_NODES
+                        && Collections.disjoint(drawn.faults(), STEPS_OF_TIME))
                 .findFirst()
                 .orElseThrow();
         var cluster = new SimulatedCluster(
@@ -86,7 +88,8 @@ final class LeaseRun {
                         audit.findings().stream().map(LeaseRun::violationOf),
                         audit.terms() == 0
                                 ? Stream.empty()
-                                : Stream.of(new Violation(Rule.ROWS_EXPIRE_ON_TIME, audit.terms() + " rows are overdue")))
+                                : Stream.of(
+                                        new Violation(Rule.ROWS_EXPIRE_ON_TIME, audit.terms() + " rows are overdue")))
                 .toList();
     }
 
@@ -107,7 +110,8 @@ final class LeaseRun {
 
     private void act(Machine by) {
         if (dice.chance(0.005) && by.isRunning()) {
-            var move = new Command.MoveShard("lease", dice.pick(cluster.topology().groupNumbers()));
+            var move =
+                    new Command.MoveShard("lease", dice.pick(cluster.topology().groupNumbers()));
             cluster.administer(by.node(), by.replica().status().services().getOrDefault("lease", 0), move, _ -> {});
             return;
         }

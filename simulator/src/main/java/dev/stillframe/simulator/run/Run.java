@@ -87,7 +87,10 @@ public final class Run {
         Run run = new Run(seed, Plan::draw);
         run.judge(
                 trace,
-                () -> Stream.of(FollowRun.of(seed, run.coverage, trace), OldDisksRun.of(seed, run.coverage, trace), LeaseRun.of(seed, run.coverage, trace))
+                () -> Stream.of(
+                                FollowRun.of(seed, run.coverage, trace),
+                                OldDisksRun.of(seed, run.coverage, trace),
+                                LeaseRun.of(seed, run.coverage, trace))
                         .flatMap(List::stream)
                         .toList());
         if (seed % PARTITIONED_ONE_SEED_IN == 1) {

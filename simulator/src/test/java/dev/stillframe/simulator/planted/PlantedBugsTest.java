@@ -17,8 +17,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Tests the simulator: each of these protocol bugs must make a seed fail. */
 class PlantedBugsTest {
     private static final List<PlantedBug> BUGS = List.of(
-new PlantedBug("Leases: a row that was renewed expires", "updates/mail/Expirer.java", "writable && dueMicros <= cut.timerMicros()", "writable"),
-new PlantedBug("Leases: a block's own rows do not count against a limit", "updates/lead/LimitedTables.java", "count.bytes += growth;", "count.bytes += 0;"),
+            new PlantedBug(
+                    "Leases: a row that was renewed expires",
+                    "updates/mail/Expirer.java",
+                    "writable && dueMicros <= cut.timerMicros()",
+                    "writable"),
+            new PlantedBug(
+                    "Leases: a block's own rows do not count against a limit",
+                    "updates/lead/LimitedTables.java",
+                    "count.bytes += growth;",
+                    "count.bytes += 0;"),
             new PlantedBug(
                     "A block enters the log though nobody has reproduced it",
                     "updates/reproduce/Panel.java",

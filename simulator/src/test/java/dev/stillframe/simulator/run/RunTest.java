@@ -84,7 +84,7 @@ class RunTest {
                         "state_transfers",
                         "stricter_deployments",
                         "updates_fenced",
-"updates_refused_at_a_limit"))
+                        "updates_refused_at_a_limit"))
                 .allSatisfy(
                         name -> assertThat(coverage.counts().get(name)).as(name).isPositive());
     }

@@ -95,7 +95,9 @@ public final class Pins {
             refused.accept(new Failure(
                     Code.NOT_FOUND,
                     "that frame is not pinned. A pin goes after " + SILENCE_MICROS / 1_000_000
-                            + " s of silence, or once " + (mostBytes() >> 20) + " MiB has been overwritten"));
+                            + " s of silence, once " + (mostBytes() >> 20)
+                            + " MiB has been overwritten, or once the old pages that it keeps have nearly filled the disk: back up"
+                            + " while fewer rows are written, or add room"));
         } else if (held.encoding || index >= CheckpointFile.parts(checkpoint)) {
             refused.accept(new Failure(Code.BAD_REQUEST, "ask for one part at a time, and for none past the last"));
         } else {
@@ -122,7 +124,11 @@ public final class Pins {
         }
         boolean expired = node.timers().isDue(held.expiresAt);
         if (held.state != null) {
-            pin = expired || held.state.bytes() > mostBytes() ? null : held;
+            pin = expired
+                            || held.state.bytes() > mostBytes()
+                            || node.host().disk().isCrowdedByOldSnapshots()
+                    ? null
+                    : held;
         } else if (expired || ledger.hasSealed(held.frame)) {
             takeIfInOrder(held, expired);
         }

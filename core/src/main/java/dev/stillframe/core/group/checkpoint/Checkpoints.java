@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -57,6 +58,8 @@ public final class Checkpoints {
 
     private SharedPast sound = SharedPast.NONE;
     private boolean foundDamaged;
+    private boolean compacting;
+    private long compactedHeight = -1;
 
     /** As of the last state that was loaded, or whose save has begun. The worker writes it. */
     private volatile long discards;
@@ -160,6 +163,40 @@ public final class Checkpoints {
     /** Checks every page of the last one, so that the next copy from a peer replaces those that are damaged. No save may be under way. */
     public void inspect(Runnable done) {
         inspect(savedTree(), 0, new ArrayList<>(), done);
+    }
+
+    /** Whether {@link #compact} would free room. It cannot move a page that is damaged. */
+    public boolean isWorthCompacting() {
+        return savedHeight() != compactedHeight
+                && sound.equals(new SharedPast(savedHeight(), List.of()))
+                && files.pages.areLoose();
+    }
+
+    /**
+     * Saves the last one again and again, until its files hold only its own pages. A peer's state then fits beside it, however much
+     * of that differs. No save may be under way.
+     */
+    public void compact() {
+        Snapshot tree = savedTree();
+        compacting = true;
+        compactedHeight = savedHeight();
+        enqueue(() -> worker.submit(
+                () -> {
+                    files.pages.condemnFilesBefore(tree);
+                    return tree;
+                },
+                _ -> dequeue(this::compactMore)));
+    }
+
+    public boolean isCompacting() {
+        return compacting;
+    }
+
+    private void compactMore() {
+        compacting = files.pages.hasCondemnedFiles();
+        if (compacting) {
+            save(Objects.requireNonNull(last), false, this::compactMore);
+        }
     }
 
     /** What a peer need not send. */

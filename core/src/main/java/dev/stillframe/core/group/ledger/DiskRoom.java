@@ -61,6 +61,7 @@ public final class DiskRoom {
     private final Map<Integer, Heard> followers = new HashMap<>();
     private final DiskLedger ledger;
     private long ownBytes;
+    private boolean halfFull;
     private long lookAt;
     private long stateBytes;
     private volatile long groupBytes;
@@ -108,6 +109,11 @@ public final class DiskRoom {
         return rowsIn(state) + moreBytes > rowBytes() / 10 * 9;
     }
 
+    /** Whether the files of this node's replicas take more of its disk than is left. */
+    public boolean isHalfFull() {
+        return halfFull;
+    }
+
     public void receive(int from, Shortage shortage) {
         followers.put(from, new Heard(shortage.rowBytes(), node.now()));
         combine();
@@ -136,6 +142,7 @@ public final class DiskRoom {
     private void measured(Look look) {
         ledger.note(node.self(), look.fileBytes(), stateBytes);
         long diskBytes = look.capacityBytes() + ledger.fileBytesBeside(node.self());
+        halfFull = look.capacityBytes() - look.fileBytes() < diskBytes / 2;
         ownBytes = ledger.partOf(node.self(), Math.max(diskBytes / 2, diskBytes - SPARE_BYTES) / DISK_PER_ROW_BYTE);
         combine();
     }

@@ -36,6 +36,8 @@ public final class PageFiles {
     private static final int LEFT_PERCENT = 140;
     private static final int HURRY_AT_PERCENT = 200;
 
+    private static final int LOOSE_PERCENT = 120;
+
     /** Condemned files are emptied so many at a time, since none of those is deleted until nearly all are empty. */
     private static final int CONDEMNED_STEP_PERCENT = 25;
 
@@ -233,11 +235,21 @@ public final class PageFiles {
         return isOver(HURRY_AT_PERCENT) || Math.max(soundFrom, condemnedBelow) > firstNumber();
     }
 
+    /** Whether cleaning all files would free a good part of them. Any thread may ask. */
+    public boolean areLoose() {
+        return isOver(LOOSE_PERCENT);
+    }
+
     /** Has cleaning empty every file that an earlier state than this one has written, starting with this one's save. */
     public void condemnFilesBefore(Snapshot state) throws IOException {
         boolean copied = state.cache != cache && beforeCopy >= 0;
         seal();
         condemnedBelow = (copied ? beforeCopy : lastNumber()) + 1;
+    }
+
+    /** Any thread may ask. */
+    public boolean hasCondemnedFiles() {
+        return condemnedBelow > firstNumber();
     }
 
     /** Has cleaning write again what a scrub found damaged on disk, but whole in memory. One other thread may call this. */

@@ -24,6 +24,14 @@ public interface Disk {
         return Long.MAX_VALUE;
     }
 
+    /**
+     * Whether the last {@link #capacityBytes} found the disk nearly full, with more than is left in deleted files that old snapshots
+     * keep open. Whoever holds one for long must then let go. It does not block, and any thread may ask.
+     */
+    default boolean isCrowdedByOldSnapshots() {
+        return false;
+    }
+
     /** The part of {@link #capacityBytes} that its files take now, or 0 for a disk that is never full. */
     default long fileBytes() throws IOException {
         return 0;

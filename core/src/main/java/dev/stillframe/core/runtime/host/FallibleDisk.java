@@ -51,6 +51,11 @@ public abstract class FallibleDisk implements Disk {
     }
 
     @Override
+    public boolean isCrowdedByOldSnapshots() {
+        return disk().isCrowdedByOldSnapshots();
+    }
+
+    @Override
     public long fileBytes() throws IOException {
         return disk().fileBytes();
     }
