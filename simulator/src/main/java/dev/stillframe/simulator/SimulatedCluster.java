@@ -72,6 +72,7 @@ public final class SimulatedCluster {
     private List<Machine> present = List.of();
     private @Nullable Checkpoint founding;
     private ServiceLog serviceLog = ServiceLog.STANDARD;
+    private ScratchQuirks scratchQuirks = ScratchQuirks.SOUND;
 
     /** A new cluster whose disks are formatted and whose machines are all down. */
     public SimulatedCluster(Topology topology, Limits limits, long heapBytes, long seed) {
@@ -82,6 +83,15 @@ public final class SimulatedCluster {
         network = new Network(this, random.split());
         tokenSecret = newKey(random);
         seat(topology.nodeNumbers(), _ -> true);
+    }
+
+    /** The size of a block counts from each reader's next start. The rest counts at once. */
+    public void setScratchQuirks(ScratchQuirks quirks) {
+        scratchQuirks = quirks;
+    }
+
+    ScratchQuirks scratchQuirks() {
+        return scratchQuirks;
     }
 
     /** The groups that are added from now on start with the applications that this running replica has. */

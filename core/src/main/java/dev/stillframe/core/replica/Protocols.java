@@ -56,7 +56,7 @@ final class Protocols {
         this.horizon = new Horizon(node, leaders);
         this.frames = new Frames(node, horizon);
         this.voter = node.settings().hasGroup() ? new Voter(node, serviceJobs, leaders, horizon, frames) : null;
-        this.store = Store.of(node.settings());
+        this.store = Store.of(node);
         this.survey = new Survey(node);
         this.startedAsReader = node.settings().isReader();
         this.tokens = new Tokens(node.settings()::secrets);

@@ -4,6 +4,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.PageSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,11 @@ public interface Source {
 
     /** Makes the rows that are expected quicker to find, by seeking them all at once. */
     default void prefetch() {}
+
+    /** Reads the pages that a set of the {@link #cursor}'s lacks, or else returns false. {@code done} hears whether they came in time. */
+    default boolean readDisk(PageSet pages, Consumer<Boolean> done) {
+        return false;
+    }
 
     /** Fills or fails a lookup, later. */
     void fetch(Lookup lookup);

@@ -26,6 +26,10 @@ public final class Feeds {
     private static final Logger LOG = LoggerFactory.getLogger(Feeds.class);
     private static final long PLAN_MICROS = 500_000;
     private static final long WATCH_MICROS = 10_000;
+    private static final long DISK_MICROS = 1_000;
+
+    /** With a lookup at least this often, a table that gets none is taken to be of no use. Checks of health do not come to that. */
+    private static final long BUSY_LOOKUP_MICROS = 1_000;
 
     /** What one turn of a voter applies, so that a bulk load cannot hold up consensus. It takes about 3 ms. */
     private static final long TURN_BYTES = 256 << 10;
@@ -133,6 +137,9 @@ public final class Feeds {
         boolean heard = !unapplied.isEmpty();
         relay.turn();
         apply();
+        if (store.disk().turn(node.now())) {
+            node.timers().wakeIn(DISK_MICROS);
+        }
         // A node that follows nothing is not woken for this. Its fetches wake it.
         boolean dormant = followed.isEmpty() && !node.settings().isReader();
         if (dormant ? node.now() >= planAt : node.timers().isDue(planAt)) {
@@ -148,7 +155,7 @@ public final class Feeds {
         if (node.timers().isDue(watchAt) || (beingRead && node.now() >= watchedAt + WATCH_MICROS)) {
             watch();
         }
-        if (missingBytes > 0) {
+        if (missingBytes > 0 && !store.disk().isBehind()) {
             fill();
         }
         if (node.timers().isDue(hashAt) && store.hashIndexes().step()) {
@@ -160,6 +167,7 @@ public final class Feeds {
     public void gauges(ObjLongConsumer<String> gauge) {
         gauge.accept("store_bytes", store.usedBytes());
         gauge.accept("store_capacity_bytes", store.capacityBytes());
+        gauge.accept("store_disk_bytes", store.disk().usedBytes());
         gauge.accept("store_hash_bytes", store.hashIndexes().sizeBytes());
         gauge.accept("store_hot_bytes", store.hotBytes());
         gauge.accept("store_version_bytes", store.versionBytes());
@@ -278,16 +286,20 @@ public final class Feeds {
         plannedAt = node.now();
         planAt = node.now() + PLAN_MICROS;
         beingRead = false;
+        store.disk().review();
         store.hashIndexes().review();
         List<Holding> tables = new ArrayList<>();
         List.copyOf(followed).stream()
                 .filter(feed -> !node.topology().hasGroup(feed.group))
                 .forEach(this::unfollow);
+        long reads = 0;
         for (int group : node.topology().groupNumbers()) {
-            review(group, elapsedMicros, tables);
+            reads += review(group, elapsedMicros, tables);
         }
-        List<Holding> chosen =
-                Share.choose(tables, store.wholeRoomBytes(), node.settings().isReader(), node.now());
+        if (reads * BUSY_LOOKUP_MICROS > elapsedMicros) {
+            tables.forEach(table -> table.othersWereRead(elapsedMicros));
+        }
+        List<Holding> chosen = Share.choose(tables, store, node.settings().isReader(), node.now());
         Set<Holding> kept = new HashSet<>(chosen);
         tables.stream()
                 .filter(table -> table.isBegun() && !kept.contains(table))
@@ -306,7 +318,8 @@ public final class Feeds {
         }
     }
 
-    private void review(int group, long elapsedMicros, List<Holding> tables) {
+    /** Returns how many reads the group has had. */
+    private long review(int group, long elapsedMicros, List<Holding> tables) {
         GroupRows rows = store.group(group);
         Feed feed = byGroup[group];
         boolean asked = rows.takeAsked();
@@ -330,6 +343,7 @@ public final class Feeds {
         } else if (feed != null && feed.filler.isListed()) {
             tables.addAll(holdings);
         }
+        return reads;
     }
 
     private void follow(int group) {
@@ -366,7 +380,10 @@ public final class Feeds {
         if ((filled && followed.stream().anyMatch(feed -> feed.filler.isFull()))
                 || node.now() - startedAt > LONGEST_WARMING_MICROS) {
             warm = true;
-            LOG.info("holds {} MiB of rows after {} ms", store.usedBytes() >> 20, (node.now() - startedAt) / 1000);
+            LOG.info(
+                    "holds {} MiB of rows after {} ms",
+                    (store.usedBytes() + store.disk().usedBytes()) >> 20,
+                    (node.now() - startedAt) / 1000);
         }
     }
 }

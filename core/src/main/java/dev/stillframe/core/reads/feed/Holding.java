@@ -11,6 +11,7 @@ final class Holding {
     /** The time over which reads are averaged. */
     private static final double MEMORY_SECONDS = 10;
 
+    private static final long UNUSED_MICROS = 60_000_000;
     private static final double MOST_CORRECTION = 2;
 
     final Filler filler;
@@ -24,6 +25,8 @@ final class Holding {
 
     private final GroupRows rows;
     private double recentReads;
+    private boolean everRead;
+    private long passedOverMicros;
     private long heldBytes;
     private long restUntil;
 
@@ -40,6 +43,7 @@ final class Holding {
     long count(long now, long elapsedMicros) {
         long reads = table.takeReads();
         recentReads = recentReads * StrictMath.exp(-elapsedMicros / 1e6 / MEMORY_SECONDS) + reads;
+        everRead |= reads > 0;
         if (heldBytes > 0) {
             grew(now);
         }
@@ -49,6 +53,16 @@ final class Holding {
     /** About how many lookups it has had in the last ten seconds. */
     double recentReads() {
         return recentReads;
+    }
+
+    /** Hears that the node has been busy with reads for so much longer. */
+    void othersWereRead(long elapsedMicros) {
+        passedOverMicros += elapsedMicros;
+    }
+
+    /** Whether the node's reads have shown that they do without it. One read ends that for good, so a table is not copied over and over. */
+    boolean isUnused() {
+        return !everRead && passedOverMicros >= UNUSED_MICROS;
     }
 
     boolean isWhole() {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.feed;
 
+import dev.stillframe.core.reads.store.Store;
 import dev.stillframe.core.reads.store.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,10 +23,25 @@ final class Share {
     /** A table that takes less than this part of the room is not worth many hot rows. */
     private static final int SMALL_PART = 64;
 
+    /** A table that takes less than this part of the memory is not worth dropping. */
+    private static final int TINY_PART = 1024;
+
     /** About how many bytes can be copied for the cost of fetching one row. */
     private static final double BYTES_PER_FETCH = 512;
 
     private Share() {}
+
+    /** A reader's tables may take its disk too. If they need it, a large one that its reads do without is not held at all. */
+    static List<Holding> choose(List<Holding> tables, Store store, boolean reader, long now) {
+        long memoryBytes = store.wholeRoomBytes();
+        if (!reader || tables.stream().mapToLong(Holding::bytes).sum() <= memoryBytes) {
+            return choose(tables, memoryBytes, reader, now);
+        }
+        List<Holding> used = tables.stream()
+                .filter(table -> !table.isUnused() || table.bytes() <= memoryBytes / TINY_PART)
+                .toList();
+        return choose(used, memoryBytes + store.disk().roomBytes(), reader, now);
+    }
 
     /** A reader also takes the tables that nobody has read, unless one that is read lacks room. */
     static List<Holding> choose(List<Holding> tables, long roomBytes, boolean reader, long now) {

@@ -21,6 +21,7 @@ import dev.stillframe.core.reads.fetch.Fetch;
 import dev.stillframe.core.reads.fetch.FetchBatch;
 import dev.stillframe.core.reads.fetch.Fetched;
 import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.PageSet;
 import dev.stillframe.core.reads.store.RowSink;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -53,6 +54,7 @@ final class LaneSource implements Source {
     private final Reads reads;
     private final Settings settings;
     private final Cursor cursor;
+    private final DiskReads disk;
 
     /** By group, what was last found of it. Reads that follow one another mostly share a frame. */
     private final @Nullable Known[] known;
@@ -68,6 +70,7 @@ final class LaneSource implements Source {
         this.reads = lane.reads;
         this.settings = reads.node.settings();
         this.cursor = cursor;
+        this.disk = new DiskReads(lane);
         this.known = new Known[settings.groupRoom()];
     }
 
@@ -132,7 +135,15 @@ final class LaneSource implements Source {
     }
 
     @Override
+    public boolean readDisk(PageSet pages, Consumer<Boolean> done) {
+        return disk.begin(pages, DiskReads.Claim.COMPILED_READ, done);
+    }
+
+    @Override
     public void fetch(Lookup lookup) {
+        if (settings.isReader() && awaitsDisk(lookup, null, () -> lookWithoutTaking(lookup))) {
+            return;
+        }
         long sealed = cursor.sealed(lookup.group());
         boolean awaitsFeed =
                 settings.isReader() && sealed < lookup.frame() && lookup.frame() - sealed < LIVE_FEED_MICROS;
@@ -184,6 +195,7 @@ final class LaneSource implements Source {
 
     /** Ends a turn: sends the misses of all its chains, one batch for each group. Returns when it needs another. */
     long flush(long now) {
+        long diskAt = disk.flush(now);
         gathering.removeIf(FetchBatch::prune);
         gathering.forEach(reads::fetch);
         gathering.clear();
@@ -196,7 +208,7 @@ final class LaneSource implements Source {
             lastCatalog = null;
             forgetAt = Long.MAX_VALUE;
         }
-        return forgetAt;
+        return Math.min(forgetAt, diskAt);
     }
 
     private void gather(Lookup lookup, boolean awaitsFeed) {
@@ -219,7 +231,7 @@ final class LaneSource implements Source {
         switch (how) {
             case Fetched.Served served -> fill(errand, served);
             case Fetched.Lent lent -> borrow(errand, lent);
-            case Fetched.CaughtUp _ -> forEachWanted(errand, this::lookAgain);
+            case Fetched.CaughtUp _ -> forEachWanted(errand, lookup -> lookAgain(lookup, null));
             case Fetched.Failed failed -> forEachWanted(errand, lookup -> lookup.fail(failed.failure()));
         }
     }
@@ -269,7 +281,43 @@ final class LaneSource implements Source {
         });
     }
 
-    private void lookAgain(Lookup lookup) {
+    private void lookAgain(Lookup lookup, @Nullable PageSet had) {
+        if (!awaitsDisk(lookup, had, () -> fillFromHere(lookup)) && lookup.isWanted()) {
+            gather(lookup, false);
+        }
+    }
+
+    /** Looks in the store with the pages that a lookup has had, and returns whether the disk is now bringing more. */
+    private boolean awaitsDisk(Lookup lookup, @Nullable PageSet had, Runnable look) {
+        PageSet pages;
+        cursor.openPages(had, lookup.frame());
+        try {
+            look.run();
+        } finally {
+            pages = cursor.closePages();
+        }
+        return pages != null
+                && pages.lacking() > 0
+                && lookup.isWanted()
+                && disk.begin(pages, DiskReads.Claim.SINGLE_LOOKUP, inTime -> {
+                    if (!inTime) {
+                        gather(lookup, false);
+                    } else if (lookup.isWanted()) {
+                        lookAgain(lookup, pages);
+                    }
+                });
+    }
+
+    private void lookWithoutTaking(Lookup lookup) {
+        if (lookup.scans()) {
+            var _ = cursor.scan(
+                    lookup.group(), lookup.range(), lookup.frame(), lookup.maxBytes(), (_, _, _, _, _) -> {});
+        } else {
+            var _ = cursor.find(lookup.group(), lookup.key(), lookup.key().length, lookup.frame());
+        }
+    }
+
+    private void fillFromHere(Lookup lookup) {
         long height = cursor.heightAt(lookup.group(), lookup.frame());
         if (height >= 0 && lookup.scans()) {
             boolean held = lookup.copy(
@@ -285,9 +333,6 @@ final class LaneSource implements Source {
             if (row != null) {
                 lookup.fill(row == NO_ROW ? null : row.raw(row.remaining()), height, Topology.NO_NODE);
             }
-        }
-        if (lookup.isWanted()) {
-            gather(lookup, false);
         }
     }
 

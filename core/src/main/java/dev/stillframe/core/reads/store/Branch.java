@@ -77,14 +77,14 @@ final class Branch {
         Heads heads = Heads.of(fences.get(Math.min(1, fences.size() - 1)), fences.getLast(), skip);
         Branch blank = new Branch(fences.getFirst(), heads, new long[1]);
         return Objects.requireNonNull(
-                blank.split(0, fences, Arrays.copyOfRange(numbers, offset, offset + fences.size()), skip));
+                blank.splice(0, 1, fences, Arrays.copyOfRange(numbers, offset, offset + fences.size()), skip));
     }
 
-    /** A copy in which several entries stand for the one with the first fence, or null if the heads must be taken anew. */
+    /** A copy in which new entries stand for so many from the one with the first fence on, or null if the heads must be taken anew. */
     @Nullable
-    Branch split(int place, List<byte[]> fences, int[] numbers, int skip) {
-        long[] next = Arrays.copyOf(entries, count + numbers.length - 1);
-        System.arraycopy(entries, place + 1, next, place + numbers.length, count - place - 1);
+    Branch splice(int place, int replaced, List<byte[]> fences, int[] numbers, int skip) {
+        long[] next = Arrays.copyOf(entries, count + numbers.length - replaced);
+        System.arraycopy(entries, place + replaced, next, place + numbers.length, count - place - replaced);
         for (int i = 0; i < numbers.length; i++) {
             byte[] fence = fences.get(i);
             long head = i == 0 ? headAt(place) : head(Keys.word(fence, fence.length, skip), fence, fence.length);

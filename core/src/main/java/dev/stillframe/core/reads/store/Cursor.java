@@ -35,6 +35,8 @@ public final class Cursor {
     private final HashReader hashes;
     private final RangeScan scan;
     private final Prefetch prefetch;
+    private final PageAccess pages;
+    private final PageAccess.Probe probe = this::probe;
     private final Hint[] hints = new Hint[1 << HINT_BITS];
 
     /** Those that it has lately used, which saves the way through their groups and tables. */
@@ -53,7 +55,8 @@ public final class Cursor {
         this.at = new Position(cells);
         Lines lines = new Lines(cells);
         this.hashes = new HashReader(cells, at.leaf, lines);
-        this.scan = new RangeScan(cells, at, lines);
+        this.pages = new PageAccess(store.pages);
+        this.scan = new RangeScan(cells, at, lines, pages);
         this.prefetch = new Prefetch(lines);
         Arrays.setAll(hints, _ -> new Hint());
     }
@@ -95,6 +98,21 @@ public final class Cursor {
             untilSample--;
         }
         return found;
+    }
+
+    /** Until {@link #closePages}, finds rows in the pages that a read has had from disk, and notes those that it lacks at its frame. */
+    public void openPages(@Nullable PageSet had, long frame) {
+        pages.open(had, frame);
+    }
+
+    /** Whether a row that has been expected or looked for lies in a page that the disk could bring. */
+    public boolean lacksPages() {
+        return pages.lacksAny();
+    }
+
+    /** Null if the read has never needed a page. */
+    public @Nullable PageSet closePages() {
+        return pages.close();
     }
 
     /** How many lookups it has counted. The tables that a node holds follow from that. */
@@ -144,6 +162,9 @@ public final class Cursor {
         HashIndex hash = hashOf(group, Table.idOf(key, keyLength));
         if (hash != null) {
             hashes.expect(hash, key, keyLength);
+            if (hash.partial) {
+                pages.expect(group, key, keyLength, false);
+            }
         } else {
             expectLeaf(group, key, keyLength, false);
         }
@@ -152,10 +173,11 @@ public final class Cursor {
     /** The same by a {@link KeyWord}. Returns false if the row must be named by its bytes. */
     public boolean expect(TableHandle table, long keyWord) {
         HashIndex hash = hashOf(table);
-        if (hash != null) {
-            hashes.expect(hash, keyWord);
+        if (hash == null || hash.partial) {
+            return false;
         }
-        return hash != null;
+        hashes.expect(hash, keyWord);
+        return true;
     }
 
     /** Names the key at which a scan is likely to start soon. */
@@ -167,6 +189,19 @@ public final class Cursor {
     public void prefetch() {
         prefetch.run();
         hashes.prefetch();
+        pages.probeExpected(probe);
+    }
+
+    private void probe(int group, byte[] key, boolean scans, long frame) {
+        long id = Table.idOf(key, key.length);
+        HashIndex hash = scans ? null : hashOf(group, id);
+        if (hash == null || hashes.find(hash, key, key.length, frame) == Found.UNKNOWN) {
+            GroupRows rows = store.find(group);
+            Table table = rows == null ? null : rows.tables.get(id);
+            if (rows != null && table != null) {
+                var _ = findInLeaves(group, rows, table, key, key.length, frame);
+            }
+        }
     }
 
     private @Nullable HashIndex hashOf(TableHandle table) {
@@ -201,6 +236,9 @@ public final class Cursor {
         int generation = cells.generation();
         Window window = rows.window;
         Index index = table.indexFor(key, keyLength);
+        if (index != null && index.disk.exists()) {
+            pages.expect(group, key, keyLength, scans);
+        }
         long word = Keys.word(key, keyLength, Table.prefixLength(id));
         Hint hint = scans ? null : hintFor(id, word);
         if (index == null || (hint != null && hint.holds(group, id, word, keyLength, generation, window.newest()))) {
@@ -223,7 +261,7 @@ public final class Cursor {
             int mark = at.leaf.search(key, keyLength, skip);
             // A prefetch may have stopped a leaf too high, if their heads tie. That shows only as a missing row.
             if (mark != Leaf.NO_ROW || at.leaf.compareFence(key, keyLength, skip) <= 0) {
-                return found(mark, hint.whole);
+                return found(group, key, keyLength, mark, hint.whole);
             }
         }
         return descend(group, rows, table, key, keyLength, frame);
@@ -242,7 +280,7 @@ public final class Cursor {
                 Hint hint = hintFor(table.id(), word);
                 hint.begin(group, table.id(), word, keyLength, generation, window, index);
                 hint.cell = at.loaded();
-                return found(at.leaf.search(key, keyLength, index.prefix.length), index.whole);
+                return found(group, key, keyLength, at.leaf.search(key, keyLength, index.prefix.length), index.whole);
             }
             if (cells.isStill(generation)) {
                 return Found.UNKNOWN;
@@ -254,6 +292,20 @@ public final class Cursor {
     private Hint hintFor(long table, long word) {
         return hints[
                 (int) (((table ^ word ^ (word >>> Integer.SIZE)) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - HINT_BITS))];
+    }
+
+    /** What follows from a key's mark in the leaf that is loaded. */
+    private Found found(int group, byte[] key, int keyLength, int mark, boolean whole) {
+        if (mark != Leaf.NO_ROW || at.leaf.base() == Page.NONE) {
+            return found(mark, whole);
+        }
+        byte[] page = pages.get(at.leaf.base(), group, key, keyLength, false);
+        if (page == null) {
+            return Found.UNKNOWN;
+        }
+        int skip = Table.prefixLength(Table.idOf(key, keyLength));
+        Page.seek(page, key, keyLength, skip, at.leaf);
+        return found(at.leaf.search(key, keyLength, skip), whole);
     }
 
     private Found found(int mark, boolean whole) {

@@ -38,6 +38,7 @@ final class Editor {
     private long stamp;
     private long oldStamp;
     private int oldPrevious;
+    private long base;
     private int nextOld;
     private int seeks;
     private byte @Nullable [] nextFence;
@@ -60,7 +61,7 @@ final class Editor {
         if (target.isDropped()) {
             return;
         }
-        HashIndex hash = hashOf(target);
+        HashIndex hash = target.clearedHash();
         if (hash != null) {
             hashWriter.changed(hash, from, key, length, mark, value, offset);
         }
@@ -69,6 +70,7 @@ final class Editor {
             at.seek(target, key, length, cells.generation());
             oldStamp = at.leaf.stamp();
             oldPrevious = at.leaf.previous();
+            base = at.leaf.base();
             outcomes = heard;
             stamp = from;
             if (mark != DELETE && patch(target, key, length, mark, value, offset)) {
@@ -82,6 +84,8 @@ final class Editor {
         nextOld = place < old.count() && old.compare(place, key, 0, length) == 0 ? place + 1 : place;
         if (mark != DELETE) {
             merged.add(key, 0, length, mark, value, offset);
+        } else if (base != Page.NONE) {
+            merged.add(key, 0, length, Leaf.ABSENT, key, 0);
         }
     }
 
@@ -106,7 +110,7 @@ final class Editor {
         }
         index = null;
         merged.addAll(old, nextOld, old.count());
-        packer.pack(merged, target.prefix.length, appendedOnly && target.whole);
+        packer.pack(merged, target.prefix.length, appendedOnly && target.whole, base, true);
         if (install(target, packer.fences(), packer.store(cells, newStamp(), newPrevious())) && merged.count() == 0) {
             Objects.requireNonNull(outcomes).emptied(target, packer.fences().getFirst());
         }
@@ -118,6 +122,9 @@ final class Editor {
             return false;
         }
         at.leaf.writeWith(mark, value, offset, patched);
+        if (base != Page.NONE) {
+            Leaf.setBased(patched.buffer(), 0, true);
+        }
         Leaf.setVersion(patched.buffer(), 0, newStamp(), newPrevious());
         int cell = cells.write(patched.buffer(), 0, patched.size());
         install(target, List.of(), cell == Cells.NONE ? null : new int[] {cell});
@@ -141,7 +148,7 @@ final class Editor {
         }
         int cell = at.cell();
         target.replace(at, fences, stored);
-        HashIndex hash = hashOf(target);
+        HashIndex hash = target.clearedHash();
         for (int leaf = 0; hash != null && leaf < stored.length; leaf++) {
             hashWriter.moved(hash, stamp, target.prefix, stored[leaf]);
         }
@@ -151,11 +158,6 @@ final class Editor {
             cells.free(cell);
         }
         return true;
-    }
-
-    private static @Nullable HashIndex hashOf(Index target) {
-        HashIndex hash = target.hash;
-        return hash != null && hash.isCleared() ? hash : null;
     }
 
     private void open(Index target) {

@@ -273,7 +273,7 @@ public final class GroupRows {
     private @Nullable Index emptyIndex(Table table, boolean whole, long stamp) {
         int[] stored =
                 new Piece(table.id(), table.prefix(), 0).finish(null).leaves.store(cells, stamp, Cells.NONE);
-        return stored == null ? null : new Index(cells, table.prefix(), whole, stored[0]);
+        return stored == null ? null : new Index(store, table.prefix(), whole, stored[0]);
     }
 
     /** The piece's first leaf has a fence of its own, unless it is the table's first. */
@@ -313,7 +313,9 @@ public final class GroupRows {
             EmptyLeaf empty = emptyLeaves.removeFirst();
             if (!empty.index().isDropped()) {
                 at.seek(empty.index(), empty.fence(), empty.fence().length, cells.generation());
-                if (at.leaf.count() == 0 && at.leaf.stamp() <= oldestFrame && at.branchPlace() + at.leafPlace() > 0) {
+                if (at.leaf.count() == 0
+                        && at.leaf.stamp() <= oldestFrame
+                        && empty.index().canRemove(at)) {
                     // A lane that took the window before it moved must not find the neighbour in this leaf's place.
                     cells.nextGeneration();
                     empty.index().remove(at);

@@ -24,6 +24,9 @@ final class HashIndex {
     /** Whether any entry has ever pointed into a leaf. A lane that sees this late only prefetches less. */
     boolean hasPointers;
 
+    /** Whether rows that lie on disk may have no entry. It is set before the first is taken out. */
+    volatile boolean partial;
+
     private final GroupRows rows;
     private final Cells cells;
     private final int buckets;

@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.store;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +119,7 @@ public final class HashIndexes {
                 table.sampledLookups = 0;
                 table.changes = 0;
                 HashIndex index = table.hash;
-                if (table.recentLookups < least || (index != null && (index.isWorn() || isOversized(index, table)))) {
+                if (table.recentLookups < least || (index != null && isOutdated(index, table))) {
                     table.dropHash();
                 }
                 Held held = new Held(group, table);
@@ -131,8 +132,11 @@ public final class HashIndexes {
     }
 
     /** The entries of the smallest rows take up to nine times what their leaves do. */
-    private static boolean isOversized(HashIndex index, Table table) {
-        return index.sizeBytes() > 12 * table.wholeBytes() + HashIndex.PROBES * Bucket.BYTES;
+    private static boolean isOutdated(HashIndex index, Table table) {
+        Index leaves = Objects.requireNonNull(table.whole);
+        return index.isWorn()
+                || index.sizeBytes() > 12 * leaves.sizeBytes() + HashIndex.PROBES * Bucket.BYTES
+                || (index.partial && !leaves.disk.exists());
     }
 
     private @Nullable Held begin(Held held) {
@@ -150,6 +154,7 @@ public final class HashIndexes {
         if (!index.reserve()) {
             return null;
         }
+        index.partial = leaves.disk.exists();
         leaves.hash = index;
         hashed.add(held);
         buildFrom = leaves.prefix;

@@ -77,7 +77,7 @@ final class HashReader {
                 return Found.FOUND;
             }
             if (!Bucket.hasSpilled(state)) {
-                return Found.ABSENT;
+                return index.partial ? Found.UNKNOWN : Found.ABSENT;
             }
         }
         return Found.UNKNOWN;

@@ -68,6 +68,17 @@ final class HashWriter {
         enter(index, stamp, prefix, cell, true);
     }
 
+    /** Takes all of a leaf's rows out of an index that is partial. */
+    void removeAll(HashIndex index, long stamp, byte[] prefix, int cell) {
+        leaf.load(cell);
+        int stemEnd = leaf.copyStem(prefix, key);
+        for (int row = 0; row < leaf.count(); row++) {
+            leaf.open(row);
+            int length = leaf.copyRest(key, stemEnd);
+            begin(index, stamp, Bucket.formOf(length, index.skip), key, length).size = 0;
+        }
+    }
+
     /** What the entries of a leaf's rows take. */
     int entryBytesOf(byte[] prefix, int cell) {
         leaf.load(cell);
@@ -98,6 +109,9 @@ final class HashWriter {
         int stemEnd = leaf.copyStem(prefix, key);
         for (int row = 0; row < leaf.count(); row++) {
             int mark = leaf.open(row);
+            if (mark == Leaf.ABSENT) {
+                continue;
+            }
             int length = leaf.copyRest(key, stemEnd);
             int form = Bucket.formOf(length, index.skip);
             if (!Bucket.holdsValue(form, mark)) {

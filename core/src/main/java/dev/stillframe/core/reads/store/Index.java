@@ -15,6 +15,7 @@ final class Index {
     // Few branches stay in the processor's cache. But each new leaf copies its branch, and hot rows come all the time.
     private static final int MOST_LEAVES_IN_WHOLE_BRANCH = 4096;
     private static final int MOST_LEAVES_IN_HOT_BRANCH = 256;
+    private static final int MOST_LEAVES_IN_BRANCH_OVER_DISK = 1024;
 
     final byte[] prefix;
 
@@ -25,6 +26,8 @@ final class Index {
     @Nullable
     HashIndex hash;
 
+    final DiskPart disk;
+
     private final Cells cells;
     private volatile Root root;
     private volatile byte @Nullable [] limit;
@@ -34,8 +37,9 @@ final class Index {
     private boolean dropped;
 
     /** Starts with one leaf. A whole index knows nothing until its limit is raised. */
-    Index(Cells cells, byte[] prefix, boolean whole, int firstCell) {
-        this.cells = cells;
+    Index(Store store, byte[] prefix, boolean whole, int firstCell) {
+        this.cells = store.cells;
+        this.disk = new DiskPart(store, prefix);
         this.prefix = prefix;
         this.whole = whole;
         this.limit = whole ? prefix : null;
@@ -73,6 +77,12 @@ final class Index {
         return key;
     }
 
+    /** Its hash index, if that can take entries. */
+    @Nullable
+    HashIndex clearedHash() {
+        return hash != null && hash.isCleared() ? hash : null;
+    }
+
     long leaves() {
         return leaves;
     }
@@ -88,30 +98,49 @@ final class Index {
 
     /** Puts leaves in the place of one, whose fence is their first. The caller sees to the old cell. */
     void replace(Position at, List<byte[]> fences, int[] stored) {
+        replace(at, 1, fences, stored);
+    }
+
+    /** The same for so many leaves of one branch, from that one on. */
+    void replace(Position at, int replaced, List<byte[]> fences, int[] stored) {
         Branch branch = at.branch();
-        count(at.cell(), -1);
+        // In this order, so that a page on which both are based stays in use.
         for (int cell : stored) {
             count(cell, 1);
         }
-        if (stored.length == 1) {
+        for (int i = 0; i < replaced; i++) {
+            count(branch.number(at.leafPlace() + i), -1);
+        }
+        if (stored.length == 1 && replaced == 1) {
             branch.setNumber(at.leafPlace(), stored[0]);
             return;
         }
-        if (branch.count() + stored.length > mostLeavesInBranch()
-                && stored.length <= mostLeavesInBranch()
-                && at.leafPlace() == branch.count() - 1
-                && at.branchPlace() == root.count() - 1) {
+        boolean atEnd = at.leafPlace() == branch.count() - 1 && at.branchPlace() == root.count() - 1;
+        int mostLeaves = mostLeavesInBranch(atEnd);
+        boolean overflows = stored.length > replaced && branch.count() + stored.length - replaced >= mostLeaves;
+        disk.growsAtEnd |= atEnd;
+        if (overflows && atEnd && stored.length <= mostLeaves) {
             // A table that grows at its end leaves full branches behind, and need not read their fences again.
             Branch next = Branch.of(fences.subList(1, fences.size()), stored, 1, prefix.length);
-            Branch full =
-                    Objects.requireNonNull(branch.split(at.leafPlace(), fences, new int[] {stored[0]}, prefix.length));
+            Branch full = Objects.requireNonNull(
+                    branch.splice(at.leafPlace(), 1, fences, new int[] {stored[0]}, prefix.length));
             root = root.with(at.branchPlace(), List.of(full, next));
             return;
         }
-        Branch split = branch.count() + stored.length > mostLeavesInBranch()
-                ? null
-                : branch.split(at.leafPlace(), fences, stored, prefix.length);
-        root = root.with(at.branchPlace(), split == null ? rebuild(at, fences, stored) : List.of(split));
+        Branch spliced = overflows ? null : branch.splice(at.leafPlace(), replaced, fences, stored, prefix.length);
+        root = root.with(
+                at.branchPlace(),
+                spliced == null ? rebuild(at, replaced, fences, stored, mostLeaves) : List.of(spliced));
+    }
+
+    /** Whether a leaf that is loaded has one before it, and neither has a base, which may hold rows for its keys. */
+    boolean canRemove(Position at) {
+        if (at.branchPlace() + at.leafPlace() == 0 || at.leaf.base() != Page.NONE) {
+            return false;
+        }
+        Branch branch = at.leafPlace() > 0 ? at.branch() : root.branch(at.branchPlace() - 1);
+        at.leaf.load(branch.number((at.leafPlace() > 0 ? at.leafPlace() : branch.count()) - 1));
+        return at.leaf.base() == Page.NONE;
     }
 
     /** Frees a leaf, and lets the one before it take over its keys. */
@@ -134,25 +163,26 @@ final class Index {
         for (int place = 0; place < root.count(); place++) {
             Branch branch = root.branch(place);
             for (int leaf = 0; leaf < branch.count(); leaf++) {
+                count(branch.number(leaf), -1);
                 cells.free(branch.number(leaf));
             }
         }
     }
 
-    private List<Branch> rebuild(Position at, List<byte[]> newFences, int[] stored) {
+    private List<Branch> rebuild(Position at, int replaced, List<byte[]> newFences, int[] stored, int mostLeaves) {
         Branch branch = at.branch();
-        int[] all = new int[branch.count() + stored.length - 1];
+        int[] all = new int[branch.count() + stored.length - replaced];
         List<byte[]> fences = new ArrayList<>(all.length);
         for (int place = 0; place < branch.count(); place++) {
             if (place == at.leafPlace()) {
                 System.arraycopy(stored, 0, all, place, stored.length);
                 fences.addAll(newFences);
-            } else {
+            } else if (place < at.leafPlace() || place >= at.leafPlace() + replaced) {
                 all[fences.size()] = branch.number(place);
                 fences.add(fenceOf(branch.number(place), at.leaf));
             }
         }
-        int parts = Math.ceilDiv(all.length + 1, mostLeavesInBranch());
+        int parts = Math.ceilDiv(all.length + 1, mostLeaves);
         List<Branch> branches = new ArrayList<>();
         for (int part = 0; part < parts; part++) {
             int from = (int) ((long) all.length * part / parts);
@@ -162,8 +192,11 @@ final class Index {
         return branches;
     }
 
-    private int mostLeavesInBranch() {
-        return whole ? MOST_LEAVES_IN_WHOLE_BRANCH : MOST_LEAVES_IN_HOT_BRANCH;
+    private int mostLeavesInBranch(boolean atEnd) {
+        if (!whole) {
+            return MOST_LEAVES_IN_HOT_BRANCH;
+        }
+        return disk.exists() && !atEnd ? MOST_LEAVES_IN_BRANCH_OVER_DISK : MOST_LEAVES_IN_WHOLE_BRANCH;
     }
 
     private byte[] fenceOf(int cell, Leaf leaf) {
@@ -174,5 +207,6 @@ final class Index {
     private void count(int cell, int sign) {
         leaves += sign;
         sizeBytes += (long) sign * cells.sizeOf(cell);
+        disk.count(cell, cells.sizeOf(cell), sign);
     }
 }

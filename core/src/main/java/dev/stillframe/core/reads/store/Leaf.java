@@ -11,7 +11,7 @@ import java.util.Arrays;
  *
  * <pre>
  * stamp (8 bytes) | the cell of the version before (4) | the fence's length (2) | the stem's length (2) | form, count (1)
- * a tag for each row (1) | where each row ends, from the start of the first (2) | fence | rows
+ * a tag for each row (1) | where each row ends, from the start of the first (2) | fence | base (8), if any | rows
  * row: the length of the key after the stem | mark | that part of the key | value
  * </pre>
  *
@@ -20,6 +20,10 @@ import java.util.Arrays;
  *
  * <p>Those would double the size of small rows. So a <i>narrow</i> leaf, whose keys are of one length and whose rows all
  * have values, leaves them out, and gives each end one byte. Its form is 1 more than the length of a key after the stem.
+ *
+ * <p>A leaf may have a <i>base</i>: the name of a {@link Page}, which answers for every key that has no row in the leaf. A row that has
+ * been deleted is then marked as absent. The two top bits of the fence's length say that there is a base, and that a block has changed
+ * the leaf since that was made. A <i>stub</i> has a base and no rows.
  */
 final class Leaf {
     // A mark is one of these two, or else FIRST_LENGTH plus the value's length.
@@ -43,6 +47,8 @@ final class Leaf {
     static final int MOST_NARROW_BYTES = 255;
 
     private static final int FORM_SHIFT = 5;
+    private static final int HAS_BASE = 1 << 15;
+    private static final int DIFFERS_FROM_BASE = 1 << 14;
     private static final int PREVIOUS = 8;
     private static final int FENCE_LENGTH = 12;
     private static final int STEM_LENGTH = 14;
@@ -57,6 +63,7 @@ final class Leaf {
     private int count;
     private int form;
     private int fenceStart;
+    private int fenceLength;
     private int rowsStart;
     private int position;
 
@@ -73,6 +80,12 @@ final class Leaf {
         CHAR.set(leaf, start + FENCE_LENGTH, (char) fenceLength);
         CHAR.set(leaf, start + STEM_LENGTH, (char) stemLength);
         leaf[start + COUNT] = (byte) ((form << FORM_SHIFT) | count);
+    }
+
+    /** Says that a base follows the fence. It comes after {@link #setShape}. */
+    static void setBased(byte[] leaf, int start, boolean differs) {
+        int flags = HAS_BASE | (differs ? DIFFERS_FROM_BASE : 0);
+        CHAR.set(leaf, start + FENCE_LENGTH, (char) ((char) CHAR.get(leaf, start + FENCE_LENGTH) | flags));
     }
 
     static void setSlot(byte[] leaf, int start, int row, int tag, int end) {
@@ -107,14 +120,29 @@ final class Leaf {
 
     /** For the writer, under whom nothing changes. */
     void load(int cell) {
+        cells.read(cell, buffer());
+        readHead();
+    }
+
+    void load(byte[] page, int offset, int length) {
+        System.arraycopy(page, offset, buffer(), 0, length);
+        readHead();
+    }
+
+    private byte[] buffer() {
         if (bytes.length == 0) {
             bytes = new byte[cells.mostCellBytes() + Long.BYTES];
         }
-        cells.read(cell, bytes);
+        return bytes;
+    }
+
+    private void readHead() {
         count = countOf(bytes[COUNT]);
         form = formOf(bytes[COUNT]);
         fenceStart = headBytes(form, count);
-        rowsStart = fenceStart + (char) CHAR.get(bytes, FENCE_LENGTH);
+        int lengthAndFlags = (char) CHAR.get(bytes, FENCE_LENGTH);
+        fenceLength = lengthAndFlags & (DIFFERS_FROM_BASE - 1);
+        rowsStart = fenceStart + fenceLength + (lengthAndFlags < HAS_BASE ? 0 : Long.BYTES);
     }
 
     /** Steps back to the version that stood at a frame, and returns false if that is gone or was never here. */
@@ -139,6 +167,26 @@ final class Leaf {
         return (int) INT.get(bytes, PREVIOUS);
     }
 
+    /** The name of its page, or {@link Page#NONE}. */
+    long base() {
+        return rowsStart == fenceStart + fenceLength
+                ? Page.NONE
+                : Keys.head(bytes, fenceStart + fenceLength, Long.BYTES);
+    }
+
+    /** If not, each of its rows is a copy of its base's. */
+    boolean differsFromBase() {
+        return ((char) CHAR.get(bytes, FENCE_LENGTH) & DIFFERS_FROM_BASE) != 0;
+    }
+
+    int sizeBytes() {
+        return startOf(count);
+    }
+
+    byte[] toBytes() {
+        return Arrays.copyOf(bytes, sizeBytes());
+    }
+
     byte[] bytes() {
         return bytes;
     }
@@ -149,11 +197,11 @@ final class Leaf {
 
     /** The order of the fence against a key, of which the first {@code skip} bytes are the table's prefix. */
     int compareFence(byte[] key, int length, int skip) {
-        return compare(fenceStart, rowsStart - fenceStart, key, skip, length);
+        return compare(fenceStart, fenceLength, key, skip, length);
     }
 
     byte[] fence(byte[] prefix) {
-        byte[] key = Arrays.copyOf(prefix, prefix.length + rowsStart - fenceStart);
+        byte[] key = Arrays.copyOf(prefix, prefix.length + fenceLength);
         System.arraycopy(bytes, fenceStart, key, prefix.length, key.length - prefix.length);
         return key;
     }
@@ -247,7 +295,7 @@ final class Leaf {
 
     /** Puts every row in a list, in place of what that held. */
     void unpack(byte[] prefix, RowList rows) {
-        rows.start(prefix, bytes, fenceStart, rowsStart - fenceStart);
+        rows.start(prefix, bytes, fenceStart, fenceLength);
         for (int number = 0; number < count; number++) {
             open(number);
             rows.addAfterLast(prefix.length + stemLength(), bytes, restStart, position - restStart, mark);

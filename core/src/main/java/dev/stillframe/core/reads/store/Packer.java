@@ -4,6 +4,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a {@link RowList} into leaves, and holds them, end to end, until they are written to their cells. */
@@ -23,6 +24,11 @@ final class Packer {
      * @param ascending whether more rows are likely to follow the last, so that the leaves before it should be left full
      */
     void pack(RowList rows, int skip, boolean ascending) {
+        pack(rows, skip, ascending, Page.NONE, false);
+    }
+
+    /** The same for leaves that all have one base, if it is not {@link Page#NONE}. */
+    void pack(RowList rows, int skip, boolean ascending, long base, boolean differsFromBase) {
         out.truncate(0);
         fences.clear();
         int first = 0;
@@ -31,7 +37,7 @@ final class Packer {
             if (!ascending && end < rows.count() && fill(rows, end) == rows.count()) {
                 end = Math.min(end, first + (rows.count() - first + 1) / 2);
             }
-            write(rows, first, end, skip);
+            write(rows, first, end, skip, base, differsFromBase);
             first = end;
         } while (first < rows.count());
     }
@@ -48,19 +54,28 @@ final class Packer {
         return out.size();
     }
 
+    List<byte[]> leaves() {
+        return IntStream.range(0, count())
+                .mapToObj(leaf -> Arrays.copyOfRange(out.buffer(), starts[leaf], endOf(leaf)))
+                .toList();
+    }
+
     /** Gives each leaf a cell, or else none of them, and returns null. */
     int @Nullable [] store(Cells cells, long stamp, int previous) {
         int[] stored = new int[count()];
         for (int leaf = 0; leaf < stored.length; leaf++) {
-            int end = leaf + 1 < stored.length ? starts[leaf + 1] : out.size();
             Leaf.setVersion(out.buffer(), starts[leaf], stamp, previous);
-            stored[leaf] = cells.write(out.buffer(), starts[leaf], end - starts[leaf]);
+            stored[leaf] = cells.write(out.buffer(), starts[leaf], endOf(leaf) - starts[leaf]);
             if (stored[leaf] == Cells.NONE) {
                 Arrays.stream(stored, 0, leaf).forEach(cells::free);
                 return null;
             }
         }
         return stored;
+    }
+
+    private int endOf(int leaf) {
+        return leaf + 1 < count() ? starts[leaf + 1] : out.size();
     }
 
     /** The end of the fullest leaf that can start at a row. */
@@ -81,7 +96,7 @@ final class Packer {
         return rows.sizeBytes(first, end) + (end - first) * (ROW_OVERHEAD_BYTES - rows.shared(first - 1, end - 1));
     }
 
-    private void write(RowList rows, int first, int end, int skip) {
+    private void write(RowList rows, int first, int end, int skip, long base, boolean differsFromBase) {
         if (count() == starts.length) {
             starts = Arrays.copyOf(starts, 2 * starts.length);
         }
@@ -97,6 +112,9 @@ final class Packer {
         int form = formOf(rows, first, end, stem);
         out.raw(BLANK, 0, Leaf.headBytes(form, end - first)).raw(fence, skip, fence.length - skip);
         Leaf.setShape(out.buffer(), start, fence.length - skip, stem - skip, form, end - first);
+        if (base != Page.NONE) {
+            Leaf.setBased(out.i64(base).buffer(), start, differsFromBase);
+        }
         int rowsStart = out.size();
         for (int row = first; row < end; row++) {
             int rest = rows.keyLength(row) - stem;

@@ -62,6 +62,15 @@ final class Position {
         return leaf.fence(index.prefix);
     }
 
+    /** The first key after the leaf here, found with another leaf's help. Null if memory has been reused. */
+    byte @Nullable [] end(Index index, Leaf other, int generation) {
+        if (leafPlace + 1 < branch().count()) {
+            return other.load(branch().number(leafPlace + 1), generation) ? other.fence(index.prefix) : null;
+        }
+        Root taken = Objects.requireNonNull(root);
+        return branchPlace + 1 < taken.count() ? taken.branch(branchPlace + 1).low() : index.lastKey();
+    }
+
     /** The cell that was last loaded. */
     int loaded() {
         return loaded;

@@ -4,6 +4,9 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.host.ScratchFile;
+import dev.stillframe.core.runtime.metrics.Counters;
+import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * The rows that a node has at hand, of any group. Only {@link #cursor}, {@link #stamps} and {@link #results} may be called from any thread. The rest belongs to
  * the one writer.
  *
- * <p>When memory runs short, kept results go first, then hash indexes, then old versions, then hot rows, and last a whole table. Whatever goes is simply
- * unknown from then on.
+ * <p>When memory runs short, kept results go first, then hash indexes, then old versions, then hot rows. Next, rows of whole tables go to the
+ * {@link DiskTier}. Last, a whole table is dropped. Whatever is dropped is simply unknown from then on.
  */
 public final class Store {
     /** The slabs beyond this are for the block that is being applied. */
@@ -56,6 +59,11 @@ public final class Store {
     private static final int HEAP_BYTES_PER_VERSION = 32;
 
     final Cells cells;
+    final PageFile pages;
+
+    /** For each {@link DiskPart} to look at leaves with. */
+    final Leaf countedLeaf;
+
     final HashWriter hashWriter;
     final Editor editor;
     final Lookahead lookahead;
@@ -64,6 +72,7 @@ public final class Store {
     final int mostValueBytes;
 
     private final HashIndexes hashIndexes;
+    private final DiskTier disk;
     private final ChangeStamps stamps;
     private final ResultRing results;
     private final long mostHeapBytes;
@@ -75,7 +84,13 @@ public final class Store {
 
     /** {@code heapBytes} bounds the branches, which take about a twentieth of what the rows do. */
     public Store(long bytes, long heapBytes) {
+        this(bytes, heapBytes, ScratchFile.NONE, new Counters());
+    }
+
+    public Store(long bytes, long heapBytes, ScratchFile file, Counters counters) {
         this.cells = new Cells(bytes);
+        this.pages = new PageFile(file, cells.mostCellBytes());
+        this.countedLeaf = new Leaf(cells);
         this.hashWriter = new HashWriter(cells);
         this.editor = new Editor(cells, hashWriter);
         this.hashIndexes = new HashIndexes(this, hashWriter);
@@ -84,20 +99,28 @@ public final class Store {
         this.recent = new RecentKeys(bytes);
         this.mostValueBytes = cells.mostCellBytes() - KEYS_BYTES;
         this.mostHeapBytes = heapBytes;
+        this.disk = new DiskTier(this, heapBytes);
         this.stamps = new ChangeStamps(bytes, heapBytes);
         this.results = new ResultRing(bytes);
     }
 
     /** A node with no group has little else to keep on its heap. */
-    public static Store of(Settings settings) {
+    public static Store of(Node node) {
+        Settings settings = node.settings();
         return new Store(
                 settings.storeBytes(),
-                settings.heapBytes() / 100 * (settings.hasGroup() ? Settings.STORE_HEAP_PERCENT : 50));
+                settings.heapBytes() / 100 * (settings.hasGroup() ? Settings.STORE_HEAP_PERCENT : 50),
+                ScratchFile.NONE,
+                node.counters());
     }
 
     /** A new way in, for one thread. */
     public Cursor cursor() {
         return new Cursor(this);
+    }
+
+    public DiskTier disk() {
+        return disk;
     }
 
     public HashIndexes hashIndexes() {
@@ -124,13 +147,10 @@ public final class Store {
 
     /** Takes a row that was fetched at a frame, or null for one that was absent, and keeps it if that is safe. */
     public void offer(int group, byte[] key, byte @Nullable [] value, long frame) {
-        boolean wanted = (!isUsedWithin(CHOOSY_MARGIN_PERCENT) && !isHeapWithin(CHOOSY_MARGIN_PERCENT))
-                || recent.isFetchedAgain(key);
+        boolean wanted = !isWithin(CHOOSY_MARGIN_PERCENT) || recent.isFetchedAgain(key);
         if (wanted && group(group).offer(key, value, frame)) {
             for (boolean freed = true; freed && isUsedWithin(HOT_MARGIN_PERCENT); ) {
-                freed = (hashShareLeft() < 0 && hashIndexes.dropOneBelow(Double.MAX_VALUE))
-                        || (hasManyVersions() && shortenWindows())
-                        || evict();
+                freed = dropExcess() || evict();
             }
             makeRoom();
         }
@@ -223,14 +243,28 @@ public final class Store {
     }
 
     void makeRoom() {
-        for (boolean freed = true; freed && (areSlabsFull() || isHeapWithin(0)); ) {
+        for (boolean freed = true; freed && isNearlyFull(); ) {
             freed = (areSlabsFull() && hashIndexes.dropOneBelow(Double.MAX_VALUE))
                     || (hasManyVersions() && shortenWindows())
                     || evict()
-                    || shortenWindows()
-                    || dropLargest();
+                    || disk.step()
+                    || (!disk.isMakingRoom() && (shortenWindows() || dropLargest()));
         }
         results.limit(Math.min(capacityBytes() - usedBytes(), usedBytes() / 100 * RESULTS_PERCENT + FREE_RESULT_BYTES));
+    }
+
+    boolean isNearlyFull() {
+        return areSlabsFull() || isHeapWithin(0);
+    }
+
+    boolean isWithin(int marginPercent) {
+        return isUsedWithin(marginPercent) || isHeapWithin(marginPercent);
+    }
+
+    /** Frees some of what hash indexes or old versions have beyond their shares, and returns whether there was any. */
+    boolean dropExcess() {
+        return (hashShareLeft() < 0 && hashIndexes.dropOneBelow(Double.MAX_VALUE))
+                || (hasManyVersions() && shortenWindows());
     }
 
     private long hashShareLeft() {
@@ -302,6 +336,7 @@ public final class Store {
         }
         if (owner != null && largest != null) {
             owner.dropWhole(largest);
+            disk.fellShort();
         }
         return largest != null;
     }

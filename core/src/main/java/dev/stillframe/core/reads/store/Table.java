@@ -100,10 +100,10 @@ public final class Table {
         return index == null ? prefix : index.limit();
     }
 
-    /** The bytes of the part that is filled. */
+    /** The bytes of the part that is filled, in memory and on disk. */
     public long wholeBytes() {
         Index index = whole;
-        return index == null ? 0 : index.sizeBytes();
+        return index == null ? 0 : index.sizeBytes() + index.disk.pageBytes();
     }
 
     /** About how many lookups there have been since this was last called. A scan counts as several. */

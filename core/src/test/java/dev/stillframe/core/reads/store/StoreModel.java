@@ -9,6 +9,8 @@ import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.runtime.host.ScratchFile;
+import dev.stillframe.core.runtime.metrics.Counters;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,12 +29,17 @@ final class StoreModel {
     final List<Snapshot> states = new ArrayList<>(List.of(Snapshot.EMPTY, Snapshot.EMPTY));
 
     boolean hashing = true;
+    int largeValueBytes = 2500;
 
     private final List<GroupRows.Block> blocks = new ArrayList<>();
     private final int keys;
 
     StoreModel(long bytes, int keys, long seed) {
-        this.store = new Store(bytes, bytes);
+        this(bytes, keys, seed, ScratchFile.NONE);
+    }
+
+    StoreModel(long bytes, int keys, long seed, ScratchFile file) {
+        this.store = new Store(bytes, bytes, file, new Counters());
         this.group = store.group(0);
         this.random = new SplittableRandom(seed);
         this.keys = keys;
@@ -93,7 +100,7 @@ final class StoreModel {
     /** Half of the first table has rows so small that its leaves are nearly always narrow. */
     private int valueLength(byte[] key) {
         if (random.nextInt(200) == 0) {
-            return 2500 << random.nextInt(2);
+            return largeValueBytes << random.nextInt(2);
         }
         boolean small = Table.idOf(key, key.length) == TABLES[0] && key[key.length - 1] < 0;
         return random.nextInt(small ? 28 : random.nextBoolean() ? 18 : 150);
