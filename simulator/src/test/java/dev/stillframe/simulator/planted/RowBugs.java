@@ -7,6 +7,30 @@ final class RowBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "The oldest message of a jam may overdraw too",
+                            "updates/lead/Overdraft.java",
+                            "youngestStamp = fromStamp;",
+                            "youngestStamp = Math.min(1, fromStamp);"),
+                    "SwellingQueuesTest",
+                    "messagesThatFillManyQueuesAndThenGrowAllRun"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "An overdraft takes the room for replies",
+                            "updates/lead/StateQuota.java",
+                            "room.queueBytes() + overdrawnBytes",
+                            "room.queueBytes() - Math.abs(overdrawnBytes)"),
+                    "SwellingQueuesTest",
+                    "aShardHearsMoreOutcomesFromItselfThanTheRoomHolds"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Handlers that multiply their messages may overdraw",
+                            "updates/lead/StateQuota.java",
+                            "toLongQueues <= 1",
+                            "toLongQueues <= 2"),
+                    "SwellingQueuesTest",
+                    "handlersThatMultiplyTheirMessagesGetNoMoreRoom"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "A neighbour's rows do not count against a shared disk",
                             "group/ledger/DiskLedger.java",
                             "Math.max(sureBytes, use.stateBytes())",
@@ -57,7 +81,7 @@ final class RowBugs {
                     new PlantedBug(
                             "A handler's long queue takes all the room",
                             "updates/lead/StateQuota.java",
-                            "room.queueBytes() / 4 * 3",
+                            "forLongQueues(room.queueBytes())",
                             "room.queueBytes()"),
                     "DiskRoomTest",
                     "handlersThatSendToAGroupThatIsDownWaitAndLeaveRoomForClients"),

@@ -55,7 +55,7 @@ class DiskRoomTest {
         assertThat(repeatUntilRefused(stage, "front.add")).contains("limit of data (8 MiB, a third of the disk)");
         assertThat(gauge(stage, "refuses_for_room")).isOne();
         assertThat(keyed(stage, "front.talk", 70)).startsWith("ok").endsWith("overloaded");
-        assertThat(gauge(stage, "state_bytes")).isLessThan((10L << 20) + (256 << 10));
+        assertThat(gauge(stage, "state_bytes")).isLessThan(10L << 20);
 
         assertThat(keyed(stage, "front.take", 100)).containsOnly("ok");
         stage.runFor(10_000);
@@ -96,7 +96,7 @@ class DiskRoomTest {
         stage.cluster.group(1).forEach(Machine::kill);
         assertThat(repeatUntilRefused(stage, "front.post")).contains("the queues of g0 are full");
         repeatUntilRefused(stage, "front.add");
-        assertThat(gauge(stage, "data_bytes")).isBetween((8L << 20) - 300_000, (8L << 20) + 100_000);
+        assertThat(gauge(stage, "data_bytes")).isBetween((8L << 20) - 210_000, 8L << 20);
     }
 
     @Test
@@ -104,6 +104,7 @@ class DiskRoomTest {
         Stage stage = floodedDuringAnOutage();
         assertThat(gauge(stage, "failed_messages")).isZero();
         assertThat(gauge(stage, "stalled_inboxes")).isOne();
+        assertThat(gauge(stage, "queued_message_bytes")).isBetween(1_520_000L, 1_630_000L);
         assertThat(keyed(stage, "front.talk", 5)).containsOnly("ok");
 
         stage.cluster.group(1).forEach(Machine::start);
@@ -131,7 +132,9 @@ class DiskRoomTest {
                 .toList();
 
         assertThat(replies).map(reply -> stage.await(reply).code()).containsOnly("ok", "overloaded");
-        assertThat(gauge(stage, "state_bytes")).isLessThan((2L << 20) * 11 / 10);
+        // Two replies come first. The others share a row, which counts for whole pages of 2 MiB.
+        assertThat(gauge(stage, "state_bytes")).isBetween(2L << 20, (2L << 20) + 90_000);
+        assertThat(replies).filteredOn(reply -> reply.code().equals("ok")).hasSizeBetween(26, 52);
         stage.runFor(10_000);
         assertThat(stage.update(0, "front.talk", 0).code()).isEqualTo("ok");
     }
@@ -161,7 +164,7 @@ class DiskRoomTest {
                 + burst.stream()
                         .filter(reply -> stage.await(reply).code().equals("ok"))
                         .count();
-        assertThat(taken).isBetween(95L, 105L);
+        assertThat(taken).isBetween(103L, 104L);
         assertThat(stage.update(0, "front.audit", 300).message()).contains("the table front.audit is at its limit");
         assertThat(gauge(stage, "refuses_for_room")).isOne();
         assertThat(stage.read(0, "front.audited", "{}").result().asLong()).isEqualTo(taken);

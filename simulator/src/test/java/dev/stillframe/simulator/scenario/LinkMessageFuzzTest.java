@@ -150,7 +150,7 @@ class LinkMessageFuzzTest {
         recent.put(Tag.SAMPLES, new ArrayDeque<>(List.of(new Sent(4, 5, samples.toBytes()))));
         // Nor does any queue stall.
         var stalled = new Encoder();
-        new Stalled(new Channel("front", "back"), 1_000, "it is full", 2).write(stalled);
+        new Stalled(new Channel("front", "back"), 1_000, "it is full", 2, new Stalled.Need(true, 7)).write(stalled);
         recent.put(
                 Tag.STALLED,
                 new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), stalled.toBytes()))));

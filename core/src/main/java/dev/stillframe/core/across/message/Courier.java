@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,11 +57,14 @@ public final class Courier {
         @Nullable
         String cause;
 
+        Stalled.Need need = Stalled.Need.NONE;
+
         /** The last acknowledgement that told nothing new. It is late, or of a history that this group has lost. */
         @Nullable
         Delivered unmatched;
 
-        long heardAt;
+        final long beganAt;
+        long answeredAt = Long.MIN_VALUE;
 
         /** Whether it waits for the disk, to send or to match an acknowledgement. */
         boolean loading;
@@ -71,7 +75,11 @@ public final class Courier {
         long firstStamp = Long.MAX_VALUE;
 
         Progress(long now) {
-            heardAt = now;
+            beganAt = now;
+        }
+
+        boolean waitsForRoom() {
+            return cause != null && need.room();
         }
 
         void sawFirst(Entry row) {
@@ -168,7 +176,7 @@ public final class Courier {
                 progress.resendAt = node.now() + RESEND_MICROS;
                 progress.checkedHeight = 0;
                 progress.cause = null;
-                progress.heardAt = node.now();
+                progress.answeredAt = node.now();
                 prunable.put(channel, new Delivered(channel, name, name, delivered.stamp()));
                 return false;
             }
@@ -185,7 +193,8 @@ public final class Courier {
             return;
         }
         progress.cause = stalled.cause();
-        progress.heardAt = node.now();
+        progress.need = stalled.need();
+        progress.answeredAt = node.now();
         if (stalled.wantedAfter() > 0) {
             send(stalled.channel(), progress, stalled.wantedAfter(), stalled.wantedAfter() + WINDOW_MESSAGES);
         }
@@ -232,10 +241,27 @@ public final class Courier {
         return busy.size();
     }
 
+    /** What the queues hold whose receivers do not wait for room. */
+    public long unjammedBytes() {
+        Rows state = ledger.tip().state();
+        return busy.entrySet().stream()
+                .filter(each -> !each.getValue().waitsForRoom())
+                .mapToLong(each -> each.getKey().backlog(state).bytes())
+                .sum();
+    }
+
+    /** What the receivers of the other queues have said. */
+    public Stream<Stalled.Need> needs() {
+        return busy.values().stream().filter(Progress::waitsForRoom).map(progress -> progress.need);
+    }
+
     /** The channels whose certified messages are not known to have been handled. */
     public List<WaitingQueue> queues() {
         Rows state = committed();
         List<WaitingQueue> queues = new ArrayList<>();
+        // A receiver with many queues gives them turns, and may say nothing of one for long.
+        Map<Integer, Long> heardAt = new HashMap<>();
+        busy.values().forEach(progress -> heardAt.merge(progress.group, progress.answeredAt, Math::max));
         busy.forEach((channel, progress) -> {
             Channel.Backlog backlog = channel.backlog(state);
             long depth = backlog.sent() - Math.max(progress.delivered, backlog.pruned());
@@ -246,7 +272,7 @@ public final class Courier {
                         depth,
                         progress.firstMethod,
                         Math.max(0, ledger.certified().stamp() - progress.firstStamp),
-                        causeOf(channel, progress)));
+                        causeOf(channel, progress, heardAt.getOrDefault(progress.group, Long.MIN_VALUE))));
             }
         });
         return queues;
@@ -267,13 +293,13 @@ public final class Courier {
         return ledger.certified().state();
     }
 
-    private String causeOf(Channel channel, Progress progress) {
+    private String causeOf(Channel channel, Progress progress, long groupHeardAt) {
         Leftovers.Service removed = Leftovers.of(committed()).serviceOf(channel.to());
         if (removed != null && !removed.dropped()) {
             return "it keeps messages to the removed service " + removed.name()
                     + ", until a version has it again or `stillframe drop " + removed.name() + "`";
         }
-        if (node.now() - progress.heardAt > SILENT_MICROS) {
+        if (node.now() - Math.max(progress.beganAt, groupHeardAt) > SILENT_MICROS) {
             return Topology.groupName(progress.group) + " does not answer";
         }
         return Objects.requireNonNullElse(progress.cause, "its receiver is working through them");

@@ -81,8 +81,12 @@ public final class DiskRoom {
 
     /** The most for what goes away by itself: queued messages, and the replies that are kept for retries. */
     public long queueBytes() {
-        return Math.min(
-                groupBytes / ROWS_PER_QUEUE_BYTE, Math.max(LEAST_QUEUE_BYTES, rowBytes() / ROWS_PER_QUEUE_BYTE));
+        return Math.min(jammedQueueBytes(), Math.max(LEAST_QUEUE_BYTES, rowBytes() / ROWS_PER_QUEUE_BYTE));
+    }
+
+    /** What jammed queues may take to get moving. Only the disk bounds that, since their messages have been accepted. */
+    public long jammedQueueBytes() {
+        return groupBytes / ROWS_PER_QUEUE_BYTE;
     }
 
     /** Where {@link #rowBytes} comes from. */

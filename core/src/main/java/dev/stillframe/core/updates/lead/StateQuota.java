@@ -6,11 +6,13 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.DiskRoom;
+import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Overload;
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * neither ever waits for the other. An update that adds no rows never needs room for rows, so a full group can delete.
  *
  * <p>Only clients are held back by one queue's own limits, since that queue may be waiting for the very handler that adds to it.
- * Handlers wait only when the queues' room runs short. None fails for that, since an outage elsewhere may be the cause.
+ * Handlers wait only when the queues' room runs short. None fails for that, since an outage elsewhere may be the cause. If they
+ * wait for each other, an {@link Overdraft} gets them moving.
  *
  * <p>It belongs to whoever the {@link WorkerHandoff} says.
  */
@@ -42,6 +45,7 @@ public final class StateQuota {
     private static final int ENTRY_BYTES = 64;
 
     private static final int SHORT_QUEUE_BYTES = 64 << 10;
+    private static final int OVERDRAFT_STEPS = 4;
 
     /** For how long a refusal shows in the group's status. */
     private static final long SHOWN_MICROS = 10_000_000;
@@ -90,11 +94,13 @@ public final class StateQuota {
             throw Overload.MEMORY.refusal("the leader has no memory for so long a reply now");
         }
         long moreBytes = ENTRY_BYTES + (long) replyBytes;
-        for (Sending sending : sendingsOf(ready)) {
+        Collection<Sending> sendings = sendingsOf(ready);
+        for (Sending sending : sendings) {
             checkQueue(cut, sending);
             moreBytes += sending.storedBytes();
         }
-        if (!queuesFit(cut, moreBytes, room.queueBytes()) && !pays(ready, moreBytes)) {
+        boolean fits = sendings.isEmpty() ? replyFits(cut, moreBytes) : queuesFit(cut, moreBytes, messageBytes());
+        if (!fits && !pays(ready, moreBytes)) {
             throw noted(Overload.DISK.failure(noRoomInQueues()));
         }
         checkRows(cut, shard, ready, false);
@@ -103,27 +109,38 @@ public final class StateQuota {
     }
 
     /** A message may be {@code inTheWay} of one that would make room. */
-    public void checkHandler(BlockBuilder cut, UpdateAttempt.Ready ready, Message message, boolean inTheWay)
+    public void checkHandler(
+            BlockBuilder cut, UpdateAttempt.Ready ready, Message message, boolean inTheWay, Overdraft.Claim claim)
             throws Refusal {
         Collection<Sending> sendings = sendingsOf(ready);
         long moreBytes = sendings.stream().mapToLong(Sending::storedBytes).sum();
         if (message.letter().callback() != null && ready.inputs().failure() == null) {
-            moreBytes += Objects.requireNonNull(ready.execution().result()).size();
+            moreBytes += HeapBytes.of(
+                    Objects.requireNonNull(ready.execution().result()).size());
         }
-        long freedBytes = ENTRY_BYTES
-                + (message.fromGroup() == node.group() ? message.letter().bytes() : 0L);
+        long freedBytes = storedBytesOf(
+                message.fromGroup() == node.group() ? message.letter().bytes() : 0);
         if (moreBytes > freedBytes) {
-            // The last quarter is for the queues that still move, and for the replies to this group's own clients.
-            for (Sending sending : sendings) {
-                checkLongQueue(cut, sending.channel(), room.queueBytes() / 4 * 3);
-            }
-            if (!queuesFit(cut, moreBytes, room.queueBytes())) {
-                throw noted(Overload.DISK.failure(noRoomInQueues()));
+            try {
+                checkRoomForHandler(cut, sendings, moreBytes);
+            } catch (Refusal e) {
+                if (!mayOverdraw(cut, message, sendings, moreBytes)) {
+                    claim.waitWithoutLoan();
+                    throw e;
+                }
+                if (!claim.draw(message.stamp(), moreBytes, cut.stamp())) {
+                    throw e;
+                }
             }
         }
         checkRows(cut, message.channel().to(), ready, inTheWay);
         repairs.check(ready.execution());
         newlyQueuedBytes += moreBytes;
+    }
+
+    /** How much may be on its way beyond the queues' room at one time. */
+    public long overdraftStepBytes() {
+        return (room.queueBytes() - messageBytes()) / OVERDRAFT_STEPS;
     }
 
     /** A small jar always has room, so that a full group can be given the code that empties it. */
@@ -141,6 +158,47 @@ public final class StateQuota {
     /** Whether failed messages may outgrow their share, as they do when an operator frees a queue. */
     public boolean admitsSkipped(BlockBuilder cut) {
         return rowsFit(cut, 0, withMargin(withMargin(room.rowBytes())));
+    }
+
+    private void checkRoomForHandler(BlockBuilder cut, Collection<Sending> sendings, long moreBytes) throws Refusal {
+        for (Sending sending : sendings) {
+            checkLongQueue(cut, sending.channel(), forLongQueues(room.queueBytes()));
+        }
+        if (!queuesFit(cut, moreBytes, messageBytes())) {
+            throw noted(Overload.DISK.failure(noRoomInQueues()));
+        }
+    }
+
+    /** A handler that adds several messages to long queues may be multiplying them round a ring, which no room would satisfy. */
+    private boolean mayOverdraw(BlockBuilder cut, Message message, Collection<Sending> sendings, long moreBytes) {
+        long toLongQueues = sendings.stream()
+                .filter(sending -> isLong(cut, sending.channel()))
+                .mapToLong(Sending::count)
+                .sum();
+        boolean lengthens = toLongQueues > 0
+                || (message.letter().callback() != null
+                        && isLong(cut, message.channel().reversed()));
+        long mostBytes = room.jammedQueueBytes();
+        return toLongQueues <= 1 && queuesFit(cut, moreBytes, lengthens ? forLongQueues(mostBytes) : mostBytes);
+    }
+
+    /** The last quarter of a room is for the queues that still move. */
+    private static long forLongQueues(long roomBytes) {
+        return roomBytes / 4 * 3;
+    }
+
+    /** The last eighth of the room is for the replies to this group's own clients, and for ending a jam. */
+    private long messageBytes() {
+        return room.queueBytes() / 8 * 7;
+    }
+
+    /** An overdraft takes nothing from the clients that send no messages. */
+    private boolean replyFits(BlockBuilder cut, long moreBytes) {
+        if (queuesFit(cut, moreBytes, room.queueBytes())) {
+            return true;
+        }
+        long overdrawnBytes = cut.run().bytesBefore(StateKeys.Space.OUTGOING) - messageBytes();
+        return queuesFit(cut, moreBytes, room.queueBytes() + overdrawnBytes);
     }
 
     private void checkRows(BlockBuilder cut, String shardName, UpdateAttempt.Ready ready, boolean inTheWay)
@@ -199,10 +257,15 @@ public final class StateQuota {
     }
 
     /** What one update adds to one queue. */
-    private record Sending(Channel channel, long count, long bytes) {
-        long storedBytes() {
-            return bytes + count * ENTRY_BYTES;
+    private record Sending(Channel channel, long count, long bytes, long storedBytes) {
+        Sending plus(Sending more) {
+            return new Sending(channel, count + more.count, bytes + more.bytes, storedBytes + more.storedBytes);
         }
+    }
+
+    /** What a message counts for in the size of a state. */
+    private static long storedBytesOf(long letterBytes) {
+        return HeapBytes.of(ENTRY_BYTES + letterBytes);
     }
 
     private Collection<Sending> sendingsOf(UpdateAttempt.Ready ready) throws Refusal {
@@ -212,10 +275,9 @@ public final class StateQuota {
         }
         Map<Channel, Sending> sendings = new LinkedHashMap<>();
         for (Transaction.Posting posting : postings) {
+            long bytes = posting.letter().bytes();
             sendings.merge(
-                    posting.channel(),
-                    new Sending(posting.channel(), 1, posting.letter().bytes()),
-                    (sum, one) -> new Sending(sum.channel(), sum.count() + 1, sum.bytes() + one.bytes()));
+                    posting.channel(), new Sending(posting.channel(), 1, bytes, storedBytesOf(bytes)), Sending::plus);
         }
         for (Sending sending : sendings.values()) {
             Limit passed = passedBy(sending.count(), sending.bytes());
@@ -242,10 +304,14 @@ public final class StateQuota {
 
     /** Once all queues together take so much, only short ones may grow. */
     private void checkLongQueue(BlockBuilder cut, Channel channel, long mostBytes) throws Refusal {
-        if (!queuesFit(cut, 0, mostBytes) && channel.backlog(cut.run().state()).bytes() > SHORT_QUEUE_BYTES) {
+        if (!queuesFit(cut, 0, mostBytes) && isLong(cut, channel)) {
             throw Overload.MESSAGE_QUEUE.refusal("the queues of " + group + " are full, and " + nameOf(channel)
                     + " is long: its receiver is down or slow");
         }
+    }
+
+    private static boolean isLong(BlockBuilder cut, Channel channel) {
+        return channel.backlog(cut.run().state()).bytes() > SHORT_QUEUE_BYTES;
     }
 
     private @Nullable Limit passedBy(long messages, long bytes) {

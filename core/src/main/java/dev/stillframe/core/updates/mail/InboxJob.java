@@ -33,6 +33,7 @@ import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.ColdRows;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.Overdraft;
 import dev.stillframe.core.updates.lead.Rounds;
 import dev.stillframe.core.updates.lead.UpdateAttempt;
 import java.util.ArrayList;
@@ -52,6 +53,7 @@ final class InboxJob implements Job {
     private final Node node;
     private final Channel channel;
     private final Inbox queued;
+    private final Overdraft.Claim claim;
     private final List<ColdRows.Wait> scouts = new ArrayList<>(0);
 
     /** The first message that the sender keeps, as far as is known. Nothing before it will come. */
@@ -87,7 +89,8 @@ final class InboxJob implements Job {
     private long stuckSince;
     private long gaveWayAt;
 
-    InboxJob(LeaderContext leading, Channel channel, InboxRoom room) {
+    InboxJob(LeaderContext leading, Channel channel, InboxRoom room, Overdraft.Claim claim) {
+        this.claim = claim;
         this.queued = new Inbox(room);
         this.leading = leading;
         this.node = leading.node();
@@ -121,6 +124,7 @@ final class InboxJob implements Job {
         lastSent = Math.max(lastSent, batch.sent());
         droppedUpTo = Math.max(droppedUpTo, batch.dropped() ? message.sequence() : 0);
         boolean standsBack = cause != null
+                && !claim.isNextInLine()
                 && message.sequence() > Math.max(makesRoom, skippedUpTo)
                 && node.now() < gaveWayAt + inboxes * TURN_MICROS;
         queued.offer(
@@ -156,7 +160,11 @@ final class InboxJob implements Job {
     Stalled stalled() {
         return cause == null
                 ? null
-                : new Stalled(channel, tried.sequence(), cause, search == null ? 0 : search.searchedUpTo());
+                : new Stalled(channel, tried.sequence(), cause, search == null ? 0 : search.searchedUpTo(), need());
+    }
+
+    Stalled.Need need() {
+        return cause == null ? Stalled.Need.NONE : claim.need();
     }
 
     /** Says so if the next message has been refused for long. */
@@ -240,7 +248,7 @@ final class InboxJob implements Job {
                 // The sender repeats whatever is still its own.
                 return true;
             }
-            if (cut.isFull() || node.now() < retryAt || !handle(cut, message)) {
+            if (cut.isFull() || (node.now() < retryAt && !claim.mayDraw()) || !handle(cut, message)) {
                 scoutBehind(cut, next);
                 return false;
             }
@@ -292,6 +300,7 @@ final class InboxJob implements Job {
 
     private boolean handle(BlockBuilder cut, Message message) {
         if (!tried.equals(message.name())) {
+            claim.withdraw();
             needsLonger = false;
             wastedRounds = 0;
             path = null;
@@ -389,7 +398,7 @@ final class InboxJob implements Job {
     private boolean admit(BlockBuilder cut, Message message, UpdateAttempt.Ready ready) throws Refusal {
         boolean inTheWay = message.sequence() < makesRoom;
         try {
-            leading.quota().checkHandler(cut, ready, message, message.sequence() <= makesRoom);
+            leading.quota().checkHandler(cut, ready, message, message.sequence() <= makesRoom, claim);
         } catch (Refusal e) {
             if (search == null && !inTheWay) {
                 search = new ShrinkSearch(leading);
@@ -495,6 +504,7 @@ final class InboxJob implements Job {
     }
 
     private boolean waitBecause(String reason) {
+        claim.refused();
         trial = null;
         cause = reason;
         stuckSince = stuckSince == 0 ? node.now() : stuckSince;

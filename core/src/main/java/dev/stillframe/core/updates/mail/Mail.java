@@ -18,7 +18,6 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.Ledger;
-import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Overload;
@@ -28,6 +27,7 @@ import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.Overdraft;
 import dev.stillframe.core.updates.lead.RequestJob;
 import dev.stillframe.core.updates.lead.StepJob;
 import dev.stillframe.core.updates.lead.Ticket;
@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 /** One term's work on messages: it makes the jobs that handle them, fire timers and obey operators, and reports. */
 public final class Mail {
     private static final int MOST_WARNED_QUEUES = 20;
+    private static final long JAM_LOOK_MICROS = 10_000;
 
     private final LeaderContext leading;
     private final Node node;
@@ -53,6 +54,8 @@ public final class Mail {
     private final Consumer<Job> starter;
     private final Map<Channel, InboxJob> inboxes = new HashMap<>();
     private final InboxRoom room;
+    private final Overdraft overdraft = new Overdraft();
+    private long jamLookAt;
 
     /** Of the batches that wait to be admitted. */
     private long arrivingBytes;
@@ -164,6 +167,11 @@ public final class Mail {
 
     /** Starts to fire timers if one is due, and otherwise asks for a turn when one will be. */
     public void turn() {
+        if (node.now() >= jamLookAt
+                && !inboxes.isEmpty()
+                && overdraft.isSettledAt(ledger.tip().stamp())) {
+            lookForJam();
+        }
         if (timersCheckedHeight != ledger.tip().height()) {
             timersCheckedHeight = ledger.tip().height();
             findFirstTimer();
@@ -175,6 +183,22 @@ public final class Mail {
         if (timersAreDue && !firing) {
             fire();
         }
+    }
+
+    private void lookForJam() {
+        jamLookAt = node.now() + JAM_LOOK_MICROS;
+        long youngestStamp = youngestOf(inboxes.values().stream().map(InboxJob::need));
+        if (youngestStamp == 0) {
+            overdraft.lend(0, Long.MAX_VALUE);
+        } else {
+            overdraft.lend(
+                    leading.quota().overdraftStepBytes() - leading.courier().unjammedBytes(),
+                    Math.max(youngestStamp, youngestOf(leading.courier().needs())));
+        }
+    }
+
+    private static long youngestOf(Stream<Stalled.Need> needs) {
+        return needs.mapToLong(Stalled.Need::stamp).max().orElse(0);
     }
 
     private void findFirstTimer() {
@@ -241,7 +265,7 @@ public final class Mail {
         Snapshot state = ledger.certified().state();
         FailedMessages.Totals failed = FailedMessages.totals(state);
         List<WaitingQueue> queues = leading.courier().queues();
-        byte[] timers = StateKeys.Space.TIMER_IDS.key().toBytes();
+
         gauge.accept("busy_channels", (long) leading.courier().busyChannels());
         gauge.accept(
                 "waiting_messages",
@@ -256,7 +280,6 @@ public final class Mail {
         gauge.accept("failed_messages", failed.count());
         gauge.accept("failed_message_bytes", failed.bytes());
         gauge.accept("discarded_messages", failed.discarded());
-        gauge.accept("waiting_timers", state.estimateRows(timers, StateKeys.after(timers)));
     }
 
     private Stream<String> inboxWarnings() {
@@ -264,7 +287,7 @@ public final class Mail {
     }
 
     private InboxJob open(Channel channel) {
-        InboxJob inbox = new InboxJob(leading, channel, room);
+        InboxJob inbox = new InboxJob(leading, channel, room, overdraft.new Claim());
         starter.accept(inbox);
         return inbox;
     }
