@@ -135,7 +135,7 @@ final class NodeLoop {
                 new RealSeats.Parts(
                         seat -> folder.replica(newest, seat),
                         () -> new ServiceRunner(loop, stalls, standby, this::isAtEase),
-                        this::newHost,
+                        (disk, service) -> newHost(folder.data(), disk, service),
                         this::started,
                         life -> held.values().remove(life)));
         settings = seats.settingsOf(self.node(), config.topology());
@@ -238,8 +238,8 @@ final class NodeLoop {
                         tls.name());
     }
 
-    private RealHost newHost(Disk disk, ServiceRunner service) {
-        return new RealHost(links, inbox, disk, loop, log, service);
+    private RealHost newHost(Path scratchFolder, Disk disk, ServiceRunner service) {
+        return new RealHost(links, inbox, disk, scratchFolder, loop, log, service);
     }
 
     private void started(HostedReplica life) {

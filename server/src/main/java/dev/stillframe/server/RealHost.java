@@ -2,14 +2,18 @@ package dev.stillframe.server;
 
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.server.link.FaultyInbox;
 import dev.stillframe.server.link.Links;
+import dev.stillframe.server.scratch.RealScratchFile;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 
 /** This machine, as a replica sees it. */
@@ -22,6 +26,7 @@ final class RealHost implements Host {
     private final Links links;
     private final FaultyInbox faults;
     private final Disk disk;
+    private final Path scratchFolder;
     private final Worker logWorker;
     private final Worker bulkWorker;
     private final Worker proofWorker;
@@ -31,10 +36,18 @@ final class RealHost implements Host {
     private final ServiceRunner serviceWorker;
     private volatile long wallErrorMicros;
 
-    RealHost(Links links, FaultyInbox faults, Disk disk, Executor loop, Worker logWorker, ServiceRunner serviceWorker) {
+    RealHost(
+            Links links,
+            FaultyInbox faults,
+            Disk disk,
+            Path scratchFolder,
+            Executor loop,
+            Worker logWorker,
+            ServiceRunner serviceWorker) {
         this.links = links;
         this.faults = faults;
         this.disk = disk;
+        this.scratchFolder = scratchFolder;
         this.logWorker = logWorker;
         this.bulkWorker = new ThreadWorker("bulk", loop);
         this.fillWorker =
@@ -95,6 +108,18 @@ final class RealHost implements Host {
     @Override
     public Disk disk() {
         return disk;
+    }
+
+    @Override
+    public ScratchFile newScratchFile() {
+        return new RealScratchFile(scratchFolder, threadNamed("scratch-read"), threadNamed("scratch-write"));
+    }
+
+    /** It starts with its first task. */
+    private static Executor threadNamed(String name) {
+        Executor thread = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
+        return task -> thread.execute(() -> Halt.onFailure(task));
     }
 
     @Override

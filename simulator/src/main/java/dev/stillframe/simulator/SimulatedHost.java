@@ -5,6 +5,7 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.host.StepCost;
 import dev.stillframe.core.runtime.host.Worker;
@@ -27,6 +28,7 @@ final class SimulatedHost implements Host {
     private static final long PAGE_JOB_MICROS = 1_000;
 
     private final SimulatedCluster cluster;
+    private final ReplicaProcess process;
     private final Machine machine;
     private final byte @Nullable [] wrongJar;
     private final RandomGenerator replicaRandom;
@@ -45,6 +47,7 @@ final class SimulatedHost implements Host {
             SplittableRandom random,
             byte @Nullable [] wrongJar) {
         this.cluster = cluster;
+        this.process = process;
         this.machine = machine;
         this.wrongJar = wrongJar;
         replicaRandom = random.split();
@@ -97,6 +100,11 @@ final class SimulatedHost implements Host {
     @Override
     public Disk disk() {
         return machine.drive();
+    }
+
+    @Override
+    public ScratchFile newScratchFile() {
+        return new SimulatedScratchFile(cluster, process, machine);
     }
 
     @Override

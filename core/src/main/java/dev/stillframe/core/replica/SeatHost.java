@@ -8,6 +8,7 @@ import dev.stillframe.core.group.log.LogWriter;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.host.StepCost;
 import dev.stillframe.core.runtime.host.Worker;
@@ -111,6 +112,11 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
     @Override
     public Disk disk() {
         return host.disk();
+    }
+
+    @Override
+    public ScratchFile newScratchFile() {
+        return host.newScratchFile();
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.stillframe.history.check.Violation;
 import dev.stillframe.simulator.GaveUpException;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
+import dev.stillframe.simulator.ScratchQuirks;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -64,6 +65,7 @@ public final class Run {
         plan = seed % SHARED_ONE_SEED_IN == 0 ? drawn.onSharedNodes(planDice) : drawn;
         cluster = new SimulatedCluster(
                 plan.topology(), plan.limits(), plan.heapBytes(), dice.random().nextLong());
+        cluster.setScratchQuirks(scratchQuirksOf(new Dice(new SplittableRandom(Long.reverse(seed)))));
         if (seed % 5 < 2) {
             cluster.machines().forEach(machine -> machine.processor().hashApart());
         }
@@ -119,6 +121,15 @@ public final class Run {
         }
         run.judge(trace, List::of);
         return run.outcome(seed);
+    }
+
+    /** Most readers send even their few rows to disk. */
+    private static ScratchQuirks scratchQuirksOf(Dice dice) {
+        return new ScratchQuirks(
+                dice.oneOf(2 << 10, 1 << 30, 1 << 30, 1 << 30),
+                dice.oneOf(64, 256, 4096),
+                dice.oneOf(0, 0, 0, 2048, 1 << 30),
+                dice.oneOf(0, 0, 2, 20) / 1000.0);
     }
 
     private void include(Outcome second) {

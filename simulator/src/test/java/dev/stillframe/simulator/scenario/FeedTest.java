@@ -16,6 +16,7 @@ import dev.stillframe.core.runtime.metrics.Counters;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
+import dev.stillframe.simulator.ScratchQuirks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -219,6 +220,7 @@ class FeedTest {
 
     @Test
     void aTableThatOutgrowsTheStoreIsDroppedAndTheOthersStay() {
+        stage.cluster.setScratchQuirks(ScratchQuirks.FULL);
         stage.update(WRITER, "rates.fill", ROWS).result();
         for (int thousand = 0; thousand < 12; thousand++) {
             stage.update(WRITER, "rates.note", thousand).result();

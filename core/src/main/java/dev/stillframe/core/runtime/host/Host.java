@@ -26,6 +26,11 @@ public interface Host {
 
     Disk disk();
 
+    /** Where a reader keeps the rows that do not fit in its memory. It asks once. */
+    default ScratchFile newScratchFile() {
+        return ScratchFile.NONE;
+    }
+
     /** For the log's writes, which must not queue behind long jobs. */
     Worker logWorker();
 
