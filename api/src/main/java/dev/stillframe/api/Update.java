@@ -8,6 +8,15 @@ public non-sealed interface Update extends Context {
 
     <K, V> void delete(Table<K, V> table, K key);
 
+    /**
+     * Runs an update of any service as a part of this one, and returns its result. The update that began must be {@link Atomic}. If the
+     * method throws, its own changes are undone, and this throws {@link Rejected} or {@link ServiceError}.
+     */
+    <A, R> R update(UpdateMethod<A, R> method, A argument);
+
+    /** The same, for a method that returns nothing. */
+    <A> void update(UpdateAction<A> method, A argument);
+
     /** Sends a message, which is handled exactly once, and in order for each pair of shards. */
     <A> void send(UpdateAction<A> handler, A argument);
 

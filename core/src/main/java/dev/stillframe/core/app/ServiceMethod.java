@@ -1,5 +1,6 @@
 package dev.stillframe.core.app;
 
+import dev.stillframe.api.Atomic;
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Exposed;
 import dev.stillframe.api.Outcome;
@@ -55,6 +56,7 @@ public final class ServiceMethod {
     private final boolean adminOnly;
     private final boolean recursive;
     private final boolean readsOwnService;
+    private final boolean atomic;
     private final boolean linked;
     private final Codec argument;
     private final Codec result;
@@ -79,6 +81,7 @@ public final class ServiceMethod {
         this.adminOnly = exposure != null && exposure.admin();
         this.recursive = signature.method().isAnnotationPresent(Recursive.class);
         this.readsOwnService = signature.method().isAnnotationPresent(ReadsOwnService.class);
+        this.atomic = signature.method().isAnnotationPresent(Atomic.class);
         this.linked = linked;
         this.argument = codecs.of(signature.argument());
         this.result = codecs.of(signature.result());
@@ -182,6 +185,10 @@ public final class ServiceMethod {
 
     public boolean readsOwnService() {
         return readsOwnService;
+    }
+
+    public boolean atomic() {
+        return atomic;
     }
 
     /** For the argument, or a callback's context. */

@@ -1,5 +1,6 @@
 package dev.stillframe.core.app;
 
+import dev.stillframe.api.Atomic;
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Exposed;
 import dev.stillframe.api.Outcome;
@@ -111,6 +112,10 @@ record Signature(Method method, Kind kind) {
             return "is not a read, so it cannot be @Recursive";
         } else if (kind == Kind.READ && method.isAnnotationPresent(ReadsOwnService.class)) {
             return "is a read, which may always read its own service; remove @ReadsOwnService";
+        } else if (kind == Kind.READ && method.isAnnotationPresent(Atomic.class)) {
+            return "is a read, which always sees one state of all shards; remove @Atomic";
+        } else if (method.isAnnotationPresent(Atomic.class)) {
+            return "is @Atomic, which this build does not run yet";
         } else if (markedComponents().size() > 1) {
             return "has an argument with more than one @ShardKey; gather them in a record, and mark that";
         }

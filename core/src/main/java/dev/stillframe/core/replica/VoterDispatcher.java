@@ -12,6 +12,8 @@ import dev.stillframe.core.group.certify.Ping;
 import dev.stillframe.core.group.certify.Pulse;
 import dev.stillframe.core.group.certify.Report;
 import dev.stillframe.core.group.ledger.DiskRoom;
+import dev.stillframe.core.reads.export.Amended;
+import dev.stillframe.core.reads.export.AskAmendments;
 import dev.stillframe.core.reads.export.AskExport;
 import dev.stillframe.core.reads.feed.AskPiece;
 import dev.stillframe.core.reads.feed.Subscribe;
@@ -22,6 +24,7 @@ import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.time.Hello;
 import dev.stillframe.core.runtime.time.WallReading;
+import dev.stillframe.core.updates.loan.LoanNote;
 import dev.stillframe.core.updates.propose.Proposer;
 import dev.stillframe.core.updates.reproduce.Finding;
 import dev.stillframe.core.updates.reproduce.MissedRows;
@@ -65,6 +68,8 @@ final class VoterDispatcher {
             }
             case SUBSCRIBE -> voter.feedServer.receive(from, Subscribe.read(in));
             case ASK_EXPORT -> voter.exportServer.receive(from, AskExport.read(in));
+            case ASK_AMENDMENTS -> voter.exportServer.lentPages().receive(from, AskAmendments.read(in));
+            case AMENDED -> voter.exportServer.lentPages().receive(from, Amended.read(in));
             case ASK_TABLES -> voter.tableServer.list(from);
             case ASK_PIECE -> voter.tableServer.receive(from, AskPiece.read(in));
             case FORWARD -> {
@@ -91,6 +96,11 @@ final class VoterDispatcher {
             case DELIVER -> {
                 if (proposer != null && !proposer.rejoiner().isApart()) {
                     proposer.mail().receive(topology.groupOf(from), Deliver.read(in));
+                }
+            }
+            case LOAN -> {
+                if (proposer != null && !proposer.rejoiner().isApart()) {
+                    proposer.receive(topology.groupOf(from), LoanNote.read(in));
                 }
             }
             case SHARD_MOVE -> {

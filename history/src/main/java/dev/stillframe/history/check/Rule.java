@@ -38,6 +38,12 @@ public enum Rule {
             "P10", "from one key to another, messages run in the order of sending, and timers in that of their times"),
     TIMER_IS_NOT_EARLY("P10", "a timer's handler sees a time that is no earlier than the timer's"),
     CANCEL_IS_EXACT("P10", "a timer that is not due can be cancelled, and then never runs"),
+    ATOMIC_UPDATES_ARE_SERIAL(
+            "P12",
+            "atomic and plain updates see what they would if they ran one at a time, in the order of their stamps"),
+    FRAMES_ARE_WHOLE(
+            "P12",
+            "a read, a followed table and a backup show all of each atomic update up to their frame, and nothing of a later one"),
     RECOVERS("P8", "once the faults end, every replica catches up and every message is delivered"),
     NO_CRASH("P8", "a replica stops only when a fault stops it"),
     RIGHT_TIME("P10", "no minority's clocks put the time of services and timers ahead"),

@@ -5,10 +5,12 @@ import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.Skew;
+import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ObjLongConsumer;
@@ -20,6 +22,7 @@ final class Departures {
     private static final long PATIENCE_MICROS = 10_000_000;
 
     private static final int MOST_RESTARTS = 3;
+    private static final long OVERDUE_LOAN_MICROS = 1_000_000;
 
     /** A move that this leader has seen under way. */
     private static final class Watch {
@@ -151,6 +154,7 @@ final class Departures {
             return;
         }
         boolean frozen = move.phase() == Move.Phase.FROZEN;
+        List<Loan> loans = copy.isWhole() ? Move.awaitedLoans(state(), move.tables()) : List.of();
         long ids = ledger.certified().header().tally().ids();
         long timeMicros = Skew.of(ledger.certified().state().get(Skew.key()))
                 .timeAt(ledger.certified().stamp());
@@ -163,10 +167,15 @@ final class Departures {
                         copy.to(),
                         copy.changes(),
                         frozen,
-                        frozen && copy.isWhole(),
+                        frozen && copy.isWhole() && loans.isEmpty(),
                         ids,
                         timeMicros));
-        if (!frozen && from.next() == null && copy.isWhole()) {
+        // A borrower that is down would keep the whole shard frozen, where now it holds only some rows.
+        long overdue = ledger.certified().stamp() - OVERDUE_LOAN_MICROS;
+        if (!frozen
+                && from.next() == null
+                && copy.isWhole()
+                && loans.stream().allMatch(loan -> loan.stamp() > overdue)) {
             steps.from(move, 0, edit -> move.in(Move.Phase.FROZEN).store(edit.state()));
         }
     }

@@ -10,6 +10,7 @@ import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.Sweep;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
@@ -83,6 +84,12 @@ public record Move(String shard, long id, Phase phase, int peer, long epoch, Lis
                 || Reservation.inForce(state, stamp) != null
                 || Sweep.isUnderWay(state)
                 || Deployment.isUnconfirmed(state);
+    }
+
+    /** The loans that must come back before frozen tables have their last rows. A group that is apart takes none back, so it waits for none. */
+    public static List<Loan> awaitedLoans(Rows state, List<Long> tables) {
+        List<Loan> loans = Loan.on(state, tables);
+        return loans.isEmpty() || Deployment.of(state.get(Deployment.key())).apart() ? List.of() : loans;
     }
 
     static List<Long> tablesOf(Shard shard) {

@@ -9,6 +9,8 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PossibleHome;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.lent.Amendment;
+import dev.stillframe.core.group.lent.Borrowers;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Code;
@@ -168,6 +170,12 @@ public final class Retirement {
                         .toList();
         if (underWay.isEmpty()) {
             requireNoShard(state, catalog, group, node.topology());
+            if (group == node.group()
+                    ? Amendment.anyIn(state)
+                    : Borrowers.all(state).stream().anyMatch(lent -> lent.group() == group)) {
+                return List.of(Topology.groupName(group)
+                        + " has yet to give back rows that its atomic updates may have changed, so it must run");
+            }
         }
         return underWay;
     }

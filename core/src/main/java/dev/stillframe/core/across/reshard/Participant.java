@@ -221,6 +221,9 @@ final class Participant {
             caughtUp = true;
             return;
         }
+        if (frozen && !Move.awaitedLoans(state(), own.tables()).isEmpty()) {
+            return;
+        }
         Copy copy =
                 Copy.next(ledger, rows.rows(), own.bookmark(), node.settings().logUnitBytes());
         if (copy == null) {

@@ -65,13 +65,18 @@ public record Reshard(Plan plan, Phase phase, int round, List<Long> tables, Book
         return phase != Phase.COPYING && !isDecided() && plan.covers(shard);
     }
 
+    /** Whether nothing at all may change a shard. */
+    public boolean freezes(String shard) {
+        return (phase == Phase.FROZEN || phase == Phase.SEALED) && plan.covers(shard);
+    }
+
     /** Whether a channel's handlers may send to the service, though it is held. */
     public boolean drains(Channel channel) {
         return phase == Phase.DRAINING && touches(channel);
     }
 
     public boolean stops(Channel channel) {
-        return (phase == Phase.FROZEN || phase == Phase.SEALED) && touches(channel);
+        return freezes(channel.from()) || freezes(channel.to());
     }
 
     boolean touches(Channel channel) {

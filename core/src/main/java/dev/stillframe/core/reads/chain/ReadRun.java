@@ -223,7 +223,8 @@ final class ReadRun extends Run implements Read, Call.Asker {
         TableType type = Tables.own(shard, table);
         Encoder written = Tables.writeKey(shard, type, key, host.key);
         proceed();
-        Decoder row = tree.lookups.row(call, written);
+        Decoder row =
+                shard.service().lendsRows() ? new LentRows(tree).row(call, written) : tree.lookups.row(call, written);
         if (row == null) {
             return haltFor(null, shard.group());
         }
@@ -252,7 +253,10 @@ final class ReadRun extends Run implements Read, Call.Asker {
         ScannedRows found = host.scanned;
         found.paidFor(call.notes().runBytes - rowHeapBytes);
         try {
-            return switch (tree.lookups.range(call, affordable, maxBytes, found)) {
+            Lookups.Scan scan = shard.service().lendsRows()
+                    ? new LentRows(tree).range(call, affordable, maxBytes, found)
+                    : tree.lookups.range(call, affordable, maxBytes, found);
+            return switch (scan) {
                 case FOUND -> {
                     long overhead = Range.ROW_OVERHEAD_BYTES * (found.count() + 1L);
                     boolean whole = found.handOver();

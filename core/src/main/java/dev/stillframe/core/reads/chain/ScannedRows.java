@@ -3,12 +3,15 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.api.Row;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.reads.store.RowSink;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one scan, between their finding and their decoding, which must wait until they have been paid for. One thread
@@ -76,6 +79,36 @@ public final class ScannedRows implements RowSink {
 
     long heapBytes() {
         return starts[2 * buffered] + later.heapBytes();
+    }
+
+    /** The part of a range that these rows of it depend on. */
+    Range partOf(Range scanned) {
+        if (count() == 0 || count() < scanned.limit()) {
+            return scanned;
+        }
+        Entry last = later.count() > 0 ? later.rows().getLast() : bufferedRow(buffered - 1);
+        return new Range(scanned.from(), scanned.to(), 1, scanned.backward()).seenBy(List.of(last));
+    }
+
+    /** Gives up its rows. If there was no room to copy them all, it returns null and stays as it is. */
+    @Nullable
+    List<Entry> take() {
+        if (!later.areWhole()) {
+            return null;
+        }
+        List<Entry> rows = new ArrayList<>(count());
+        for (int row = 0; row < buffered; row++) {
+            rows.add(bufferedRow(row));
+        }
+        rows.addAll(later.rows());
+        clear();
+        return rows;
+    }
+
+    private Entry bufferedRow(int row) {
+        return new Entry(
+                Arrays.copyOfRange(buffer, starts[2 * row], starts[2 * row + 1]),
+                Arrays.copyOfRange(buffer, starts[2 * row + 1], starts[2 * row + 2]));
     }
 
     List<Row<Object, Object>> decode(TableType table) {

@@ -13,6 +13,9 @@ import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.lent.Amendment;
+import dev.stillframe.core.group.lent.Borrowers;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -46,6 +49,9 @@ final class ChangeLog {
 
     /** By prefix, the tables of the shards that this group holds. What it copies in before, or clears away after, is no change. */
     private Map<Long, Owner> owners = Map.of();
+
+    /** The same for all shards of the services that lend rows, in any group. */
+    private Map<Long, Owner> lendable = Map.of();
 
     /** Null if the jars of the last block's code are gone. */
     private @Nullable Catalog code;
@@ -120,6 +126,9 @@ final class ChangeLog {
         owners = Map.of();
         bytes = 0;
         last = layOut(base.state().get(deploymentKey), base.stamp()) ? base.header() : null;
+        if (last != null) {
+            Borrowers.all(base.state()).forEach(borrowing -> lend(borrowing, Long.MAX_VALUE));
+        }
         return last != null;
     }
 
@@ -133,6 +142,8 @@ final class ChangeLog {
                 if (!layOut(row.isDelete() ? null : row.value(), block.stamp())) {
                     return false;
                 }
+            } else if (Borrowers.isKeyAt(row.buffer(), row.keyOffset())) {
+                lend(Borrowers.Borrowing.of(row.key()), row.isDelete() ? block.stamp() : Long.MAX_VALUE);
             } else if (row.keyLength() >= Long.BYTES) {
                 long next = new Decoder(row.buffer(), row.keyOffset(), Long.BYTES).i64();
                 if (next != prefix) {
@@ -141,6 +152,8 @@ final class ChangeLog {
                 }
                 if (owner != null) {
                     write(row, owner.shard(), sorted.computeIfAbsent(owner.log(), _ -> new Encoder()));
+                } else if (prefix == Amendment.TABLE && !row.isDelete()) {
+                    write(Amendment.of(row.key(), new Decoder(row.buffer(), row.valueOffset(), row.valueLength())));
                 }
             }
         }
@@ -170,6 +183,27 @@ final class ChangeLog {
         }
     }
 
+    /** A row of another group changes in the block of the atomic update that writes it. */
+    private void write(Amendment change) {
+        Owner owner = lendable.get(StateKeys.tableOf(change.row()));
+        if (owner != null) {
+            Encoder out = sorted.computeIfAbsent(owner.log(), _ -> new Encoder());
+            out.varint(owner.shard())
+                    .bytes(Arrays.copyOfRange(change.row(), Long.BYTES, change.row().length))
+                    .bool(change.value() != null);
+            if (change.value() != null) {
+                out.bytes(change.value());
+            }
+        }
+    }
+
+    private void lend(Borrowers.Borrowing borrowing, long until) {
+        Owner owner = lendable.get(borrowing.table());
+        if (owner != null) {
+            owner.log().lendUntil(borrowing.group(), until);
+        }
+    }
+
     private void keep(TableLog log, long stamp, Encoder rows) {
         bytes -= log.bytes();
         log.add(stamp, rows.toBytes());
@@ -188,6 +222,7 @@ final class ChangeLog {
         }
         Map<String, TableLog> kept = new LinkedHashMap<>();
         owners = new HashMap<>();
+        lendable = new HashMap<>();
         for (Placement release : next == null ? List.<Placement>of() : next.placements()) {
             release.program()
                     .services()
@@ -210,6 +245,9 @@ final class ChangeLog {
         TableLog known = tables.get(nameOf(table));
         TableLog log = known != null && Arrays.equals(known.shape(), shape) ? known : new TableLog(shape, stamp, held);
         log.hold(stamp, held);
+        if (table.service().lendsRows()) {
+            shards.forEach(shard -> lendable.put(shard.prefixOf(table), new Owner(log, shard.index())));
+        }
         own.forEach(shard -> owners.put(shard.prefixOf(table), new Owner(log, shard.index())));
         return log;
     }

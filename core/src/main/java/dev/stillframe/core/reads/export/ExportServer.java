@@ -12,7 +12,6 @@ import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.reads.fetch.OwnRows;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.node.Node;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -36,6 +35,7 @@ public final class ExportServer {
     private final Ledger ledger;
     private final Catalogs catalogs;
     private final ChangeLog log;
+    private final LentPages lentPages;
     private final BooleanSupplier inTouch;
     private int jobs;
     private boolean roomTaken;
@@ -48,10 +48,16 @@ public final class ExportServer {
         this.catalogs = catalogs;
         this.inTouch = inTouch;
         this.log = new ChangeLog(ledger, catalogs, node.settings());
+        this.lentPages = new LentPages(node, own, ledger);
         ledger.beforeDropping(this::keepUpTo);
     }
 
+    public LentPages lentPages() {
+        return lentPages;
+    }
+
     public void turn() {
+        lentPages.turn();
         if (log.reached() < ledger.certified().stamp() - GATHERED_MICROS) {
             catchUp();
         }
@@ -118,7 +124,14 @@ public final class ExportServer {
         } else {
             int group = node.group();
             Limits limits = node.limits();
-            answer(to, ask, room -> new Extract(ask, code, table, group, limits, room).rows(state, page));
+            LongFunction<Extract> extract = room -> new Extract(ask, code, table, group, limits, room);
+            lentPages.settle(state, ask.frame(), extract.apply(0).firstKeyOf(page), settled -> {
+                if (settled == null) {
+                    decline(to, ask, Exported.Outcome.TOO_OLD);
+                } else {
+                    answer(to, ask, room -> extract.apply(room).rows(settled, page));
+                }
+            });
         }
     }
 
@@ -137,7 +150,8 @@ public final class ExportServer {
         }
         long upTo = end;
         boolean more = upTo < log.reached();
-        var custody = new Exported.Custody(table.since(), table.tenures(from, log.reached()), List.of());
+        var custody =
+                new Exported.Custody(table.since(), table.tenures(from, log.reached()), table.borrowersAfter(from));
         TableType type = Objects.requireNonNull(Extract.tableOf(code, ask.service(), ask.table()));
         int group = node.group();
         Limits limits = node.limits();

@@ -52,7 +52,8 @@ public record Exported(
 
     /**
      * @param since the replica knows nothing of the table before this stamp, so its group may have held more
-     * @param groups for rows, those that had the table's shards at the frame
+     * @param groups for rows, those that had the table's shards at the frame, or had borrowed rows of the page. For changes, those that have
+     *     borrowed rows since the frame. A borrower gives each change as it is made, and this group does again once it has the row back
      */
     record Custody(long since, List<Tenure> tenures, List<Integer> groups) {}
 

@@ -11,7 +11,6 @@ import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.state.Entry;
-import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import java.nio.ByteBuffer;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out one {@link Exported}, on a worker. It runs records' constructors, so it is metered. */
@@ -72,8 +72,16 @@ final class Extract {
                         .orElse(null);
     }
 
+    /** It means nothing for a page that is not this group's. */
+    byte[] firstKeyOf(Page page) {
+        return new Encoder()
+                .i64(shards.get(page.shard() % shards.size()).prefixOf(table))
+                .raw(page.from())
+                .toBytes();
+    }
+
     /** The code must be that state's. */
-    Exported rows(Snapshot state, Page page) {
+    Exported rows(LentPages.Settled state, Page page) {
         if (page.shard() >= shards.size() || shards.get(page.shard()).group() != group) {
             return Exported.of(ask.id(), Exported.Outcome.ELSEWHERE);
         }
@@ -82,8 +90,7 @@ final class Extract {
         }
         Shard shard = shards.get(page.shard());
         byte[] prefix = new Encoder().i64(shard.prefixOf(table)).toBytes();
-        byte[] from = new Encoder().raw(prefix).raw(page.from()).toBytes();
-        List<Entry> rows = state.scan(from, StateKeys.after(prefix), PAGE_ROWS, PAGE_BYTES, false);
+        List<Entry> rows = state.rows().scan(firstKeyOf(page), state.end(), PAGE_ROWS, PAGE_BYTES, false);
         int taken = 0;
         for (; taken < rows.size() && bytes < PAGE_JSON_BYTES; taken++) {
             Entry row = rows.get(taken);
@@ -99,8 +106,13 @@ final class Extract {
         if (taken < rows.size() || taken == PAGE_ROWS || Range.bytesOf(rows) > PAGE_BYTES) {
             byte[] last = rows.get(taken - 1).key();
             next = new Page(generation, page.shard(), Arrays.copyOfRange(last, prefix.length, last.length + 1));
+        } else if (!Arrays.equals(state.end(), StateKeys.after(prefix))) {
+            next = new Page(
+                    generation, page.shard(), Arrays.copyOfRange(state.end(), prefix.length, state.end().length));
         }
-        List<Integer> groups = shards.stream().map(Shard::group).distinct().toList();
+        List<Integer> groups = Stream.concat(shards.stream().map(Shard::group), state.borrowers().stream())
+                .distinct()
+                .toList();
         return new Exported(
                 ask.id(),
                 Exported.Outcome.ALL,

@@ -4,11 +4,14 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,9 +167,33 @@ final class Gathering {
                 answers.stream().filter(answer -> !answer.tenures().isEmpty()).toList();
         reach = Tenure.reach(
                 holders.stream().flatMap(holder -> holder.tenures().stream()).toList(), ask.frame());
-        return !holders.isEmpty() && reach >= leastUpTo(holders)
-                ? new Whole(holders, leastUpTo(holders), holdingGroups())
-                : null;
+        return !holders.isEmpty() && reach >= leastUpTo(holders) ? withBorrowers(holders) : null;
+    }
+
+    /** Null unless each group that has borrowed rows of the table has given all its changes too. */
+    private @Nullable Whole withBorrowers(List<Exported> holders) {
+        Set<Integer> groups = new TreeSet<>(holdingGroups());
+        holders.forEach(
+                holder -> groups.addAll(Objects.requireNonNull(holder.custody()).groups()));
+        List<Exported> all = new ArrayList<>();
+        for (int group : groups) {
+            GroupPart part = parts.get(group);
+            Exported answer = part == null ? null : part.answer();
+            if (answer == null
+                    || answer.custody() == null
+                    || (answer.since() > ask.frame() && isBorrower(group, holders))) {
+                reach = ask.frame();
+                return null;
+            }
+            all.add(answer);
+        }
+        return new Whole(all, leastUpTo(all), List.copyOf(groups));
+    }
+
+    private static boolean isBorrower(int group, List<Exported> holders) {
+        return holders.stream()
+                .anyMatch(holder ->
+                        Objects.requireNonNull(holder.custody()).groups().contains(group));
     }
 
     private List<Integer> holdingGroups() {

@@ -33,6 +33,9 @@ final class TableLog {
     /** By the stamp from which each is true. The first is true at {@link #since}, and is not counted in the bytes. */
     private final TreeMap<Long, Held> holdings = new TreeMap<>();
 
+    /** For each group that has borrowed rows to change them, the stamp until which it had any. */
+    private final Map<Integer, Long> borrowedUntil = new TreeMap<>();
+
     private long since;
     private long bytes;
 
@@ -78,6 +81,17 @@ final class TableLog {
             holdings.put(stamp, held);
             bytes += held.bytes();
         }
+    }
+
+    void lendUntil(int group, long stamp) {
+        borrowedUntil.put(group, stamp);
+    }
+
+    List<Integer> borrowersAfter(long frame) {
+        return borrowedUntil.entrySet().stream()
+                .filter(each -> each.getValue() > frame)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     void add(long stamp, byte[] rows) {

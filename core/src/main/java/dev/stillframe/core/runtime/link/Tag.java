@@ -52,4 +52,7 @@ public enum Tag {
     RELAY_SUBSCRIBE,
     RELAYED_BLOCKS,
     REJOIN,
+    LOAN,
+    ASK_AMENDMENTS,
+    AMENDED,
 }

@@ -4,6 +4,7 @@ import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.across.message.MessageName;
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
@@ -34,7 +35,6 @@ import dev.stillframe.core.runtime.call.Result;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -53,6 +53,7 @@ public final class BlockRun {
             .with(Limit.STEPS, 1L << 33)
             .with(Limit.ALLOCATION_BYTES, 1L << 34)
             .with(Limit.SUB_READS, Integer.MAX_VALUE)
+            .with(Limit.CALL_DEPTH, Integer.MAX_VALUE)
             .with(Limit.WRITES, Integer.MAX_VALUE)
             .with(Limit.VALUE_BYTES, Integer.MAX_VALUE);
 
@@ -242,19 +243,20 @@ public final class BlockRun {
 
     /** The same, through a view of that state. */
     public Execution execute(Rows view, Task task, long time, Answers answers, Limits limits) {
-        return new UpdateRun(task, new Transaction(view, ids), answers, time, settings, limits)
+        ServiceMethod method = task.invocation().method();
+        Rows rows = method.atomic() ? new AtomicRows(view, task.invocation(), answers.borrowed(method)) : view;
+        return new UpdateRun(task, new Transaction(rows, ids), answers, time, settings, limits)
                 .run()
                 .keyedBy(task.shardKeyHash());
     }
 
     /** Runs an update with what its leader was told, and changes nothing. Null if it cannot even start. */
     public @Nullable Execution runAgain(Item.Update item) {
-        Iterator<Result> answers = item.inputs().answers().iterator();
         try {
             return execute(
                     Task.of(item, catalog, REPLAY_LIMITS),
                     item.inputs().time(),
-                    _ -> answers.hasNext() ? answers.next() : null,
+                    new RecordedAnswers(item.inputs().answers().iterator()),
                     REPLAY_LIMITS);
         } catch (Refusal e) {
             return null;

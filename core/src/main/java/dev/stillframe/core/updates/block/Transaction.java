@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,7 +31,15 @@ public final class Transaction implements WritableRows {
 
     private static final byte[] DELETED = new byte[0];
 
+    /** A write, and what the transaction had written there before. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Undo(byte[] key, byte @Nullable [] before) {}
+
     private final Rows state;
+
+    // Null unless the update is atomic.
+    private final @Nullable AtomicRows atomic;
+    private final @Nullable List<Undo> undos;
     private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
     private final Gaps gaps = new Gaps();
     private final List<Range> reads = new ArrayList<>();
@@ -55,6 +64,27 @@ public final class Transaction implements WritableRows {
     Transaction(Rows state, long ids) {
         this.state = state;
         this.ids = ids;
+        this.atomic = state instanceof AtomicRows rows ? rows : null;
+        this.undos = atomic == null ? null : new ArrayList<>();
+    }
+
+    /** Null unless the update is atomic. */
+    public @Nullable AtomicRows atomicRows() {
+        return atomic;
+    }
+
+    /** For an atomic update: what {@link #undoTo} needs to come back here. */
+    int savepoint() {
+        return Objects.requireNonNull(undos).size();
+    }
+
+    /** Takes back the writes since a savepoint. They still count against its limits, and what it read stays read. */
+    void undoTo(int savepoint) {
+        while (Objects.requireNonNull(undos).size() > savepoint) {
+            Undo last = undos.removeLast();
+            writes.compute(last.key(), (_, _) -> last.before());
+            gaps.fill(last.key());
+        }
     }
 
     public List<Range> reads() {
@@ -112,7 +142,7 @@ public final class Transaction implements WritableRows {
 
     /** By how many bytes the service's tables would grow. It looks up every row that was written. */
     public long growth() {
-        return growth(_ -> true);
+        return growth(key -> atomic == null || atomic.isOwn(key));
     }
 
     /** The same for some of the rows. */
@@ -229,7 +259,11 @@ public final class Transaction implements WritableRows {
         addedBytes += key.length + HeapBytes.of(value.length);
         bytes += key.length + value.length;
         loggedBytes += key.length + value.length + Range.ROW_OVERHEAD_BYTES;
-        writes.put(key, value);
+        byte[] before = writes.put(key, value);
+        if (atomic != null && undos != null) {
+            undos.add(new Undo(key, before));
+            atomic.countWrite(key, value);
+        }
         if (value != DELETED) {
             gaps.fill(key);
         }
@@ -252,8 +286,10 @@ public final class Transaction implements WritableRows {
 
     long nextId(int group, Topology topology) {
         madeIds = true;
-        ids = Ids.nextCount(ids, group, topology);
-        return Ids.of(ids, group, topology);
+        long fresh = Ids.nextCount(ids, group, topology);
+        long count = atomic == null ? fresh : atomic.nextIdCount(fresh);
+        ids = Math.max(ids, count);
+        return Ids.of(count, group, topology);
     }
 
     long ids() {
@@ -275,7 +311,9 @@ public final class Transaction implements WritableRows {
 
     void applyTo(WritableRows draft) {
         writes.forEach((key, value) -> {
-            if (value == DELETED) {
+            if (atomic != null && !atomic.isOwn(key)) {
+                atomic.amend(draft, key, value == DELETED ? null : value);
+            } else if (value == DELETED) {
                 draft.delete(key);
             } else if (draft instanceof Overlay overlay) {
                 overlay.put(key, value, shardKeyHash);

@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.block;
 
 import dev.stillframe.api.Callback;
 import dev.stillframe.api.Caller;
+import dev.stillframe.api.Context;
 import dev.stillframe.api.Pending;
 import dev.stillframe.api.Row;
 import dev.stillframe.api.Table;
@@ -27,6 +28,7 @@ import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.StoredFields;
 import dev.stillframe.core.codec.UnknownNameException;
 import dev.stillframe.core.codec.Version1;
+import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -49,6 +51,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +60,10 @@ final class UpdateRun extends Run implements Update {
     /** Its block must cross a link in one batch. The default limit on allocation allows no more either. */
     private static final long MOST_LOGGED_BYTES = 64 << 20;
 
+    /** The run that has called this one, within an atomic update. */
+    private final @Nullable UpdateRun caller;
+
+    private final Settings settings;
     private final Task task;
     private final Transaction transaction;
     private final KnownFields known;
@@ -77,10 +84,23 @@ final class UpdateRun extends Run implements Update {
     private long asked;
 
     UpdateRun(Task task, Transaction transaction, Answers answers, long time, Settings settings, Limits limits) {
+        this(null, task, transaction, answers, time, settings, limits);
+        transaction.keyedBy(transaction.atomicRows() == null ? task.shardKeyHash() : OptionalLong.empty());
+    }
+
+    private UpdateRun(
+            @Nullable UpdateRun caller,
+            Task task,
+            Transaction transaction,
+            Answers answers,
+            long time,
+            Settings settings,
+            Limits limits) {
         super(task.invocation().shard(), task.invocation().method());
+        this.caller = caller;
+        this.settings = settings;
         this.task = task;
         this.transaction = transaction;
-        transaction.keyedBy(task.shardKeyHash());
         this.known = new KnownFields(transaction.base(), shard.program());
         this.readBack = new ReadBack(shard.program(), Budget.of(limits).allowance());
         this.answers = answers;
@@ -99,12 +119,24 @@ final class UpdateRun extends Run implements Update {
     Execution run() {
         Allowance allowance =
                 Budget.of(limits).allowance().withHeap(mostBuiltBytes).underOlderRules(replayed);
+        Result result = runOn(allowance);
+        AtomicRows rows = transaction.atomicRows();
+        if (rows != null
+                && ((result instanceof Result.Value && !rows.takeTitles(transaction.writtenKeys()))
+                        || rows.hasMissed())) {
+            result = null;
+        }
+        return new Execution(transaction, result, limits.get(Limit.STEPS) - allowance.steps(), takeLog());
+    }
+
+    private @Nullable Result runOn(Allowance allowance) {
+        Context context = method.kind() == ServiceMethod.Kind.READ ? new ReadWithin(this) : this;
         Result result = null;
         refusal = task.letter() == null || replayed ? null : known.refusalOf(method, task.letter());
         try {
             Object value = refusal != null
                     ? ServiceMethod.HALTED
-                    : method.run(this, task.invocation().argument(), task.outcome(), allowance);
+                    : method.run(context, task.invocation().argument(), task.outcome(), allowance);
             if (value != ServiceMethod.HALTED) {
                 result = new Result.Value(shard.program().metered(allowance, () -> encodeResult(value)));
             }
@@ -113,11 +145,94 @@ final class UpdateRun extends Run implements Update {
         }
         Allowance.Exceeded exceeded = allowance.exceeded();
         if (exceeded != null || refusal != null) {
-            result = exceeded != null ? Budget.over(exceeded, limits, path()) : refusal;
-        } else if (unanswered) {
-            result = null;
+            refusal = exceeded != null ? Budget.over(exceeded, limits, path()) : refusal;
+            return refusal;
         }
-        return new Execution(transaction, result, limits.get(Limit.STEPS) - allowance.steps(), takeLog());
+        return unanswered ? null : result;
+    }
+
+    @Override
+    public <A, R> R update(UpdateMethod<A, R> update, A argument) {
+        ServiceMethod target = ServiceMethod.of(update);
+        return cast(valueOf(target, updateWithin(target, argument)));
+    }
+
+    @Override
+    public <A> void update(UpdateAction<A> update, A argument) {
+        Result result = updateWithin(ServiceMethod.of(update), argument);
+        // A callee that lacked a row may have thrown for that. The run goes on, so that all its rows are asked for
+        // together.
+        if (result instanceof Failure failure
+                && !Objects.requireNonNull(transaction.atomicRows()).hasMissed()) {
+            throw raise(failure);
+        }
+    }
+
+    private @Nullable Result updateWithin(ServiceMethod target, @Nullable Object argument) {
+        AtomicRows rows = transaction.atomicRows();
+        if (rows == null) {
+            refuse(new Failure(Code.SERVICE_ERROR, path() + " calls cx.update, so it must be marked @Atomic"));
+            return halt();
+        }
+        return runWithin(
+                rows,
+                new Invocation(Callees.byKey(shard, target, argument), target, argument),
+                ServiceMethod.Kind.UPDATE);
+    }
+
+    /** Runs a method of any shard on this run's transaction and budget. Returns null if this run has halted. */
+    private @Nullable Result runWithin(AtomicRows rows, Invocation call, ServiceMethod.Kind kind) {
+        ServiceMethod target = call.method();
+        if (target.kind() != kind) {
+            throw new IllegalArgumentException(target + " has been cast to another kind of method");
+        }
+        byte[] bytes = encode(target.argument(), call.argument());
+        if (rows.countCall() > limits.get(Limit.SUB_READS)) {
+            refuse(Budget.over(Limit.SUB_READS, limits, path()));
+        } else if (depth() >= limits.get(Limit.CALL_DEPTH)) {
+            refuse(new Failure(
+                    Code.TOO_DEEP,
+                    "the path has too many calls (" + limits.describe(Limit.CALL_DEPTH) + "): " + path() + " > "
+                            + target));
+        }
+        if (!isWithinLimits()) {
+            return halt();
+        }
+        Object argument = target.argument().fromBytes(bytes);
+        var own = new Invocation(call.shard(), target, argument, call.byNumber());
+        var inner = new Task(own, shard.asCaller(), null, false, target.shardKeyHash(argument), null);
+        proceed();
+        var callee = new UpdateRun(this, inner, transaction, answers, time, settings, limits);
+        int savepoint = transaction.savepoint();
+        rows.enter(call.shard(), target);
+        Result result = Allowance.lend(mostBuiltBytes, callee::runOn);
+        rows.enter(shard, method);
+        callee.takeLog().lines().forEach(this::log);
+        if (callee.refusal != null) {
+            refuse(callee.refusal);
+            return halt();
+        }
+        if (result instanceof Failure) {
+            transaction.undoTo(savepoint);
+        }
+        return result;
+    }
+
+    private int depth() {
+        return caller == null ? 1 : 1 + caller.depth();
+    }
+
+    /** A shard's queues and timers lie in its own group, and are not lent. */
+    private void requireFirst(String call) {
+        if (caller != null) {
+            refuse(
+                    new Failure(
+                            Code.SERVICE_ERROR,
+                            path() + " calls cx." + call
+                                    + ", which only the method that began an atomic update may: return what is needed, and have that method make the call"));
+            haltIfRefused();
+            proceed();
+        }
     }
 
     @Override
@@ -206,6 +321,9 @@ final class UpdateRun extends Run implements Update {
     /** A callback has no shard key, but nobody chose its shard either. */
     @Override
     protected boolean wasCalledByNumber() {
+        if (method.kind() == ServiceMethod.Kind.READ) {
+            return task.invocation().byNumber();
+        }
         return task.shardKeyHash().isEmpty() && method.kind() != ServiceMethod.Kind.CALLBACK;
     }
 
@@ -250,6 +368,7 @@ final class UpdateRun extends Run implements Update {
 
     @Override
     public <A> long sendAt(Instant when, UpdateAction<A> handler, A argument) {
+        requireFirst("sendAt");
         ServiceMethod target = ServiceMethod.of(handler);
         Shard to = Callees.byKey(shard, target, argument);
         long id = newId();
@@ -271,6 +390,7 @@ final class UpdateRun extends Run implements Update {
 
     @Override
     public boolean cancel(long timer) {
+        requireFirst("cancel");
         proceed();
         boolean waiting = TimerSorting.cancel(transaction, shard, timer);
         haltIfRefused();
@@ -297,11 +417,16 @@ final class UpdateRun extends Run implements Update {
 
     @Override
     public String path() {
-        return shard.name() + "." + method.name();
+        return (caller == null ? "" : caller.path() + " > ") + shard.name() + "." + method.name();
     }
 
     @Override
     protected Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument, boolean byNumber) {
+        AtomicRows rows = transaction.atomicRows();
+        if (rows != null) {
+            Result result = runWithin(rows, new Invocation(callee, read, argument, byNumber), ServiceMethod.Kind.READ);
+            return () -> cast(valueOf(read, result));
+        }
         Question question = new Question(
                 callee.name(), read.name(), encode(read.argument(), argument), callee.count(), byNumber && !replayed);
         if (++asked > limits.get(Limit.SUB_READS)) {
@@ -311,10 +436,14 @@ final class UpdateRun extends Run implements Update {
         haltIfRefused();
         Result answer = refusal == null ? answers.to(question) : null;
         unanswered |= answer == null;
-        return () -> switch (answer) {
+        return () -> cast(valueOf(read, answer));
+    }
+
+    private @Nullable Object valueOf(ServiceMethod callee, @Nullable Result answer) {
+        return switch (answer) {
             case null -> halt();
             case Failure failure -> throw raise(failure);
-            case Result.Value value -> cast(readAnswer(read, value.bytes()));
+            case Result.Value value -> readAnswer(callee, value.bytes());
         };
     }
 
@@ -354,6 +483,7 @@ final class UpdateRun extends Run implements Update {
 
     private void post(
             Shard to, ServiceMethod handler, @Nullable Object argument, @Nullable String callback, byte[] context) {
+        requireFirst("send");
         Letter letter = letterOf(handler, argument, callback, context);
         transaction.post(new Transaction.Posting(new Channel(shard.name(), to.name()), to.group(), letter));
         haltIfRefused();
@@ -414,6 +544,14 @@ final class UpdateRun extends Run implements Update {
         Limit passed = refusal == null ? passedLimit() : null;
         if (passed != null) {
             refusal = Budget.over(passed, limits, path());
+        } else if (refusal == null
+                && transaction.atomicRows() != null
+                && transaction.atomicRows().hasBorrowedTooMuch()) {
+            refusal = new Failure(
+                    Code.OVER_BUDGET,
+                    path() + " uses more rows of other groups than one atomic update may: "
+                            + AtomicRows.MOST_BORROWED_USES + " gets, scans and writes, and "
+                            + (AtomicRows.MOST_BORROWED_BYTES >> 20) + " MiB");
         } else if (refusal == null && transaction.isLogged() && transaction.loggedBytes() > MOST_LOGGED_BYTES) {
             refusal = new Failure(
                     Code.OVER_BUDGET,

@@ -7,6 +7,7 @@ import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.loan.RowLoans;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +26,13 @@ final class DataCheck {
     private static final long DRAIN_MICROS = 3_000_000;
 
     private final Ledger ledger;
+    private final RowLoans loans;
     private final Rereads rereads;
     private final boolean activating;
     private final List<String> erased;
 
-    DataCheck(Ledger ledger, Rereads rereads, boolean activating, List<String> erased) {
+    DataCheck(Ledger ledger, RowLoans loans, Rereads rereads, boolean activating, List<String> erased) {
+        this.loans = loans;
         this.erased = erased;
         this.ledger = ledger;
         this.rereads = rereads;
@@ -55,7 +58,10 @@ final class DataCheck {
         long epoch = cut.run().regime().epoch();
         Candidate known = Candidates.find(cut.run().state(), release, erased);
         if (known == null || !known.isFencedAt(cut.stamp()) || known.epoch() != epoch) {
-            raise(cut, release, cut.stamp(), false);
+            // What is written under an earlier loan would pass neither the fence nor the reading.
+            if (loans.callIn(cut.run().state(), cut.run().catalog(), release.application())) {
+                raise(cut, release, cut.stamp(), false);
+            }
             return null;
         }
         if (known.untilStamp() < cut.stamp() + FENCE_MICROS - RENEWAL_MICROS) {

@@ -73,7 +73,7 @@ public final class DeployJob implements Job {
                 past -> leading.catalogs().problemsOf(List.of(past)).findAny().isPresent();
         this.recovery = new TypeRecovery(leading.catalogs()::placement, isUnloadable);
 
-        this.data = new DataCheck(leading.ledger(), rereads, activating, erased);
+        this.data = new DataCheck(leading.ledger(), leading.loans(), rereads, activating, erased);
     }
 
     @Override
@@ -170,6 +170,9 @@ public final class DeployJob implements Job {
             return true;
         }
         if (activating) {
+            if (!leading.loans().callIn(cut.run().state(), cut.run().catalog(), release.application())) {
+                return false;
+            }
             activate(cut, placement);
             cut.reply(ticket, new Answer(new byte[0]));
         } else {

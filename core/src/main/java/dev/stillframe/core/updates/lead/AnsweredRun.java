@@ -1,9 +1,11 @@
 package dev.stillframe.core.updates.lead;
 
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.reads.chain.Conclusion;
 import dev.stillframe.core.reads.chain.Question;
 import dev.stillframe.core.runtime.call.Result;
 import dev.stillframe.core.updates.block.Answers;
+import dev.stillframe.core.updates.block.Borrowed;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,10 +17,19 @@ final class AnsweredRun implements Answers {
     final List<Conclusion> used = new ArrayList<>();
     final Set<Question> missing = new LinkedHashSet<>();
     private final @Nullable Try attempt;
+    private final UpdateAttempt update;
+    private final BlockBuilder cut;
 
     /** An update has no try until it first calls a read. */
-    AnsweredRun(@Nullable Try attempt) {
+    AnsweredRun(@Nullable Try attempt, UpdateAttempt update, BlockBuilder cut) {
         this.attempt = attempt;
+        this.update = update;
+        this.cut = cut;
+    }
+
+    @Override
+    public Borrowed borrowed(ServiceMethod method) {
+        return update.loanWait().borrow(cut, method);
     }
 
     @Override

@@ -24,6 +24,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.call.Result;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.AtomicRows;
 import dev.stillframe.core.updates.block.Block;
 import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.updates.block.Commands;
@@ -317,7 +318,12 @@ public final class BlockBuilder {
                             stamp(),
                             reads == null ? RecentWrites.NO_FRAME : reads.frame());
             String timed = execution.transaction().timedShard();
-            if (timed != null) {
+            AtomicRows atomic = execution.transaction().atomicRows();
+            if (atomic != null) {
+                leading.loans().committed(execution.transaction(), atomic, stamp());
+            }
+            // An atomic update may have kept an earlier time.
+            if (timed != null && (atomic == null || item.inputs().time() >= timeAt(stamp()))) {
                 leading.recentWrites().addTime(timed, stamp(), item.inputs().time());
             }
         }

@@ -4,6 +4,7 @@ import dev.stillframe.core.group.ledger.Range;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one update claims once it has lost a try, so that a hot key cannot starve it. Younger updates that would spoil that wait. */
@@ -55,6 +56,15 @@ final class Claims {
         for (int group : groups) {
             awaited.set(group, attempt.mayAwait(other -> other == group));
         }
+    }
+
+    /** The rows that it claims, which must not be lent to younger updates either. */
+    List<Range> rows(Try attempt, List<Range> reads) {
+        return awaitsSilentGroup
+                ? List.of()
+                : Stream.of(reads, attempt.calledReads(), lost.reads(), lost.calledReads())
+                        .flatMap(List::stream)
+                        .toList();
     }
 
     /** One that is no longer {@code waiting} claims only so that the others of its frame get in behind it. */

@@ -3,6 +3,8 @@ package dev.stillframe.core.updates.lead;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.PageMiss;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.group.work.PageLoads;
@@ -52,6 +54,17 @@ public final class ColdRows {
 
     public void close() {
         loads.close();
+    }
+
+    /** Scans a block's state, or returns null and calls back once the rows have been loaded. */
+    @Nullable
+    List<Entry> scan(BlockBuilder cut, Range range, long maxBytes, Runnable loaded) {
+        try {
+            return DiskWaits.refused(() -> range.scan(cut.run().state(), maxBytes));
+        } catch (PageMiss miss) {
+            cut.afterRun(() -> loads.load(List.of(miss), loaded));
+            return null;
+        }
     }
 
     /** One update's wait for its rows. */

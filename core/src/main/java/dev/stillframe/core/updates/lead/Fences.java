@@ -17,6 +17,7 @@ import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Result;
+import dev.stillframe.core.updates.block.AtomicRows;
 import dev.stillframe.core.updates.block.Execution;
 import dev.stillframe.core.updates.block.Task;
 import dev.stillframe.core.updates.block.Transaction;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +89,15 @@ public final class Fences {
         });
     }
 
+    /** Equal fences of two groups have equal names. */
+    List<String> names() {
+        return fences.isEmpty()
+                ? List.of()
+                : fences.stream()
+                        .map(fence -> fence.release().version() + fence.erased())
+                        .toList();
+    }
+
     /** Such a message may have stalled in a constructor, which must not run again. */
     private static boolean isInQuarantine(BlockBuilder cut, Subject subject) {
         try {
@@ -133,10 +144,13 @@ public final class Fences {
             return List.of();
         }
         Transaction transaction = execution.transaction();
-        Shard heir = next.shard(shard.name());
-        if (heir != null) {
-            for (byte[] key : transaction.writtenKeys()) {
-                tryRow(next, heir, key, transaction.peek(key));
+        AtomicRows atomic = transaction.atomicRows();
+        for (Shard each : atomic == null ? Set.of(shard) : atomic.shards()) {
+            Shard heir = next.shard(each.name());
+            if (heir != null) {
+                for (byte[] key : transaction.writtenKeys()) {
+                    tryRow(next, heir, key, transaction.peek(key));
+                }
             }
         }
         transaction.postings().forEach(posting -> next.tryLetter(posting.channel(), posting.letter()));

@@ -9,9 +9,11 @@ import dev.stillframe.core.group.work.PageLoads;
 import dev.stillframe.core.group.work.Quarantine;
 import dev.stillframe.core.reads.read.Inquiries;
 import dev.stillframe.core.runtime.frame.Frames;
+import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.frame.Seals;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.ReceiptIndex;
+import dev.stillframe.core.updates.loan.RowLoans;
 import java.util.Set;
 
 /** What the parts of one term's leader share. {@code claimants} are the trials that claimed rows in the last cut. */
@@ -32,6 +34,8 @@ public record LeaderContext(
         Courier courier,
         Acknowledgements acknowledgements,
         RecentWrites recentWrites,
+        RowLoans loans,
+        Leaders leaders,
 
         MemoryPool backlog,
         StateQuota quota,

@@ -22,6 +22,9 @@ final class LimitedTables {
         long measuredAt = -1;
         long bytes;
 
+        /** The stamp of the last block that has changed the table without being counted. */
+        long uncountedAt;
+
         /** What the blocks that are not yet in the log add, by their stamps. */
         final TreeMap<Long, Long> unlogged = new TreeMap<>();
     }
@@ -43,6 +46,15 @@ final class LimitedTables {
         }
     }
 
+    /** What a table takes in the last block of the log. */
+    long bytesOf(long table) {
+        return StateKeys.bytesUnder(state, new Encoder(Long.BYTES).i64(table).toBytes());
+    }
+
+    void noteUncounted(long table, long blockStamp) {
+        counts.computeIfAbsent(table, _ -> new Count()).uncountedAt = blockStamp;
+    }
+
     /** Counts what a transaction adds to a table in the block with a stamp, or returns false if that does not fit. */
     boolean admit(long table, Transaction transaction, long blockStamp, long mostBytes) {
         long growth = transaction.growth(key -> StateKeys.tableOf(key) == table);
@@ -51,10 +63,10 @@ final class LimitedTables {
         }
         Count count = counts.computeIfAbsent(table, _ -> new Count());
         count.unlogged.headMap(stamp, true).clear();
-        if (count.measuredAt < 0 || (count.bytes + growth > mostBytes / 2 && count.measuredAt != stamp)) {
+        if (count.measuredAt < Math.min(count.uncountedAt, stamp)
+                || (count.bytes + growth > mostBytes / 2 && count.measuredAt != stamp)) {
             count.measuredAt = stamp;
-            count.bytes = StateKeys.bytesUnder(
-                            state, new Encoder(Long.BYTES).i64(table).toBytes())
+            count.bytes = bytesOf(table)
                     + count.unlogged.values().stream()
                             .mapToLong(Long::longValue)
                             .sum();

@@ -18,6 +18,7 @@ import dev.stillframe.core.runtime.call.Result;
 import dev.stillframe.core.runtime.frame.Verdict;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.AtomicRows;
 import dev.stillframe.core.updates.block.Execution;
 import dev.stillframe.core.updates.block.Inputs;
 import dev.stillframe.core.updates.block.ReadFrame;
@@ -54,6 +55,9 @@ public final class UpdateAttempt {
 
     /** Null until it first calls a read. */
     private @Nullable Try current;
+
+    /** Null unless it is atomic, or has run while rows of this group were lent. */
+    private @Nullable LoanWait loans;
 
     /** What its last run that called reads has read itself. */
     private List<Range> reads = List.of();
@@ -123,7 +127,18 @@ public final class UpdateAttempt {
     public long heldBytes() {
         return TryMemory.bytesOf(claims.lost().reads().size())
                 + (earlier == null ? 0 : earlier.bytes())
-                + (current == null ? 0 : current.heldBytes());
+                + (current == null ? 0 : current.heldBytes())
+                + (loans == null ? 0 : loans.waiter().heldBytes());
+    }
+
+    /** The end of a sentence that says which loan it waits for. Empty if none. */
+    public String awaitedLoan() {
+        return loans == null ? "" : loans.waiter().describe();
+    }
+
+    LoanWait loanWait() {
+        loans = loans != null ? loans : new LoanWait(leading.loans(), yielding);
+        return loans;
     }
 
     public long frame() {
@@ -151,11 +166,16 @@ public final class UpdateAttempt {
             earlier = current.rounds.path();
             begin(cut, cut.stamp());
         }
-        Ready ready = !awaitsRows() && (current == null || isRunnable(current, cut)) ? run(cut, maker) : null;
+        boolean awaitsLoan = loans != null && loans.waiter().mustWait(cut.stamp());
+        Ready ready =
+                !awaitsLoan && !awaitsRows() && (current == null || isRunnable(current, cut)) ? run(cut, maker) : null;
         waiting = ready == null;
         if (claims.areLaid() && current != null) {
             leading.claimants().add(this);
             claims.lay(cut, current, reads, waiting, false);
+            if (waiting && leading.loans().isSought()) {
+                loanWait().waiter().reserve(cut.stamp(), claims.rows(current, reads));
+            }
         }
         return ready;
     }
@@ -165,6 +185,9 @@ public final class UpdateAttempt {
         LostTime.requireKept(cut.run().catalog().lost(), token, mark);
         for (Conclusion answer : used) {
             LostTime.requireKept(answer.lost(), token, mark);
+        }
+        if (loans != null) {
+            LostTime.requireKept(loans.lost(), token, mark);
         }
     }
 
@@ -226,7 +249,10 @@ public final class UpdateAttempt {
 
     /** Null if it must wait for rows. */
     private @Nullable Ran execute(BlockBuilder cut, Task.Maker maker, long time) throws Refusal {
-        var answers = new AnsweredRun(current);
+        if (loans != null) {
+            loans.forgetRun();
+        }
+        var answers = new AnsweredRun(current, this, cut);
         var task = new Task[1];
         Execution execution = rows.run(cut, maker.subject(), view -> {
             task[0] = maker.make(cut.run().catalog(), node.limits());
@@ -248,12 +274,18 @@ public final class UpdateAttempt {
         }
         long time = Math.max(
                 earliestMicros, current == null || overtaken ? cut.timeAt(cut.stamp()) : current.rounds.timeMicros());
+        time = loans == null ? time : loans.timeFor(time);
         Ran ran = execute(cut, maker, time);
         if (ran == null) {
             return null;
         }
         Task task = ran.task();
         Execution execution = ran.execution();
+        AtomicRows atomic = execution.transaction().atomicRows();
+        if (atomic != null) {
+            Ready ready = loanWait().judge(cut, execution, atomic, time);
+            return ready != null && leading.fences().admit(cut, maker, task, execution) ? ready : null;
+        }
         if (execution.result() instanceof Failure failure && !failure.wasThrown()) {
             cut.show(execution.logged());
             throw new Refusal(failure);
@@ -326,6 +358,13 @@ public final class UpdateAttempt {
     }
 
     private @Nullable Ready unlessClaimed(BlockBuilder cut, Execution execution, long time, @Nullable ReadFrame at) {
+        if (leading.loans().bindsUpdates() || loans != null) {
+            List<Range> called = current == null ? List.of() : current.calledReads();
+            boolean writes = execution.result() instanceof Result.Value;
+            if (!loanWait().waiter().admit(cut.stamp(), execution.transaction(), called, writes, null)) {
+                return null;
+            }
+        }
         List<Result> answers = used.isEmpty()
                 ? List.of()
                 : used.stream().map(Conclusion::result).toList();

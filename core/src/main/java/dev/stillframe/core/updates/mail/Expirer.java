@@ -10,6 +10,7 @@ import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.metrics.Counter;
@@ -23,6 +24,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -100,10 +102,16 @@ final class Expirer {
                 && !Move.isPaused(state, table.shard)
                 && (reshard == null || !reshard.holds(table.shard));
         Set<byte[]> deleted = new TreeSet<>(Arrays::compareUnsigned);
+        // Those that are lent are tried again later.
+        NavigableSet<byte[]> free = new TreeSet<>(Arrays::compareUnsigned);
+        free.addAll(keys);
+        for (Loan loan : Loan.on(state, List.of(StateKeys.tableOf(keys.getFirst())))) {
+            free.subSet(loan.span().from(), loan.span().to()).clear();
+        }
         for (byte[] key : keys) {
             byte[] value = state.get(key);
             long dueMicros = value == null ? RowExpiry.NEVER : table.expiry.dueMicros(value, 0, value.length);
-            if (writable && dueMicros <= cut.timerMicros()) {
+            if (free.contains(key) && writable && dueMicros <= cut.timerMicros()) {
                 cut.writes().delete(key);
                 deleted.add(key);
             } else {

@@ -367,7 +367,7 @@ final class CallJob implements Job {
         String call = request.service() + "." + request.method();
         return trial.hasConflicted()
                 ? new Refusal(Code.CONFLICT, "what " + call + " read kept changing until its deadline")
-                : new Refusal(Code.DEADLINE, call + " could not be committed by its deadline");
+                : new Refusal(Code.DEADLINE, call + " could not be committed by its deadline" + trial.awaitedLoan());
     }
 
     /** The call as this block's code understands it, or null if it must wait. */

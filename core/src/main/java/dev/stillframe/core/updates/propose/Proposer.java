@@ -51,6 +51,7 @@ import dev.stillframe.core.updates.lead.ColdRows;
 import dev.stillframe.core.updates.lead.Fences;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.LoanCut;
 import dev.stillframe.core.updates.lead.RecentWrites;
 import dev.stillframe.core.updates.lead.RepairPace;
 import dev.stillframe.core.updates.lead.Replies;
@@ -59,6 +60,8 @@ import dev.stillframe.core.updates.lead.StateQuota;
 import dev.stillframe.core.updates.lead.StepJob;
 import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.lead.WorkerHandoff;
+import dev.stillframe.core.updates.loan.LoanNote;
+import dev.stillframe.core.updates.loan.RowLoans;
 import dev.stillframe.core.updates.mail.Mail;
 import dev.stillframe.core.updates.mail.TimerJob;
 import dev.stillframe.core.updates.reproduce.Finding;
@@ -168,6 +171,7 @@ public final class Proposer {
         this.coldChores = new ColdChores(chores, loads, () -> news = true);
         Rides rides = new Rides(node, horizon);
         var repairs = new RepairPace(node, ledger, raft);
+        var courier = new Courier(node, ledger, parts.leaders(), rides, loads);
         this.leading = new LeaderContext(
                 node,
                 raft.term(),
@@ -180,9 +184,11 @@ public final class Proposer {
                 new LinkedHashSet<>(),
                 seals,
                 frames,
-                new Courier(node, ledger, parts.leaders(), rides, loads),
+                courier,
                 new Acknowledgements(rides),
                 new RecentWrites(),
+                new RowLoans(node, ledger.tip().state(), courier.run()),
+                parts.leaders(),
                 node.memory().pool(Memory.Holder.JOBS),
                 new StateQuota(node, parts.room(), new Backlog(node.memory()), repairs),
                 new ColdRows(node),
@@ -306,6 +312,18 @@ public final class Proposer {
 
     public Mail mail() {
         return mail;
+    }
+
+    public void receive(int group, LoanNote note) {
+        Runnable take = () -> {
+            news = true;
+            leading.loans().receive(group, note);
+        };
+        if (note.bringsRows()) {
+            leading.admit(take);
+        } else {
+            turnstile.pass(take);
+        }
     }
 
     public void receive(Ask ask) {
@@ -432,6 +450,7 @@ public final class Proposer {
                         mover.warnings(),
                         resharder.warnings(),
                         mail.warnings(),
+                        leading.loans().warnings(),
                         Stream.ofNullable(leading.quota().recentRefusal())
                                 .map(reason -> "it has refused updates, since " + reason),
                         SweepJob.warnings(ledger.certified().state()),
@@ -448,6 +467,7 @@ public final class Proposer {
         gauge.accept("stopped", isStopped() ? 1L : 0L);
         gauge.accept("refuses_for_room", leading.quota().recentRefusal() == null ? 0L : 1L);
         mail.gauges(gauge);
+        leading.loans().gauges(gauge);
     }
 
     private boolean isStopped() {
@@ -483,7 +503,11 @@ public final class Proposer {
     }
 
     private int jobCount() {
-        return chores.size() + updates.size() + turnstile.waitingCount();
+        return chores.size() + updates.size() + turnstile.waitingCount() + (hasLoans() ? 1 : 0);
+    }
+
+    private boolean hasLoans() {
+        return leading.loans().isBusy() && !rejoiner.isApart();
     }
 
     private void add(Job job) {
@@ -523,7 +547,7 @@ public final class Proposer {
                 ending.accept(cut);
             }
         };
-        if (catalog == null || updates.size() == 0 || cut.isClosed()) {
+        if (catalog == null || (updates.size() == 0 && !hasLoans()) || cut.isClosed()) {
             endWithoutUpdates(cut, finish, () -> conclude(cut, due));
             return;
         }
@@ -534,7 +558,7 @@ public final class Proposer {
         runOnWorker(
                 cut,
                 () -> {
-                    updates.attempt(cut);
+                    LoanCut.around(leading, cut, () -> updates.attempt(cut));
                     finish.run();
                 },
                 () -> conclude(cut, due));

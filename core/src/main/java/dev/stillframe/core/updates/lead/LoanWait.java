@@ -1,0 +1,96 @@
+package dev.stillframe.core.updates.lead;
+
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.group.catalog.LostTime;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.updates.block.AtomicRows;
+import dev.stillframe.core.updates.block.Borrowed;
+import dev.stillframe.core.updates.block.Execution;
+import dev.stillframe.core.updates.block.Inputs;
+import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.Transaction;
+import dev.stillframe.core.updates.loan.LoanRun;
+import dev.stillframe.core.updates.loan.RowLoans;
+import dev.stillframe.core.updates.loan.Waiter;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What loans add to an {@link UpdateAttempt}. An atomic update waits for the rows of other groups, and any update for own rows that are lent. */
+final class LoanWait {
+    private final Waiter waiter;
+    private final Yielding yielding;
+
+    /** Null unless its last run was atomic. */
+    private @Nullable LoanRun run;
+
+    private long lastMicros;
+
+    LoanWait(RowLoans loans, Yielding yielding) {
+        this.waiter = loans.newWaiter();
+        this.yielding = yielding;
+    }
+
+    Waiter waiter() {
+        return waiter;
+    }
+
+    Borrowed borrow(BlockBuilder cut, ServiceMethod method) {
+        run = waiter.begin(method, cut.stamp());
+        return run;
+    }
+
+    /** The time to tell a run. One that has strayed keeps its last, since the rows that it needs may depend on that. */
+    long timeFor(long micros) {
+        lastMicros = waiter.hasStrayed() ? lastMicros : micros;
+        return lastMicros;
+    }
+
+    /** Makes an atomic update's run ready for the block, or returns null if it must wait. */
+    UpdateAttempt.@Nullable Ready judge(BlockBuilder cut, Execution execution, AtomicRows rows, long time)
+            throws Refusal {
+        LoanRun last = Objects.requireNonNull(run);
+        Transaction transaction = execution.transaction();
+        Failure thrown = execution.result() instanceof Failure failure && !last.hasMissed() ? failure : null;
+        int group = cut.run().origin().group();
+        boolean spoilsClaims = thrown == null
+                && (!last.hasMissed() || transaction.hasMadeIds())
+                && !waiter.hasStrayed()
+                && yielding.mustWait(cut, execution, null);
+        if (spoilsClaims
+                || rows.shards().stream().anyMatch(shard -> shard.group() == group && LoanCut.isFrozen(cut, shard))) {
+            waiter.leave();
+            return null;
+        }
+        if (!waiter.admit(cut.stamp(), transaction, List.of(), thrown == null, last)) {
+            setIdsAside(cut, rows.idCounts());
+            return null;
+        }
+        if (thrown == null) {
+            last.requireRoom(transaction);
+        } else if (!thrown.wasThrown()) {
+            cut.show(execution.logged());
+            throw new Refusal(thrown);
+        }
+        return new UpdateAttempt.Ready(execution, new Inputs(time, null, rows.answers(), thrown));
+    }
+
+    /** Once it is ready. */
+    List<LostTime> lost() {
+        return run == null ? List.of() : run.lost();
+    }
+
+    /** Before each run, since a deployment may have made the method a plain one. */
+    void forgetRun() {
+        run = null;
+    }
+
+    private void setIdsAside(BlockBuilder cut, List<Long> counts) {
+        if (waiter.keepIds(counts)) {
+            cut.add(new Item.RaiseIds(counts.getLast()));
+            cut.want();
+            cut.whenDiscarded(waiter::forgetIds);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+package dev.stillframe.core.updates.loan;
+
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.updates.block.AtomicRows;
+import dev.stillframe.core.updates.block.Transaction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One update's wait for rows: those of other groups, or those of its own that are lent. It keeps its {@link Age} until it is done. */
+public final class Waiter {
+    /** About what a need takes of the heap, with its loan. */
+    private static final int NEED_BYTES = 512;
+
+    Age age = Age.YOUNGEST;
+
+    /** Those of its last run. */
+    List<Need> needs = List.of();
+
+    /** Whether a run has gone another way than the one before, since what it read had changed. Younger updates then leave that alone. */
+    boolean strayed;
+
+    // When it was last attempted, by the count of blocks and by the clock.
+    long seenIn;
+    long seenAt;
+
+    private final RowLoans loans;
+    private @Nullable Need missed;
+    private List<Long> idCounts = List.of();
+
+    Waiter(RowLoans loans) {
+        this.loans = loans;
+    }
+
+    /** Whether something that its last run needed is still not at hand, so that another would be in vain. Ask in every block. */
+    public boolean mustWait(long stamp) {
+        loans.touch(this);
+        for (Need need : needs) {
+            if (need.shard == null ? loans.isLent(need) : need.holding == null || !need.holding.isUsableAt(stamp)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean hasStrayed() {
+        return strayed;
+    }
+
+    public long heldBytes() {
+        return (long) NEED_BYTES * needs.size();
+    }
+
+    /** What it waits for, to end a sentence with. Empty if it does not wait. */
+    public String describe() {
+        for (Need need : needs) {
+            if (need.shard != null && (need.holding == null || need.holding.grant == null)) {
+                return ": it waited for rows of " + need.shard.name() + ", in "
+                        + Topology.groupName(need.shard.group());
+            }
+            if (need.shard == null && loans.isLent(need)) {
+                return ": it waited for rows that atomic updates of " + Topology.groupName(loans.borrowerOf(need))
+                        + " were using";
+            }
+        }
+        return "";
+    }
+
+    public LoanRun begin(ServiceMethod method, long stamp) {
+        return loans.run(method, stamp, idCounts);
+    }
+
+    /** Has later runs make the same ids, and returns whether these are more than it had. The block must then set them aside. */
+    public boolean keepIds(List<Long> counts) {
+        boolean more = counts.size() > idCounts.size();
+        idCounts = more ? List.copyOf(counts) : idCounts;
+        return more;
+    }
+
+    /** For when the block that set them aside is discarded. */
+    public void forgetIds() {
+        idCounts = List.of();
+    }
+
+    /**
+     * Whether a run may go into the block. If not, the update waits in line for what it needs.
+     *
+     * @param alsoRead what else it rests on in this group
+     * @param writes whether its writes are to take effect
+     */
+    public boolean admit(
+            long stamp, Transaction transaction, List<Range> alsoRead, boolean writes, @Nullable LoanRun run) {
+        AtomicRows rows = transaction.atomicRows();
+        List<Need> own = new ArrayList<>();
+        boolean waits = run != null && run.hasMissed();
+        for (byte[] key : writes ? transaction.writtenKeys() : Set.<byte[]>of()) {
+            Range row = Range.of(key);
+            waits |= loans.isKeptFor(row, age);
+            if (rows == null || rows.isOwn(key)) {
+                own.add(new Need(null, row, true));
+            }
+        }
+        for (List<Range> reads : List.of(transaction.reads(), alsoRead)) {
+            for (Range read : reads) {
+                boolean written = writes && Spans.isOneKey(read) && transaction.writesIn(read);
+                if (!written && (rows == null || rows.isOwn(read.from()))) {
+                    own.add(new Need(null, read, false));
+                }
+            }
+        }
+        if (!waits && own.stream().noneMatch(loans::isLent)) {
+            leave();
+            return true;
+        }
+        if (run != null) {
+            Need awaited = missed;
+            strayed |= awaited != null
+                    && run.needs.stream().noneMatch(need -> Arrays.equals(need.range.from(), awaited.range.from()));
+            missed = run.missed;
+            own.addAll(run.needs);
+        }
+        loans.enter(this, own, stamp);
+        return false;
+    }
+
+    /** Keeps some of this group's rows from being lent to younger updates, while it waits for something else. */
+    public void reserve(long stamp, List<Range> reads) {
+        if (needs.stream().noneMatch(need -> need.exclusive)) {
+            loans.enter(
+                    this,
+                    reads.stream().map(read -> new Need(null, read, false)).toList(),
+                    stamp);
+        }
+    }
+
+    /** Needs nothing, until its next run. */
+    public void leave() {
+        needs = List.of();
+        loans.leave(this);
+    }
+}
