@@ -1,5 +1,7 @@
 package dev.stillframe.history.check;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import dev.stillframe.history.Call;
 import dev.stillframe.history.Circumstance.Calm;
 import dev.stillframe.history.Circumstance.Freeze;
@@ -40,6 +42,10 @@ final class FailureRules {
     private final List<Freeze> freezes;
     private final List<Overwork> overwork;
     private final Map<List<String>, Set<Argument>> argumentsByKey = new HashMap<>();
+
+    private record Stay(String node, Span span) {}
+
+    private final Map<Stay, NavigableMap<Long, Long>> stampsByTime = new HashMap<>();
 
     FailureRules(History history, Holders holders, Tokens tokens, Mail mail, Verdict verdict) {
         this.holders = holders;
@@ -98,15 +104,28 @@ final class FailureRules {
 
     /** The latest frame that the call's node had answered with a while before. Groups that held a cell only earlier owe nothing. */
     private long stampSeenBy(Operation operation, Calm calm) {
-        return history.operations().stream()
-                .filter(other -> other.call().node().equals(operation.call().node())
-                        && calm.span().contains(other.span())
-                        && other.span().toMicros() < operation.span().fromMicros() - RECEIPT_MICROS)
-                .mapToLong(other -> other.reply() instanceof Reply.Answered answer
-                        ? answer.frame().stamp()
-                        : 0)
-                .max()
-                .orElse(0);
+        Map.Entry<Long, Long> seen = stampsByTime
+                .computeIfAbsent(new Stay(operation.call().node(), calm.span()), this::latestStamps)
+                .lowerEntry(operation.span().fromMicros() - RECEIPT_MICROS);
+        return seen == null ? 0 : seen.getValue();
+    }
+
+    /** For the end of each answer in a stay, the latest frame until then. */
+    private NavigableMap<Long, Long> latestStamps(Stay stay) {
+        NavigableMap<Long, Long> stamps = new TreeMap<>();
+        for (Operation other : history.operations()) {
+            if (other.reply() instanceof Reply.Answered answer
+                    && other.call().node().equals(stay.node())
+                    && stay.span().contains(other.span())) {
+                stamps.merge(other.span().toMicros(), answer.frame().stamp(), Math::max);
+            }
+        }
+        long latest = 0;
+        for (Map.Entry<Long, Long> each : stamps.entrySet()) {
+            latest = Math.max(latest, each.getValue());
+            each.setValue(latest);
+        }
+        return stamps;
     }
 
     private boolean mayHaveBeenShed(Operation refused) {
