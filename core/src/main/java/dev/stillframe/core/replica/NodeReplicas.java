@@ -36,6 +36,7 @@ public final class NodeReplicas {
     private static final long GATHER_MICROS = 1_000;
 
     private static final int JOURNAL_SEGMENT_UNITS = 4;
+    private static final long BUSY_LINK_MICROS = 100_000;
 
     private record Draining(List<HostedReplica> left, Runnable done) {}
 
@@ -53,6 +54,9 @@ public final class NodeReplicas {
     private final Relaunches relaunches = new Relaunches();
     /** By seat, its latest life. */
     private final @Nullable HostedReplica[] bySeat;
+    /** By process. */
+    private final long[] busyLinkNotedAt;
+
     /** The held ones among them. It is replaced and never changed, since an event may change it while it is gone through. */
     private List<HostedReplica> held = List.of();
     /** Whether some held seat has yet to be started or released. */
@@ -69,6 +73,7 @@ public final class NodeReplicas {
         this.host = nodeHost.hostOf(settings.self());
         this.timers = new Timers(host);
         this.bySeat = new HostedReplica[settings.nodeRoom()];
+        this.busyLinkNotedAt = new long[settings.nodeRoom()];
         this.bundles = new Bundles(settings, host, this::deliver);
         this.logs = openLogs(settings, nodeHost);
         this.own = new HostedReplica(this, settings, now());
@@ -125,6 +130,19 @@ public final class NodeReplicas {
     /** Takes what another process has sent, and keeps no reference to the array. */
     public void receive(int process, byte[] bytes, int length) {
         bundles.receive(process, bytes, length);
+        if (length >= Bundles.FULL_BYTES
+                && settings.topology().hasNode(process)
+                && settings.topology().isShared(process)) {
+            noteBusyLink(process);
+        }
+    }
+
+    /** Any number of full bundles may lie between this one and a group's next heartbeat, so it is a sign of life for all. */
+    private void noteBusyLink(int process) {
+        if (now() - busyLinkNotedAt[process] >= BUSY_LINK_MICROS) {
+            busyLinkNotedAt[process] = now();
+            arriving(process);
+        }
     }
 
     private void deliver(int from, int to, byte[] batch, int offset, int length) {
@@ -136,7 +154,8 @@ public final class NodeReplicas {
 
     /** Hears that a frame from a process is taking long. Every group's heartbeats wait behind it. */
     public void arriving(int process) {
-        seatsOf(process).forEach(peer -> forEach(life -> life.take(replica -> replica.arriving(peer))));
+        List<Integer> peers = seatsOf(process);
+        forEach(life -> life.take(replica -> peers.forEach(replica::arriving)));
     }
 
     /** Hears that the link to a process closed or was refused. */

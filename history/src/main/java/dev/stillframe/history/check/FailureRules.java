@@ -1,7 +1,5 @@
 package dev.stillframe.history.check;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import dev.stillframe.history.Call;
 import dev.stillframe.history.Circumstance.Calm;
 import dev.stillframe.history.Circumstance.Freeze;
@@ -18,7 +16,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** A call fails when it must, succeeds when it must, and ends in time. */

@@ -24,7 +24,7 @@ public final class Topology {
      * Groups that one node leads share each tick's sends and syncs. With more than this its thread would be their bottleneck,
      * so the next node leads the next ones.
      */
-    private static final int MOST_LED_TOGETHER = 12;
+    public static final int MOST_LED_TOGETHER = 12;
 
     private final long epoch;
     private final int foundingGroups;

@@ -145,7 +145,10 @@ final class Campaign implements Role {
     @Override
     public long turn() {
         if (member.nowMicros() >= askMicros) {
-            askMicros = member.nowMicros() + Timing.ASK_AGAIN_MICROS;
+            boolean young = preVote && member.nowMicros() - startedMicros < Timing.DOUBT_MICROS;
+            askMicros = member.nowMicros()
+                    + (young ? Timing.ASK_SOON_MICROS : Timing.ASK_AGAIN_MICROS)
+                    + member.allowanceMicros() / 4;
             VoteRequest request = new VoteRequest(
                     member.term(),
                     nonce,

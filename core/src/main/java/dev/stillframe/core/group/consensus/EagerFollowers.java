@@ -35,7 +35,11 @@ final class EagerFollowers {
     }
 
     boolean isPrompt(int replica) {
-        return late || has(chosen, replica);
+        return late || isChosen(replica);
+    }
+
+    boolean isChosen(int replica) {
+        return has(chosen, replica);
     }
 
     /** Returns when it next needs a turn. */

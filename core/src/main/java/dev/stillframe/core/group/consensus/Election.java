@@ -197,7 +197,7 @@ final class Election {
         }
         if (role instanceof Following following && following.leader() == leader) {
             if (!overtaken) {
-                following.renewLoyalty(append.patienceMicros());
+                following.renewLoyalty(append);
             }
             following.receive(append);
         }
@@ -220,7 +220,7 @@ final class Election {
         if (granted && !madeWay && !waiver.isActive()) {
             if (role instanceof Following) {
                 madeWay = true;
-                postponeCampaign(Timing.MAKE_WAY_MICROS);
+                postponeCampaign(Timing.MAKE_WAY_MICROS + member.allowanceMicros());
             } else if (comparison > 0 || member.rank(candidate) < member.rank(member.self)) {
                 madeWay = true;
                 standBy();
@@ -261,12 +261,16 @@ final class Election {
 
     /** Grows until it outlasts the slowest disks and links, and is random to break ties. */
     private long patienceMicros() {
-        long micros = Timing.CAMPAIGN_MICROS << Math.clamp(fruitlessCampaigns - 1L, 0, MAX_DOUBLINGS);
+        long micros = (Timing.CAMPAIGN_MICROS << Math.clamp(fruitlessCampaigns - 1L, 0, MAX_DOUBLINGS))
+                + member.allowanceMicros();
         return micros + member.randomMicros(micros / 2);
     }
 
     private void become(Role next) {
         boolean changed = next.leader() != role.leader() || member.term() != announcedTerm;
+        if (role instanceof Following last) {
+            last.endWait();
+        }
         role = next;
         listening = false;
         announcedTerm = member.term();

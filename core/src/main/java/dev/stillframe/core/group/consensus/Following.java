@@ -21,6 +21,11 @@ final class Following implements Role {
     /** When the leader's last append came, unless it has campaigned since. */
     private long heardMicros = NEVER;
 
+    /** When the leader's next append is due, and the replica's grace as it was at the last. */
+    private long dueMicros = NEVER;
+
+    private long graceMicros;
+
     private long round;
 
     /** The log is known to be the leader's up to here, though perhaps not yet synced. */
@@ -35,6 +40,7 @@ final class Following implements Role {
         this.member = member;
         this.entries = member.entries;
         this.leader = leader;
+        this.graceMicros = member.graceMicros();
         postpone(waitMicros);
     }
 
@@ -45,19 +51,31 @@ final class Following implements Role {
 
     @Override
     public boolean isLoyal() {
-        return member.nowMicros() < loyalUntilMicros;
+        return loyalUntilMicros != 0 && member.nowMicros() < loyalUntilMicros + addedGraceMicros();
     }
 
     @Override
     public boolean hasExpired() {
-        return member.nowMicros() >= expiresMicros;
+        return member.nowMicros() >= expiresMicros + addedGraceMicros();
+    }
+
+    /** A replica that has just woken late may have been stalled together with its leader. */
+    private long addedGraceMicros() {
+        return Math.max(0, member.graceMicros() - graceMicros);
+    }
+
+    /** Hears that the wait for the leader's next append is over, whether or not that has come. */
+    void endWait() {
+        member.notePeerWasLate(Math.min(member.nowMicros() - dueMicros, graceMicros));
     }
 
     /** Puts off campaigning for at least {@code waitMicros}, and then until this replica's place in the line. */
     void postpone(long waitMicros) {
         int rank = member.rank(member.self);
         int ahead = leader != RaftMember.NOBODY && member.rank(leader) < rank ? rank - 1 : rank;
-        expiresMicros = Math.max(expiresMicros, member.nowMicros() + waitMicros + ahead * Timing.STAGGER_MICROS);
+        expiresMicros = Math.max(
+                expiresMicros,
+                member.nowMicros() + waitMicros + ahead * (Timing.STAGGER_MICROS + member.allowanceMicros() / 4));
     }
 
     /** The link to the leader broke. If the leader lives, the other followers stay loyal and nothing comes of this. */
@@ -71,13 +89,19 @@ final class Following implements Role {
         }
     }
 
-    void renewLoyalty(long patienceMicros) {
+    void renewLoyalty(Append append) {
         long now = member.nowMicros();
         if (now >= suspectUntilMicros) {
-            long extraMicros = patienceMicros - (member.busy ? Timing.HASTE_MICROS : 0);
-            loyalUntilMicros = now + Timing.LOYALTY_MICROS + extraMicros;
+            endWait();
+            long gapMicros =
+                    append.patienceMicros() + (append.brisk() ? Timing.HEARTBEAT_MICROS : Timing.IDLE_HEARTBEAT_MICROS);
+            dueMicros = now + gapMicros;
+            graceMicros = member.graceMicros();
+            long waitMicros = gapMicros
+                    + (append.brisk() || member.busy ? graceMicros : Math.max(graceMicros, Timing.CALM_GRACE_MICROS));
+            loyalUntilMicros = now + waitMicros - Timing.DOUBT_MICROS;
             expiresMicros = 0;
-            postpone(Timing.ELECTION_MICROS + extraMicros);
+            postpone(waitMicros);
         }
     }
 
@@ -85,8 +109,12 @@ final class Following implements Role {
     void hearBytes() {
         long now = member.nowMicros();
         if (heardMicros != NEVER && now >= suspectUntilMicros && member.forbearance.admit(heardMicros, now)) {
-            loyalUntilMicros = Math.max(loyalUntilMicros, now + Timing.LOYALTY_MICROS + Timing.ARRIVAL_MICROS);
-            postpone(Timing.ELECTION_MICROS + Timing.ARRIVAL_MICROS);
+            long waitMicros = Timing.ELECTION_MICROS + Timing.ARRIVAL_MICROS + member.allowanceMicros();
+            loyalUntilMicros = Math.max(loyalUntilMicros, now + waitMicros - Timing.DOUBT_MICROS);
+            postpone(waitMicros);
+            // Votes would wait on a shared link too, so its delays count. One group's large batch says nothing of the
+            // next.
+            dueMicros = member.isHeld() ? dueMicros : NEVER;
             ackDueMicros = now;
         }
     }
@@ -166,7 +194,7 @@ final class Following implements Role {
             ackedIndex = index;
             ackDueMicros = NEVER;
         }
-        return Math.min(expiresMicros, ackDueMicros);
+        return Math.min(expiresMicros + addedGraceMicros(), ackDueMicros);
     }
 
     boolean hasDiverged() {

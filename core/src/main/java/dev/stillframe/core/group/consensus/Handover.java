@@ -44,8 +44,17 @@ final class Handover {
                 && (replica != RaftMember.NOBODY || member.isAbstaining() || best() != null)) {
             underWay = true;
             wanted = replica;
-            deadlineMicros = member.nowMicros() + Timing.HANDOVER_MICROS;
+            deadlineMicros = member.nowMicros() + Timing.HANDOVER_MICROS + member.allowanceMicros();
         }
+    }
+
+    /** Hands over to the first in line that is willing and no reader, if there is one. */
+    boolean shed() {
+        followers.stream()
+                .filter(follower -> follower.readiness() == Readiness.WILLING && !member.isReader(follower.replica))
+                .min(Comparator.comparingInt(follower -> member.rank(follower.replica)))
+                .ifPresent(heir -> begin(heir.replica));
+        return underWay;
     }
 
     void turn() {
@@ -64,7 +73,8 @@ final class Handover {
         if (member.isAbstaining()
                 || (isOutrunByFollowers() && (failures == 0 || now - deadlineMicros >= backOffMicros))) {
             begin(RaftMember.NOBODY);
-        } else if (better != null && now - steadySinceMicros >= backOffMicros) {
+        } else if (better != null
+                && now - steadySinceMicros >= backOffMicros + member.placeOnNode() * Timing.HAND_BACK_GAP_MICROS) {
             begin(better.replica);
         }
         if (underWay && now >= tellMicros) {

@@ -120,6 +120,10 @@ final class Leadership implements Role {
                 .orElse(Long.MAX_VALUE);
     }
 
+    boolean shed() {
+        return handover.shed();
+    }
+
     void insistOn(int named) {
         thrift.insistOn(named);
     }
@@ -185,7 +189,10 @@ final class Leadership implements Role {
         for (Progress follower : followers) {
             nextMicros = Math.min(
                     nextMicros,
-                    follower.turn(heartbeatsDue, handover.isUnderWay() || thrift.isPrompt(follower.replica)));
+                    follower.turn(
+                            heartbeatsDue,
+                            handover.isUnderWay() || thrift.isPrompt(follower.replica),
+                            member.busy && thrift.isChosen(follower.replica)));
         }
         return nextMicros;
     }

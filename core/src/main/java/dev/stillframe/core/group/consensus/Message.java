@@ -49,17 +49,25 @@ sealed interface Message {
      * @param round rises whenever the leader changes its mind about this follower, which dates the replies
      * @param welcome the nonce of the follower if it has now joined, or else zero
      * @param compacted the leader holds nothing before this slice
+     * @param brisk the next is due after {@link Timing#HEARTBEAT_MICROS}, and not {@link Timing#IDLE_HEARTBEAT_MICROS}
      * @param patienceMicros how long a large entry that comes next may keep the leader silent
      */
     record Append(
-            long term, long round, long commitIndex, long welcome, boolean compacted, int patienceMicros, Slice slice)
+            long term,
+            long round,
+            long commitIndex,
+            long welcome,
+            boolean compacted,
+            boolean brisk,
+            int patienceMicros,
+            Slice slice)
             implements Message {
         static final int MAX_PATIENCE_MICROS = 10_000_000;
 
         @Override
         public void write(Encoder out) {
             out.u8(APPEND).varint(term).varint(round).varint(commitIndex).varint(welcome);
-            slice.write(out.bool(compacted).varint(patienceMicros));
+            slice.write(out.bool(compacted).bool(brisk).varint(patienceMicros));
         }
 
         static Append read(long term, Decoder in) {
@@ -68,6 +76,7 @@ sealed interface Message {
                     readNumber(in),
                     readNumber(in),
                     in.varint(),
+                    in.bool(),
                     in.bool(),
                     in.below(MAX_PATIENCE_MICROS + 1),
                     Slice.read(in));

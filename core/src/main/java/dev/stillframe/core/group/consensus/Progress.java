@@ -53,6 +53,11 @@ final class Progress {
     private long announcedIndex = NONE;
     private long patientUntilMicros;
 
+    /** Whether the next append will promise another soon, and whether the last did. */
+    private boolean brisk;
+
+    private boolean promised;
+
     Progress(RaftMember member, int replica) {
         this.member = member;
         this.entries = member.entries;
@@ -74,11 +79,12 @@ final class Progress {
     }
 
     boolean isAlive() {
-        return member.nowMicros() - Math.max(heardMicros, patientUntilMicros) < Timing.QUORUM_MICROS;
+        return member.nowMicros() - Math.max(heardMicros, patientUntilMicros)
+                < Timing.QUORUM_MICROS + member.allowanceMicros();
     }
 
     Readiness readiness() {
-        boolean keepsUp = member.nowMicros() - heardMicros < Timing.LOYALTY_MICROS
+        boolean keepsUp = member.nowMicros() - heardMicros < Timing.FRESH_MICROS + member.allowanceMicros()
                 && member.commitIndex - matchIndex <= MAX_HEIR_LAG_ENTRIES;
         return keepsUp && replica < member.voting() ? readiness : Readiness.UNAVAILABLE;
     }
@@ -183,9 +189,11 @@ final class Progress {
         }
     }
 
-    /** Sends at most one append, and returns when the next is due. Unless it is {@code prompt}, entries may gather. */
-    long turn(boolean heartbeatsDue, boolean prompt) {
+    /** Sends at most one append, and returns when the next is due. Unless it is {@code prompt}, entries may gather. One that is {@code watching} is
+     * promised frequent appends, so that it notices a silence soon. */
+    long turn(boolean heartbeatsDue, boolean prompt, boolean watching) {
         long now = member.nowMicros();
+        brisk = watching;
         skipCompacted();
         reviewWait();
         if (!prompt && mayGather()) {
@@ -211,6 +219,7 @@ final class Progress {
 
     private boolean mayGather() {
         return standing == Standing.JOINED
+                && !promised
                 && hasEntriesToSend()
                 && member.nowMicros() < gatherUntilMicros
                 && entries.bytesBetween(sentIndex, entries.lastIndex()) < member.budget.appendBytes() / 2;
@@ -222,7 +231,7 @@ final class Progress {
 
     /** A heartbeat is also what finds a lost append or acknowledgement, so it comes sooner while one is awaited. */
     private long heartbeatMicros() {
-        boolean settled = standing == Standing.JOINED && matchIndex == sentIndex;
+        boolean settled = standing == Standing.JOINED && matchIndex == sentIndex && !promised;
         return sentMicros + (settled ? Timing.IDLE_HEARTBEAT_MICROS : Timing.HEARTBEAT_MICROS);
     }
 
@@ -257,9 +266,10 @@ final class Progress {
         long welcome = welcomed ? nonce : NONE;
         member.send(
                 replica,
-                new Append(member.term(), round, member.commitIndex, welcome, compacted, patienceMicros, slice),
+                new Append(member.term(), round, member.commitIndex, welcome, compacted, brisk, patienceMicros, slice),
                 standing != Standing.JOINED || matchIndex < member.joins.highestIndex());
         sentMicros = member.nowMicros();
+        promised = brisk;
         // The groups of a shared node keep to one grid, so that a late follower's node wakes and syncs once for all of
         // them.
         gatherUntilMicros = sentMicros

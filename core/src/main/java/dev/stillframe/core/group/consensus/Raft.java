@@ -127,7 +127,9 @@ public final class Raft {
             compact(deferredIndex);
         }
         member.flush(written);
-        return Math.clamp(nextMicros - member.nowMicros(), 0, Timing.MAX_SLEEP_MICROS);
+        long sleepMicros = Math.clamp(nextMicros - member.nowMicros(), 0, Timing.MAX_SLEEP_MICROS);
+        member.expectTurnIn(sleepMicros);
+        return sleepMicros;
     }
 
     /** Appends an entry to the leader's log and returns its index. The payload must never change afterwards. */
@@ -255,6 +257,12 @@ public final class Raft {
     /** For a while, declines to be handed the lead, unless no other replica can take it. */
     public void decline() {
         member.becomeReluctant(isLeader() ? Timing.LEADERS_RELUCTANCE_MICROS : Timing.RELUCTANCE_MICROS);
+    }
+
+    /** Begins to hand the lead to a follower that has time for it. Returns false if it does not lead, or there is none. */
+    public boolean shedLead() {
+        member.readClock();
+        return election.role() instanceof Leadership leadership && leadership.shed();
     }
 
     /** While on, it gives up the lead and campaigns only to pass on entries that others lack, but still votes and acknowledges. */

@@ -1,6 +1,7 @@
 package dev.stillframe.core.group.consensus;
 
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.log.Entries;
 import dev.stillframe.core.group.log.Log;
@@ -22,10 +23,12 @@ final class RaftMember {
     final Budget budget;
     final Raft.Events events;
     final Joins joins;
-    final SlowLeaderTimeout forbearance = new SlowLeaderTimeout();
+    final SlowLeaderTimeout forbearance;
 
     private final Settings settings;
     private final Host host;
+    private final Lateness ownLateness = new Lateness();
+    private final Lateness peersLateness = new Lateness();
     private Encoder out = new Encoder();
     private Succession succession;
 
@@ -47,6 +50,7 @@ final class RaftMember {
 
     private long nowMicros;
     private long hostMicros;
+    private long turnDueHostMicros = Long.MAX_VALUE;
     private long writeStartedMicros;
     private long reluctantUntilMicros;
 
@@ -60,6 +64,7 @@ final class RaftMember {
         this.budget = budget;
         this.events = events;
         this.joins = new Joins(self);
+        this.forbearance = new SlowLeaderTimeout(isHeld());
         this.succession = new Succession(settings.topology(), settings.group());
         this.nonce = drawNonce();
         this.hostMicros = host.monotonicMicros();
@@ -122,6 +127,29 @@ final class RaftMember {
         long before = hostMicros;
         hostMicros = host.monotonicMicros();
         nowMicros += Math.min(hostMicros - before, Timing.MAX_GAP_MICROS);
+        if (hostMicros > turnDueHostMicros) {
+            ownLateness.note(Math.min(hostMicros - turnDueHostMicros, graceMicros()), nowMicros);
+            turnDueHostMicros = Long.MAX_VALUE;
+        }
+    }
+
+    void expectTurnIn(long micros) {
+        turnDueHostMicros = hostMicros + micros;
+    }
+
+    /** How late a peer's message may be. No delay counts for more than this, so one long pause raises it only threefold. */
+    long graceMicros() {
+        long lateMicros = Math.max(ownLateness.micros(nowMicros), peersLateness.micros(nowMicros));
+        return Math.min(Timing.LEAST_GRACE_MICROS + 2 * lateMicros, Timing.MOST_GRACE_MICROS);
+    }
+
+    /** What is added to each timeout while the machines are starved. It is zero otherwise. */
+    long allowanceMicros() {
+        return Math.max(0, graceMicros() - Timing.CALM_GRACE_MICROS);
+    }
+
+    void notePeerWasLate(long micros) {
+        peersLateness.note(micros, nowMicros);
     }
 
     /** The time for which this replica has been awake. A pause of its own is no evidence that others are silent. */
@@ -198,6 +226,12 @@ final class RaftMember {
         return settings.topology().isHeld(settings.self());
     }
 
+    /** Its place among the replicas of its node, from zero. */
+    int placeOnNode() {
+        Topology topology = settings.topology();
+        return Math.max(0, topology.heldBy(topology.holderOf(settings.self())).indexOf(settings.self()));
+    }
+
     boolean isDiskStalled() {
         return log.isWriting() && nowMicros - writeStartedMicros > Timing.SLOW_WRITE_MICROS;
     }
@@ -214,7 +248,9 @@ final class RaftMember {
         if (isAbstaining() || !joined || isDiskStalled()) {
             return Readiness.UNAVAILABLE;
         }
-        return nowMicros < reluctantUntilMicros ? Readiness.RELUCTANT : Readiness.WILLING;
+        return nowMicros < reluctantUntilMicros || ownLateness.micros(nowMicros) > Lateness.USUAL_MICROS
+                ? Readiness.RELUCTANT
+                : Readiness.WILLING;
     }
 
     void send(int replica, Message message) {

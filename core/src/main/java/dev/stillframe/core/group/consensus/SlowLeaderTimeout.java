@@ -5,9 +5,14 @@ package dev.stillframe.core.group.consensus;
  * would be quicker, so the wait is short, but for the successor of a leader that was slow.
  */
 final class SlowLeaderTimeout {
+    private final long firstWaitMicros;
     private long ledTerm;
     private boolean leaderWasSlow;
     private long patientUntilMicros;
+
+    SlowLeaderTimeout(boolean sharesLinks) {
+        firstWaitMicros = sharesLinks ? Timing.FIRST_SHARED_ARRIVAL_MICROS : Timing.FIRST_ARRIVAL_MICROS;
+    }
 
     /** This term has a leader, which may be this replica. */
     void noteLeader(long term, long nowMicros) {
@@ -20,7 +25,7 @@ final class SlowLeaderTimeout {
 
     /** Hears of bytes from a leader whose last append came at {@code heardMicros}. Returns whether they count as a heartbeat. */
     boolean admit(long heardMicros, long nowMicros) {
-        boolean slow = nowMicros - heardMicros >= Timing.FIRST_ARRIVAL_MICROS;
+        boolean slow = nowMicros - heardMicros >= firstWaitMicros;
         leaderWasSlow |= slow;
         return !slow || nowMicros < patientUntilMicros;
     }

@@ -16,14 +16,22 @@ final class Timing {
     /** The most that one gap between turns counts for. */
     static final long MAX_GAP_MICROS = 160_000;
 
-    /** A follower that heard its leader this recently helps nobody to replace it. */
-    static final long LOYALTY_MICROS = 250_000;
+    /** A follower that was heard this recently can be handed the lead. */
+    static final long FRESH_MICROS = 250_000;
 
-    /** The silence after which the first follower in line campaigns. */
+    /** The least silence after which the first follower in line campaigns, unless entries follow one another closely. */
     static final long ELECTION_MICROS = 300_000;
 
-    /** Taken off both of those while entries come many times in each idle heartbeat, so that silence tells sooner. */
-    static final long HASTE_MICROS = 90_000;
+    /** How late a heartbeat may be while they do, if nothing has been late for a while. Twice the {@link Lateness} is added. */
+    static final long LEAST_GRACE_MICROS = 70_000;
+
+    /** The same at other times. Whatever a replica's grace has beyond this is added to its other timeouts too. */
+    static final long CALM_GRACE_MICROS = ELECTION_MICROS - IDLE_HEARTBEAT_MICROS;
+
+    static final long MOST_GRACE_MICROS = 4_000_000;
+
+    /** A follower helps another to replace its leader from this long before it would campaign itself. */
+    static final long DOUBT_MICROS = 50_000;
 
     /** Between one follower in line and the next, so that they seldom split the vote. */
     static final long STAGGER_MICROS = 15_000;
@@ -33,6 +41,9 @@ final class Timing {
 
     /** How long a leader's bytes stand in for its heartbeats before another leader is tried. */
     static final long FIRST_ARRIVAL_MICROS = 1_000_000;
+
+    /** The same on a shared node, where other groups' bytes lie in between, as they would for the next leader. */
+    static final long FIRST_SHARED_ARRIVAL_MICROS = 5_000_000;
 
     /** The longest that a peer's bytes stand in for a message of consensus. It may have changed its role since. */
     static final long LONGEST_ARRIVAL_MICROS = 120_000_000;
@@ -48,6 +59,9 @@ final class Timing {
     /** Between requests for votes that have not come. */
     static final long ASK_AGAIN_MICROS = 40_000;
 
+    /** The same for pre-votes at first, since a refusal then means only that the voter noticed a moment later. */
+    static final long ASK_SOON_MICROS = 10_000;
+
     /** The silence after which a leader stops counting on a follower. */
     static final long QUORUM_MICROS = 500_000;
 
@@ -56,6 +70,9 @@ final class Timing {
 
     /** How long the preferred replica must keep up before it is handed the lead. */
     static final long HAND_BACK_MICROS = 3_000_000;
+
+    /** Between one group of a shared node and the next in that. A node that has not led yet is slow at it, and learns on the first. */
+    static final long HAND_BACK_GAP_MICROS = 500_000;
 
     /** A write that takes longer marks the disk as slow. */
     static final long SLOW_WRITE_MICROS = 500_000;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bundles {
     /** A bundle of this size leaves at once. */
-    private static final int FULL_BYTES = 60 << 10;
+    public static final int FULL_BYTES = 60 << 10;
 
     private static final int KEPT_BUFFER_BYTES = 256 << 10;
 

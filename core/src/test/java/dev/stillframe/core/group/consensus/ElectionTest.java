@@ -33,6 +33,76 @@ class ElectionTest {
                 .isLessThan(450);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 7})
+    void aBusyGroupReplacesAFrozenLeaderSooner(int replicas) {
+        LongSummaryStatistics millis = LongStream.range(0, 20)
+                .map(seed -> {
+                    Group group = busy(replicas, seed);
+                    group.work(5 * seed);
+                    group.machine(0).pause(5_000);
+                    return group.millisToCommit();
+                })
+                .summaryStatistics();
+
+        assertThat(millis.getAverage()).isLessThan(150);
+        assertThat(millis.getMax()).isLessThan(180);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {60, 250, 1_000})
+    void starvedMachinesSoonStopElecting(int longestPauseMillis) {
+        Group group = busy(7, 1);
+        starve(group, longestPauseMillis, 5_000);
+        long elections = group.referee.elections();
+
+        starve(group, longestPauseMillis, 30_000);
+
+        assertThat((long) group.referee.elections()).isEqualTo(elections).isLessThan(4);
+        group.work(15_000);
+        group.machine(group.leaderIndex()).pause(5_000);
+        assertThat(group.millisToCommit())
+                .as("a failover once they are well again")
+                .isLessThan(450);
+    }
+
+    @Test
+    void aLeaderThatKeepsPausingIsReplacedOnce() {
+        Group group = busy(3, 1);
+        for (int second = 0; second < 30; second++) {
+            group.machine(0).pause(400);
+            group.work(1_000);
+        }
+
+        assertThat(group.leaderIndex()).isOne();
+        assertThat(group.referee.elections()).isEqualTo(2);
+    }
+
+    /** Only a quorum gets each entry at once. */
+    private static Group busy(int replicas, long seed) {
+        Group group = Group.running(replicas, seed, Group.LARGE_HEAP);
+        group.machines.forEach(each -> each.input(raft -> {
+            raft.expectEntries(true);
+            raft.insistOn(0);
+        }));
+        group.work(300);
+        return group;
+    }
+
+    /** Each machine runs for a moment, and then pauses again. */
+    private static void starve(Group group, int longestPauseMillis, long millis) {
+        long[] resumesAt = new long[group.machines.size()];
+        for (long now = 0; now < millis; now += 5) {
+            for (Machine each : group.machines) {
+                if (now > resumesAt[each.index] + 5) {
+                    resumesAt[each.index] = now + group.random.nextInt(longestPauseMillis);
+                    each.pause(resumesAt[each.index] - now);
+                }
+            }
+            group.work(5);
+        }
+    }
+
     private static LongSummaryStatistics failoverMillis(int replicas, Consumer<Machine> fault) {
         return LongStream.range(0, 50)
                 .map(seed -> {

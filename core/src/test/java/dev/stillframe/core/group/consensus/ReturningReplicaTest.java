@@ -251,7 +251,7 @@ class ReturningReplicaTest {
         group.lost = letter -> letter.from() + letter.to() != 7;
         long between = group.raft(4).term() + 1;
         Slice nothing = new Slice(0, 0, new long[0], new byte[0][]);
-        group.deliver(letter(0, 4, new Append(between, 0, 0, 0, false, 0, nothing)));
+        group.deliver(letter(0, 4, new Append(between, 0, 0, 0, false, false, 0, nothing)));
         group.deliver(letter(0, 4, new TakeOver(between)));
         group.run(10);
         group.machine(3).rollBack(beforeItsVote);
