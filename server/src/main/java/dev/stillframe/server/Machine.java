@@ -10,6 +10,8 @@ import java.lang.management.ManagementFactory;
 
 /** How a node divides what its machine, or its container, gives it. */
 final class Machine {
+    private static final long AMPLE_DESCRIPTORS = 4096;
+
     private Machine() {}
 
     /** A reader takes the cores that it is given, up to its share of its host's. If it also votes, it leaves one for that. */
@@ -37,10 +39,11 @@ final class Machine {
         return cores == null ? 0 : cores.length;
     }
 
-    /** At most half of what is left, so that files and links never go without. */
+    /** Files and links must never go without. They keep half of a small allowance, and a quarter of a large one. */
     static long descriptorsForClients() {
         var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         long free = system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount();
-        return Math.max(1, free / 2 - HttpListener.MOST_EXTRA_CONNECTIONS);
+        long kept = Math.max(free / 4, Math.min(free / 2, AMPLE_DESCRIPTORS));
+        return Math.max(1, free - kept - HttpListener.MOST_EXTRA_CONNECTIONS);
     }
 }

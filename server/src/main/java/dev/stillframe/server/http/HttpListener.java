@@ -123,7 +123,7 @@ public final class HttpListener {
         private int number = take();
 
         HttpServer server() {
-            return servers.get(number % inUse.getAsInt());
+            return servers.get(Seating.serverOf(number, inUse.getAsInt()));
         }
 
         /** Takes the place of a connection that has closed, or those that remain might all be on one server. */

@@ -21,11 +21,14 @@ final class Batching {
 
     private Batching() {}
 
-    /** From the start of one poll to the next, for a lane that has lately had so many requests, on so many connections. */
-    static long periodNanos(long requests, long spanNanos, int activeConnections) {
+    /**
+     * From the start of one poll to the next, for a lane that has lately had so many requests, on so many connections. A lane
+     * that is one of several waits for a thinner load too, or the cost of their wake-ups would keep them all in use.
+     */
+    static long periodNanos(long requests, long spanNanos, int activeConnections, boolean oneOfSeveral) {
         long apartNanos = spanNanos / Math.max(1, requests);
         long wantedNanos = Math.clamp(WANTED_REQUESTS * apartNanos, USUAL_NANOS, 2 * USUAL_NANOS);
         long nanos = Math.min(wantedNanos, activeConnections / CONNECTIONS_PER_REQUEST * apartNanos);
-        return Math.min(nanos, USUAL_NANOS) >= LEAST_REQUESTS * apartNanos ? nanos : 0;
+        return (oneOfSeveral ? nanos : Math.min(nanos, USUAL_NANOS)) >= LEAST_REQUESTS * apartNanos ? nanos : 0;
     }
 }

@@ -9,7 +9,6 @@ final class Compilers {
     /** A compilation is counted when it ends, and few take longer than this. */
     private static final long SPAN_NANOS = 500_000_000;
 
-    private static final double RESTING = 0.25;
 
     /** They may never rest, as when deployments follow each other. */
     private static final int MOST_BUSY_SPANS = 30;
@@ -35,12 +34,13 @@ final class Compilers {
         sinceMillis = workedMillis.getAsLong();
     }
 
-    boolean haveRested(long nowNanos) {
+    /** Whether they have lately needed less than so many cores. */
+    boolean haveRested(double cores, long nowNanos) {
         long spanNanos = nowNanos - sinceNanos;
         if (spanNanos < SPAN_NANOS) {
             return false;
         }
-        boolean rested = (workedMillis.getAsLong() - sinceMillis) * 1e6 < RESTING * spanNanos;
+        boolean rested = (workedMillis.getAsLong() - sinceMillis) * 1e6 < cores * spanNanos;
         watchFrom(nowNanos);
         return rested || ++spans >= MOST_BUSY_SPANS;
     }

@@ -177,7 +177,7 @@ public final class HttpLane implements Executor {
         if (spanNanos >= LanesInUse.REPORT_NANOS) {
             inUse.report(spanNanos - (loop.waitedNanos() - reportedWaitNanos), spanNanos, nowNanos);
             periodNanos =
-                    Batching.periodNanos(http.requestCount() - reportedRequests, spanNanos, http.activeConnections());
+                    Batching.periodNanos(http.requestCount() - reportedRequests, spanNanos, http.activeConnections(), inUse.count() > 1);
             reportedRequests = http.requestCount();
             reportedNanos = nowNanos;
             reportedWaitNanos = loop.waitedNanos();

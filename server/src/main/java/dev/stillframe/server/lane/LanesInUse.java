@@ -16,10 +16,14 @@ final class LanesInUse {
     /** Up to here, one read in a hundred waits for about fifteen others. */
     private static final double TARGET_BUSY = 0.8;
 
-    private static final double FULL = 0.97;
+    private static final double FULL = 0.95;
 
     /** Of one lane. Less work than this gives the compilers too little to do for their rest to mean anything. */
     private static final double LOADED = 0.25;
+
+    private static final int MOST_COLD = 3;
+    /** Compilers that have a queue keep at least one core busy. */
+    private static final double CAUGHT_UP_CORES = 0.75;
 
     private final int lanes;
     private final Compilers compilers;
@@ -27,7 +31,7 @@ final class LanesInUse {
 
     /**
      * Cold code counts its calls and branches in memory that all lanes share, so several lanes serve hardly more than one,
-     * and take the compilers' cores. Half of the lanes therefore stay out until the compilers have once rested under load.
+     * and take the compilers' cores. Most lanes therefore stay out until the compilers have once caught up under load.
      * Two may always run, since code that has never met another lane at a counter is compiled again when it does.
      */
     private boolean cold = true;
@@ -35,8 +39,10 @@ final class LanesInUse {
     private long reviewedNanos;
     private long neededNanos;
     private long busyNanos;
-    private long fullSinceNanos;
-    private long lastFullNanos;
+    private long roundBeganNanos;
+    private long roundBusyNanos;
+    private long roundSpanNanos;
+    private int fullRounds;
 
     LanesInUse(int lanes, Compilers compilers, long nowNanos) {
         this.lanes = lanes;
@@ -44,8 +50,7 @@ final class LanesInUse {
         this.count = 1;
         this.reviewedNanos = nowNanos;
         this.neededNanos = nowNanos;
-        this.fullSinceNanos = nowNanos;
-        this.lastFullNanos = nowNanos;
+        this.roundBeganNanos = nowNanos;
     }
 
     int count() {
@@ -54,14 +59,19 @@ final class LanesInUse {
 
     synchronized void report(long laneBusyNanos, long spanNanos, long nowNanos) {
         busyNanos += laneBusyNanos;
-        if (laneBusyNanos >= FULL * spanNanos) {
-            callIn(spanNanos, nowNanos);
+        // A lane that has just been called in reports its long sleep, which says nothing of this round.
+        if (spanNanos - laneBusyNanos < 2 * REPORT_NANOS) {
+            roundBusyNanos += laneBusyNanos;
+            roundSpanNanos += spanNanos;
+        }
+        if (nowNanos - roundBeganNanos >= REPORT_NANOS) {
+            endRound(nowNanos);
         }
         if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
             if (cold && busyNanos < LOADED * (nowNanos - reviewedNanos)) {
                 compilers.watchFrom(nowNanos);
             }
-            cold = cold && !compilers.haveRested(nowNanos);
+            cold = cold && !compilers.haveRested(CAUGHT_UP_CORES, nowNanos);
             int needed = (int) Math.ceil(busyNanos / TARGET_BUSY / (nowNanos - reviewedNanos));
             if (needed >= count || nowNanos - neededNanos >= KEPT_NANOS) {
                 use(needed, nowNanos);
@@ -72,22 +82,21 @@ final class LanesInUse {
     }
 
     /**
-     * One round of full reports is usually a pause of the collector. In the second each full lane calls in another, in the
-     * third two, and so on, so that a surge soon has them all.
+     * One full round is usually a pause of the collector, and one full lane among easy ones has usually lost its core for a moment.
+     * From the second round in which all are full, their number doubles.
      */
-    private void callIn(long spanNanos, long nowNanos) {
-        if (nowNanos - spanNanos - lastFullNanos > 0) {
-            fullSinceNanos = nowNanos - Math.min(spanNanos, 2 * REPORT_NANOS);
+    private void endRound(long nowNanos) {
+        fullRounds = roundBusyNanos > FULL * roundSpanNanos ? fullRounds + 1 : 0;
+        if (fullRounds > 1) {
+            use(2L * count, nowNanos);
         }
-        lastFullNanos = nowNanos;
-        long more = (nowNanos - fullSinceNanos) / REPORT_NANOS - 1;
-        if (more > 0) {
-            use(count + more, nowNanos);
-        }
+        roundBeganNanos = nowNanos;
+        roundBusyNanos = 0;
+        roundSpanNanos = 0;
     }
 
     private void use(long needed, long nowNanos) {
-        count = Math.clamp(needed, 1, cold && lanes > 2 ? Math.ceilDiv(lanes, 2) : lanes);
+        count = Math.clamp(needed, 1, cold && lanes > 2 ? Math.min(Math.ceilDiv(lanes, 2), MOST_COLD) : lanes);
         neededNanos = nowNanos;
     }
 }

@@ -21,6 +21,7 @@ final class RehearsalClient {
     /** Enough that reads queue as they do in a burst. */
     private static final int CONNECTIONS = 80;
 
+    private static final double RESTING_CORES = 0.25;
     private static final long POLL_NANOS = 1_000_000;
 
     private final Transport transport = new Transport();
@@ -44,7 +45,7 @@ final class RehearsalClient {
             Compilers compilers = Compilers.ofThisProcess();
             while (open.size() + toOpen > 0
                     && System.nanoTime() - deadlineNanos < 0
-                    && !(compilers.haveRested(System.nanoTime()) && answers >= LEAST_READS)) {
+                    && !(compilers.haveRested(RESTING_CORES, System.nanoTime()) && answers >= LEAST_READS)) {
                 for (; toOpen > 0; toOpen--) {
                     open.add(connect(address, secure));
                 }

@@ -17,8 +17,14 @@ class BatchingTest {
         "a nearly full lane, 25000, 400, 1000"
     })
     void onlyABusyLaneWithManyClientsWaits(String load, long perSecond, int connections, long micros) {
-        assertThat(Batching.periodNanos(perSecond, 1_000_000_000, connections))
+        assertThat(Batching.periodNanos(perSecond, 1_000_000_000, connections, false))
                 .as(load)
                 .isEqualTo(micros * 1000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1500, 0", "3000, 2000"})
+    void oneOfSeveralLanesWaitsForAThinnerLoad(long perSecond, long micros) {
+        assertThat(Batching.periodNanos(perSecond, 1_000_000_000, 1000, true)).isEqualTo(micros * 1000);
     }
 }

@@ -36,10 +36,10 @@ class LanesInUseTest {
     }
 
     @Test
-    void aSurgeHasEveryLaneWithinATenthOfASecond() {
+    void aSurgeHasEveryLaneWithinSixRounds() {
         work(0.5, 2_000);
 
-        work(40, 100);
+        work(40, 120);
 
         assertThat(inUse.count()).isEqualTo(32);
     }
@@ -56,10 +56,10 @@ class LanesInUseTest {
     }
 
     @Test
-    void halfOfTheLanesStayOutUntilTheCompilersRest() {
+    void mostLanesStayOutUntilTheCompilersCatchUp() {
         compilingUntilMillis = 5_000;
         work(100, 5_000);
-        assertThat(inUse.count()).isEqualTo(16);
+        assertThat(inUse.count()).isEqualTo(3);
 
         work(100, 1_200);
         assertThat(inUse.count()).isEqualTo(32);
@@ -71,10 +71,22 @@ class LanesInUseTest {
         compilingUntilMillis = Long.MAX_VALUE;
 
         work(100, 5_000);
-        assertThat(inUse.count()).isEqualTo(16);
+        assertThat(inUse.count()).isEqualTo(3);
 
         work(100, 12_000);
         assertThat(inUse.count()).isEqualTo(32);
+    }
+
+    @Test
+    void oneFullLaneAmongEasyOnesCallsInNobody() {
+        work(2, 2_000);
+        for (int round = 0; round < 50; round++) {
+            nowNanos += REPORT_NANOS;
+            for (long busyNanos : new long[] {REPORT_NANOS, REPORT_NANOS / 2, REPORT_NANOS / 2}) {
+                inUse.report(busyNanos, REPORT_NANOS, nowNanos);
+            }
+            assertThat(inUse.count()).isEqualTo(3);
+        }
     }
 
     @Test
