@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
@@ -23,6 +24,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final long CROWD_PER_CORE = 4;
 
     private final Options options;
+    private final Options readerOptions;
 
     private final Map<Integer, NodeProcess> processes = new ConcurrentSkipListMap<>();
     private boolean closed;
@@ -45,6 +47,10 @@ public final class LocalCluster implements AutoCloseable {
 
         public Options(int heapMegabytes, boolean allowFaults) {
             this(heapMegabytes, allowFaults, List.of());
+        }
+
+        public Options withHeapMegabytes(int changed) {
+            return new Options(changed, allowFaults, jvmFlags, storeMegabytes, linkDelayMicros);
         }
 
         public Options withStoreMegabytes(int changed) {
@@ -72,6 +78,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts no node yet. */
     public LocalCluster(ClusterFolder folder, Options options) {
+        this(folder, options, options);
+    }
+
+    /** The same, with other options for the readers that have no vote. */
+    public LocalCluster(ClusterFolder folder, Options options, Options readerOptions) {
+        this.readerOptions = readerOptions;
         this.folder = folder;
         this.options = options;
         this.admin = new AdminClient(folder);
@@ -159,7 +171,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts or restarts a node that is not running, and does not wait for it. */
     public void start(int node) {
-        start(node, options);
+        Topology topology = folder.config().topology();
+        boolean onlyReads = topology.isReader(node) && !topology.isVoter(node) && !topology.isShared(node);
+        start(node, onlyReads ? readerOptions : options);
     }
 
     public synchronized void start(int node, Options own) {

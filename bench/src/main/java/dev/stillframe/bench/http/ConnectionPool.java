@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionPool {
     private static final int MAX_WAITING = 4096;
     private static final int FIRST_CONNECTIONS = 4;
+    private static final long LATELY_NANOS = 250_000_000;
+    /**
+     * The clients open as many connections as they have calls, so none waits behind another. Here a queue this old lets the newest go
+     * first, or every call would be late, and also those that the node has time for.
+     */
+    private static final long STANDING_QUEUE_NANOS = 100_000_000;
 
     private final Fleet fleet;
     private final InetSocketAddress address;
@@ -24,6 +30,7 @@ final class ConnectionPool {
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private int opening;
+    private long succeededAt = System.nanoTime() - LATELY_NANOS;
 
     private record Waiting(Exchange exchange, long since) {}
 
@@ -40,6 +47,10 @@ final class ConnectionPool {
 
     boolean hasIdleConnection() {
         return !idle.isEmpty();
+    }
+
+    boolean isServing(long now) {
+        return size() > opening && now - succeededAt < LATELY_NANOS;
     }
 
     void send(Exchange exchange, long now) {
@@ -89,7 +100,8 @@ final class ConnectionPool {
     void freed(Connection connection) {
         long now = System.nanoTime();
         expire(now);
-        Waiting next = waiting.poll();
+        boolean stands = !waiting.isEmpty() && now - waiting.element().since() > STANDING_QUEUE_NANOS;
+        Waiting next = stands ? waiting.pollLast() : waiting.poll();
         if (next == null) {
             busy.remove(connection);
             idle.addLast(connection);
@@ -103,6 +115,10 @@ final class ConnectionPool {
         int length = body.readableBytes();
         boolean served = exchange.answered(status, fleet.copy(body), length, now);
         standing.answered(exchange, served, now - sentAt, now);
+        if (status == 200 && exchange.isQuick()) {
+            succeededAt = now;
+            standing.succeeded(fleet::shunsTooMany, now);
+        }
     }
 
     void closed(Connection connection, boolean wasOpen, @Nullable Exchange unanswered) {
@@ -114,8 +130,10 @@ final class ConnectionPool {
         }
         if (!wasOpen) {
             opening--;
-            standing.shun(System.nanoTime());
-            loseWaiting();
+            standing.unreachable(System.nanoTime());
+            if (size() == opening) {
+                loseWaiting();
+            }
         } else if (opening < waiting.size()) {
             open();
         }

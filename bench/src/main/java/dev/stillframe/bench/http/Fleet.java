@@ -116,7 +116,7 @@ public final class Fleet {
     private int pick(long now) {
         int server = draw(this::lessBusyOfTwo, now);
         boolean allShunned = nodes.get(server).standing().isShunned() && shunnedPreferred() == preferred.size();
-        if (!allShunned) {
+        if (!allShunned || nodes.get(server).isServing(now)) {
             preferredAt = now;
             return server;
         }
@@ -139,6 +139,11 @@ public final class Fleet {
     /** To shun every node that is slow would make the rest slower. */
     private boolean hasNodesToSpare() {
         return 3 * shunnedPreferred() < preferred.size() - 1;
+    }
+
+    /** Whether the last of them would have been kept, had it only been slow. */
+    boolean shunsTooMany() {
+        return 3 * (shunnedPreferred() - 1) >= preferred.size() - 1;
     }
 
     private long shunnedPreferred() {

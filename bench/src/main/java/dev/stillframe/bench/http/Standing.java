@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier;
 /**
  * What a client can tell about one node from its own requests. A node that keeps a quick request waiting is passed
  * over while it stays silent. One that drops connections, or is slow or refuses far more than the rest, is shunned until
- * a probe finds it ready, and for longer each time that it relapses.
+ * a probe finds it ready, and for longer each time that it relapses. As in the clients, an answer makes up for a lost connection.
  */
 final class Standing {
     private static final long FIRST_PAUSE_NANOS = 100_000_000L;
@@ -18,6 +18,7 @@ final class Standing {
     private long silentSince;
     private int missesInRow;
     private boolean shunned;
+    private boolean onlyForALoss;
     private boolean probing;
     private long pauseNanos;
     private long probeAt;
@@ -59,6 +60,7 @@ final class Standing {
         }
         missesInRow = missed ? missesInRow + 1 : 0;
         if (missed && norm.isUnlikely(missesInRow) && (!served || dispensable.getAsBoolean())) {
+            onlyForALoss = false;
             shun(now);
         }
         norm.addOutcome(missed);
@@ -72,10 +74,23 @@ final class Standing {
 
     void lost(Exchange exchange, long now) {
         withdrawn(exchange);
+        unreachable(now);
+    }
+
+    void unreachable(long now) {
+        onlyForALoss |= !shunned;
         shun(now);
     }
 
-    void shun(long now) {
+    /** Hears that it has given a result. It is {@code needed} if the nodes in good standing could not take the load of all the shunned. */
+    void succeeded(BooleanSupplier needed, long now) {
+        if (shunned && (onlyForALoss || needed.getAsBoolean())) {
+            shunned = false;
+            restoredAt = now;
+        }
+    }
+
+    private void shun(long now) {
         if (!shunned) {
             shunned = true;
             boolean relapsed = pauseNanos > 0 && now - restoredAt < RELAPSE_NANOS;

@@ -1,6 +1,7 @@
 package dev.stillframe.bench.run;
 
 import dev.stillframe.bench.fault.Striker;
+import dev.stillframe.bench.report.Hardware;
 import dev.stillframe.bench.report.Results;
 import dev.stillframe.bench.workload.Phase;
 import dev.stillframe.bench.workload.Workload;
@@ -39,6 +40,11 @@ public record LocalRun(
 
     private static final int KEY_SECONDS = 600;
 
+    /** Room for a connection for each page of the last quarter of a second. */
+    private static final double READER_HEAP_MB_PER_PAGE = 1.0 / 32;
+    /** Room for all that a generator opens. */
+    private static final long MOST_READER_HEAP_MB = 1_100;
+
     public Results run(Job job) {
         Path path = temporaryFolder();
         Topology topology = plan.topology();
@@ -46,14 +52,14 @@ public record LocalRun(
         int heap = options.heapMegabytes() > 0
                 ? options.heapMegabytes()
                 : heapMb(job.workload(), job.rate(), topology, spread);
-        var cluster = new LocalCluster(
-                folder,
-                new LocalCluster.Options(
-                        heap,
-                        !job.workload().faults().isEmpty(),
-                        options.jvmFlags(),
-                        options.storeMegabytes(),
-                        options.linkDelayMicros()));
+        var own = new LocalCluster.Options(
+                heap,
+                !job.workload().faults().isEmpty(),
+                options.jvmFlags(),
+                options.storeMegabytes(),
+                options.linkDelayMicros());
+        int readerHeap = options.heapMegabytes() > 0 ? heap : Math.max(heap, readerHeapMb(job, topology));
+        var cluster = new LocalCluster(folder, own, own.withHeapMegabytes(readerHeap));
         Thread onInterrupt = new Thread(() -> dismantle(cluster));
         Runtime.getRuntime().addShutdownHook(onInterrupt);
         try {
@@ -85,6 +91,16 @@ public record LocalRun(
         double keys =
                 updatesPerS * Math.min(KEY_SECONDS, workload.warmupS() + workload.seconds()) * HEAP_BYTES_PER_UPDATE;
         return IDLE_HEAP_MB + (int) (Math.max(state, keys) / (1 << 20));
+    }
+
+    /** A node's heap bounds its connections. A reader sizes its store as if every node had its heap, so that must stay small beside the machine. */
+    private static int readerHeapMb(Job job, Topology topology) {
+        double pagesPerS = job.rate()
+                * job.workload().phases().stream().mapToDouble(Phase::pages).reduce(0, Math::max);
+        long machineMb = Hardware.here().memoryBytes() >> 20;
+        return (int) Math.min(
+                Math.min(MOST_READER_HEAP_MB, (long) (pagesPerS * READER_HEAP_MB_PER_PAGE)),
+                machineMb / 8 / topology.processes().size());
     }
 
     private static Path temporaryFolder() {

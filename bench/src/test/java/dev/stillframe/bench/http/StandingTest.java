@@ -47,6 +47,22 @@ class StandingTest {
     }
 
     @Test
+    void aResultMakesUpForALostConnectionButForMissesOnlyWhereTheNodeIsNeeded() {
+        node.unreachable(0);
+        node.succeeded(() -> false, MS);
+        assertThat(node.isShunned()).isFalse();
+
+        for (int i = 0; i < 3; i++) {
+            answer(node, false, 1, 2);
+        }
+        node.unreachable(3 * MS);
+        node.succeeded(() -> false, 4 * MS);
+        assertThat(node.isShunned()).isTrue();
+        node.succeeded(() -> true, 5 * MS);
+        assertThat(node.isShunned()).isFalse();
+    }
+
+    @Test
     void anOverloadOfAllSinglesOutNobody() {
         var random = new SplittableRandom(1);
         Stream.generate(random::nextBoolean).limit(2000).forEach(norm::addOutcome);

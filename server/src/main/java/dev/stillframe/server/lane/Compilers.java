@@ -9,7 +9,6 @@ final class Compilers {
     /** A compilation is counted when it ends, and few take longer than this. */
     private static final long SPAN_NANOS = 500_000_000;
 
-
     /** They may never rest, as when deployments follow each other. */
     private static final int MOST_BUSY_SPANS = 30;
 

@@ -176,8 +176,8 @@ public final class HttpLane implements Executor {
         long spanNanos = nowNanos - reportedNanos;
         if (spanNanos >= LanesInUse.REPORT_NANOS) {
             inUse.report(spanNanos - (loop.waitedNanos() - reportedWaitNanos), spanNanos, nowNanos);
-            periodNanos =
-                    Batching.periodNanos(http.requestCount() - reportedRequests, spanNanos, http.activeConnections(), inUse.count() > 1);
+            periodNanos = Batching.periodNanos(
+                    http.requestCount() - reportedRequests, spanNanos, http.activeConnections(), inUse.count() > 1);
             reportedRequests = http.requestCount();
             reportedNanos = nowNanos;
             reportedWaitNanos = loop.waitedNanos();

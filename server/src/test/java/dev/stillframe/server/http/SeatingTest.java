@@ -20,7 +20,8 @@ class SeatingTest {
     @ValueSource(ints = {3, 7, 15})
     void oneMoreServerMovesLittleMoreThanItsShare(int servers) {
         long moved = IntStream.range(0, 10_000)
-                .filter(connection -> Seating.serverOf(connection, servers) != Seating.serverOf(connection, servers + 1))
+                .filter(connection ->
+                        Seating.serverOf(connection, servers) != Seating.serverOf(connection, servers + 1))
                 .count();
         assertThat(moved).isLessThan(Seating.DEALT_IN_TURN + 11_000 / (servers + 1));
     }
