@@ -21,6 +21,7 @@ public final class Program {
     private final String name;
     private final Sandbox sandbox;
     private final long bytes;
+    private final long heapBytes;
     private final List<String> outline;
     private final boolean otherConstantsInVersion1;
     private final Evolution evolution;
@@ -29,10 +30,11 @@ public final class Program {
 
     private List<ServiceType> services = List.of();
 
-    Program(String name, Sandbox sandbox, long bytes, List<String> outline, boolean otherConstantsInVersion1) {
+    Program(String name, Sandbox sandbox, long bytes, long heapBytes, List<String> outline, boolean otherConstantsInVersion1) {
         this.outline = outline;
         this.otherConstantsInVersion1 = otherConstantsInVersion1;
         this.bytes = bytes;
+        this.heapBytes = heapBytes;
         this.evolution = new Evolution(sandbox::hasOwnConstructor);
         this.name = name;
         this.sandbox = sandbox;
@@ -121,6 +123,11 @@ public final class Program {
     /** The most memory that it may hold: its classes, and all that its static initializers made. */
     public long bytes() {
         return bytes;
+    }
+
+    /** {@link #bytes}, without what narrow text was charged and does not take. */
+    public long heapBytes() {
+        return heapBytes;
     }
 
     /** Whether a stored message that another version reads could be unreadable to this one, although both are compatible. */

@@ -1,5 +1,6 @@
 package dev.stillframe.core.app;
 
+import dev.stillframe.core.sandbox.NarrowText;
 import dev.stillframe.api.Application;
 import dev.stillframe.api.Service;
 import dev.stillframe.api.Table;
@@ -89,13 +90,15 @@ final class ProgramLoader {
         var left = new Balance(leeway * INITIALIZER_STEPS, mostBytes);
         // A jar has the same constants for its whole life, under every release and in every verifier.
         left.olderRules = true;
+        var narrow = new NarrowText(leeway * INITIALIZER_BYTES - mostBytes);
+        left.narrowText = narrow;
         boolean changed = Version1.matters(() -> sandbox.initialize(left, problems));
         if (problems.any()) {
             throw new InvalidApplication(problems.list(), left.exceeded != null, outline);
         }
 
-        var program = new Program(
-                application.name(), sandbox, sandbox.codeBytes() + mostBytes - left.bytes, outline, changed);
+        long bytes = sandbox.codeBytes() + mostBytes + narrow.creditBytes() - left.bytes;
+        var program = new Program(application.name(), sandbox, bytes, bytes - narrow.savedBytes(), outline, changed);
         var services = new LinkedHashMap<Class<?>, ServiceType>();
         int slot = 0;
         for (Declaration declaration : declared) {

@@ -20,6 +20,9 @@ public final class Balance {
      */
     public boolean olderRules;
 
+    /** For static initializers, whose allocations stay in the heap. */
+    public @Nullable NarrowText narrowText;
+
     /** What the codecs have built for it. */
     public final HeapAccount built;
 

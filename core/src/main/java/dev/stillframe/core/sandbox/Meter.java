@@ -67,6 +67,10 @@ public final class Meter {
     @Nullable
     IdentityHashMap<Object, List<Object>> compositions;
 
+    /** Null unless static initializers are running. */
+    @Nullable
+    NarrowText narrowText;
+
     Meter() {}
 
     /** A metered method asks once, and keeps the answer in a local. */
@@ -195,6 +199,16 @@ public final class Meter {
     public static void charge(long workSteps, long workBytes) {
         Meter meter = current();
         meter.proceed();
+        meter.spend(Math.max(0, workSteps), Math.max(0, workBytes), 0);
+    }
+
+    /** The same, for {@code count} characters that all come from one text. */
+    public static void chargeText(long workSteps, long workBytes, CharSequence text, long count) {
+        Meter meter = current();
+        meter.proceed();
+        if (meter.narrowText != null) {
+            meter.bytes += meter.narrowText.note(text, count);
+        }
         meter.spend(Math.max(0, workSteps), Math.max(0, workBytes), 0);
     }
 

@@ -81,10 +81,12 @@ final class Statics {
     void initialize(List<Class<?>> classes, Balance balance) {
         Meter meter = Meter.current();
         meter.compositions = compositions;
+        meter.narrowText = balance.narrowText;
         try {
             runAndCheck(classes, balance);
         } finally {
             meter.compositions = null;
+            meter.narrowText = null;
         }
     }
 

@@ -11,23 +11,32 @@ import org.junit.jupiter.api.Test;
 class LargeConstantsTest {
     @Test
     void aJarWhoseConstantsDoNotFitBesideTheRunningOnesIsRefused() {
-        Stage stage = new Stage(jarWith(1_500), 1, Limits.DEFAULTS, 48 << 20, 1);
-        assertThat(stage.cluster.tryDeploy(0, jarWith(1_501), 1))
+        Stage stage = new Stage(jarWith(1_500, '€'), 1, Limits.DEFAULTS, 48 << 20, 1);
+        assertThat(stage.cluster.tryDeploy(0, jarWith(1_501, '€'), 1))
                 .isInstanceOfSatisfying(
                         Failure.class, refusal -> assertThat(refusal.message()).contains("for a jar's constants"));
-        stage.cluster.deploy(jarWith(10), 1);
+        stage.cluster.deploy(jarWith(10, '€'), 1);
         stage.awaitOutcome(0, "shop.count", "{}", "10");
     }
 
-    private static byte[] jarWith(int texts) {
+    @Test
+    void plainTextCountsForTheOneByteThatEachCharacterTakes() {
+        Stage stage = new Stage(jarWith(1_500, 'x'), 1, Limits.DEFAULTS, 48 << 20, 1);
+
+        stage.cluster.deploy(jarWith(1_501, 'x'), 1);
+
+        stage.awaitOutcome(0, "shop.count", "{}", "1501");
+    }
+
+    private static byte[] jarWith(int texts, int character) {
         return TestJars.service("""
                 static final List<String> TEXTS = texts();
                 static List<String> texts() {
                     var all = new ArrayList<String>();
-                    for (int i = 0; i < %d; i++) { all.add("x".repeat(10_000)); }
+                    for (int i = 0; i < %d; i++) { all.add(String.valueOf((char) %d).repeat(10_000)); }
                     return List.copyOf(all);
                 }
                 @Exposed public static int count(Read cx) { return TEXTS.size(); }
-                """.formatted(texts));
+                """.formatted(texts, character));
     }
 }

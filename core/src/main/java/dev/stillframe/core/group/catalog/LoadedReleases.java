@@ -18,7 +18,7 @@ final class LoadedReleases {
     /** A load that has ended, one way or the other. */
     record Loaded(@Nullable Placement placement, String problem, List<String> outline) {
         long bytes() {
-            return placement == null ? 0 : placement.program().bytes();
+            return placement == null ? 0 : placement.program().heapBytes();
         }
     }
 

@@ -46,7 +46,7 @@ public final class Costs {
     public static void copy(@Nullable Object value) {
         switch (value) {
             case null -> {}
-            case CharSequence text -> chars(text.length());
+            case CharSequence text -> charsOf(text, text.length());
             case Throwable cause -> copy(cause.getMessage());
             case byte[] bytes -> Meter.array(bytes.length, 1);
             case char[] chars -> chars(chars.length);
@@ -168,6 +168,12 @@ public final class Costs {
     static void chars(long count) {
         long bounded = Math.min(count, Long.MAX_VALUE / CHAR_BYTES);
         Meter.charge(bounded / CHARS_PER_STEP, bounded * CHAR_BYTES);
+    }
+
+    /** The same, for characters that all come from one text. */
+    static void charsOf(CharSequence text, long count) {
+        long bounded = Math.min(count, Long.MAX_VALUE / CHAR_BYTES);
+        Meter.chargeText(bounded / CHARS_PER_STEP, bounded * CHAR_BYTES, text, bounded);
     }
 
     /** Pays for a value as it passes through a stream. */

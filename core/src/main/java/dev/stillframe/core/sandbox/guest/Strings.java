@@ -13,12 +13,12 @@ public final class Strings {
     /** One operand of {@code +}. */
     public static String piece(@Nullable Object value) {
         String text = value instanceof String plain ? plain : Values.text(value);
-        Costs.chars(text.length());
+        Costs.charsOf(text, text.length());
         return text;
     }
 
     public static String repeat(String text, int count) {
-        Costs.chars((long) text.length() * count);
+        Costs.charsOf(text, (long) text.length() * count);
         return text.repeat(count);
     }
 
