@@ -30,7 +30,13 @@ public final class Program {
 
     private List<ServiceType> services = List.of();
 
-    Program(String name, Sandbox sandbox, long bytes, long heapBytes, List<String> outline, boolean otherConstantsInVersion1) {
+    Program(
+            String name,
+            Sandbox sandbox,
+            long bytes,
+            long heapBytes,
+            List<String> outline,
+            boolean otherConstantsInVersion1) {
         this.outline = outline;
         this.otherConstantsInVersion1 = otherConstantsInVersion1;
         this.bytes = bytes;

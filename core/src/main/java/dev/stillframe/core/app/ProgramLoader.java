@@ -1,6 +1,5 @@
 package dev.stillframe.core.app;
 
-import dev.stillframe.core.sandbox.NarrowText;
 import dev.stillframe.api.Application;
 import dev.stillframe.api.Service;
 import dev.stillframe.api.Table;
@@ -11,6 +10,7 @@ import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.sandbox.Balance;
 import dev.stillframe.core.sandbox.Entry;
 import dev.stillframe.core.sandbox.Link;
+import dev.stillframe.core.sandbox.NarrowText;
 import dev.stillframe.core.sandbox.Problems;
 import dev.stillframe.core.sandbox.Sandbox;
 import java.lang.annotation.AnnotationFormatError;

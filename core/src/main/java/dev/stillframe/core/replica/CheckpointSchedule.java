@@ -32,7 +32,11 @@ final class CheckpointSchedule {
 
     private boolean wantsCleaning() {
         AppliedBlock block = ledger.certifiedWithState();
-        return checkpoints.pages().wantsCleaning() || (block != null && checkpoints.hasNewDiscards(block.state()));
+        boolean wants =
+                checkpoints.pages().wantsCleaning() || (block != null && checkpoints.hasNewDiscards(block.state()));
+        // Asking searches the tree, which is too dear for every turn.
+        restUntil = wants ? restUntil : node.now() + LEAST_REST_MICROS;
+        return wants;
     }
 
     void began() {

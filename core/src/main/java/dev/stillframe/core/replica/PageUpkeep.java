@@ -15,13 +15,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What a replica has its page worker do of its own accord. It sweeps the cache when that is full, and after a start loads a state
- * that fits. And it checks another chunk each second, or less often while its state stands still, since nothing else would notice
- * damage to rows that nobody reads.
+ * that fits. And it checks another chunk each second, or less often if its state is small or stands still, since nothing else would
+ * notice damage to rows that nobody reads.
  */
 final class PageUpkeep {
     private static final Logger LOG = LoggerFactory.getLogger(PageUpkeep.class);
     private static final long SCRUB_MICROS = 1_000_000;
     private static final long STILL_MICROS = 10_000_000;
+
+    /** No pass over a whole state need be quicker. A chunk costs as much as fifty updates, and a node may hold dozens of states. */
+    private static final long PASS_MICROS = 600_000_000;
+
     private static final long WARMING_STEP_BYTES = 1 << 20;
 
     private final Node node;
@@ -34,6 +38,7 @@ final class PageUpkeep {
     private byte[] warmedUpTo = KeyRange.ALL.from();
     private boolean scrubbing;
     private long scrubbedAt;
+    private long restMicros = SCRUB_MICROS;
     private byte[] scrubbedRoot = {};
     private int chunk;
 
@@ -57,7 +62,7 @@ final class PageUpkeep {
         if (trusted && !warming && newest.hasPagesOnDisk() && cache.hasRoomForAllOf(newest)) {
             warm(newest, warmedUpTo);
         }
-        if (trusted && !scrubbing && node.now() - scrubbedAt >= SCRUB_MICROS) {
+        if (trusted && !scrubbing && node.now() - scrubbedAt >= restMicros) {
             scrub();
         }
     }
@@ -82,6 +87,7 @@ final class PageUpkeep {
         scrubbedRoot = block.header().root();
         Snapshot state = block.state();
         chunk = (chunk + 1) % Chunks.count(state);
+        restMicros = Math.clamp(PASS_MICROS / Chunks.count(state), SCRUB_MICROS, STILL_MICROS);
         int scrubbed = chunk;
         node.host().pageWorker().submit(() -> Scrub.of(state, scrubbed), findings -> {
             scrubbing = false;
