@@ -8,7 +8,7 @@ import picocli.CommandLine.Option;
 /** How a new cluster's replicas are divided among its nodes. */
 final class LayoutOptions {
     static final String NODES =
-            "How many shared nodes: a multiple of the replicas in a group. Default: the fewest that load all hosts alike.";
+            "How many shared nodes: a multiple of the replicas in a group. Default: the fewest that load all hosts alike, with at most 12 groups on a node.";
 
     @Option(
             names = "--layout",

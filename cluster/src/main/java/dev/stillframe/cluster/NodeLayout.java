@@ -14,8 +14,12 @@ public enum NodeLayout {
     /** Twelve groups of three. Up to this size a cluster on loopback is for trying out, where it helps to kill one replica at a time. */
     private static final int MOST_SEPARATE_ON_LOOPBACK = 36;
 
+    /** One thread takes the turns of all of a node's replicas. With 30 busy groups it was full: see journal/large-run.md. */
+    private static final int MOST_GROUPS_FOR_A_NODE = 12;
+
     /**
-     * How many shared nodes an operator's options ask for, or 0 for none. By default they are the fewest that load all hosts alike.
+     * How many shared nodes an operator's options ask for, or 0 for none. By default they are the fewest that load all hosts alike,
+     * with at most twelve groups for each.
      *
      * @param layout null if it was not given, as for {@code nodes}
      */
@@ -43,7 +47,7 @@ public enum NodeLayout {
     }
 
     private static int usualSets(Topology shape, int hosts) {
-        int sets = 1;
+        int sets = Math.ceilDiv(shape.groupCount(), MOST_GROUPS_FOR_A_NODE);
         while (hosts > shape.replicas() && sets * shape.replicas() % hosts != 0 && sets < shape.groupCount()) {
             sets++;
         }

@@ -9,20 +9,25 @@ final class Placement {
     private Placement() {}
 
     static int hostOf(int node, Topology topology, int hosts) {
+        int replicas = topology.replicas();
         if (topology.isShared(node)) {
-            // Each set of nodes takes the next run of hosts round a ring.
-            return topology.seats().get(node).index() % hosts;
+            int index = topology.seats().get(node).index();
+            return inRun(index / replicas, index % replicas, replicas, hosts);
         }
         if (hosts >= topology.seats().stream().filter(Seat::hasGroup).count()) {
             return node;
         }
-        // Each group takes the next run of hosts round a ring. Runs start only at multiples of the stride, so each
-        // time that the starts repeat, the preferred leader moves one place further into its run.
         int group = topology.groupOf(node);
-        int replicas = topology.replicas();
+        return inRun(group, topology.replicaOf(node) - group % replicas, replicas, hosts);
+    }
+
+    /**
+     * Each group, or set of shared nodes, takes the next run of hosts round a ring. Runs start only at multiples of the stride, so
+     * each time that the starts repeat, the preferred leader moves one place further into its run.
+     */
+    private static int inRun(int run, int stepsAfterLeader, int replicas, int hosts) {
         int stride = BigInteger.valueOf(replicas).gcd(BigInteger.valueOf(hosts)).intValue();
-        int leaderPlace = group / (hosts / stride) % stride;
-        int place = Math.floorMod(topology.replicaOf(node) - group % replicas + leaderPlace, replicas);
-        return (group * replicas + place) % hosts;
+        int leaderPlace = run / (hosts / stride) % stride;
+        return (run * replicas + Math.floorMod(stepsAfterLeader + leaderPlace, replicas)) % hosts;
     }
 }

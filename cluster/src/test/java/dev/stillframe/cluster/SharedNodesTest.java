@@ -87,12 +87,24 @@ class SharedNodesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"12, 3, 0, 0", "13, 3, 0, 3", "12, 7, 0, 7", "3, 3, 3, 3", "1, 3, 3, 0", "12, 7, 14, 14", "12, 7, 84, 0"
+    @CsvSource({"12, 3, 0, 0", "13, 3, 0, 6", "120, 7, 35, 70", "12, 7, 0, 7", "3, 3, 3, 3", "1, 3, 3, 0", "12, 7, 14, 14", "12, 7, 84, 0"
     })
     void byDefaultNodesAreSharedUnlessTheClusterIsSmallAndLocal(int groups, int replicas, int hosts, int nodes) {
         assertThat(NodeLayout.sharedNodes(
                         null, null, new Topology(groups, replicas), hosts == 0 ? List.of("127.0.0.1") : hosts(hosts)))
                 .isEqualTo(nodes);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 7, 21", "120, 35, 70", "120, 21, 84", "96, 8, 56"})
+    void eachSetIsLedFromAnotherHost(int groups, int hosts, int nodes) {
+        ClusterConfig config = onHosts(groups, 7, hosts, nodes);
+        Topology topology = config.topology();
+
+        assertThat(topology.groupNumbers().stream()
+                        .map(group -> config.membersOf(group).get(topology.preferredLeader(group)).host())
+                        .distinct())
+                .hasSize(nodes / 7);
     }
 
     @Test
