@@ -87,7 +87,15 @@ class SharedNodesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"12, 3, 0, 0", "13, 3, 0, 6", "120, 7, 35, 70", "12, 7, 0, 7", "3, 3, 3, 3", "1, 3, 3, 0", "12, 7, 14, 14", "12, 7, 84, 0"
+    @CsvSource({
+        "12, 3, 0, 0",
+        "13, 3, 0, 6",
+        "120, 7, 35, 70",
+        "12, 7, 0, 7",
+        "3, 3, 3, 3",
+        "1, 3, 3, 0",
+        "12, 7, 14, 14",
+        "12, 7, 84, 0"
     })
     void byDefaultNodesAreSharedUnlessTheClusterIsSmallAndLocal(int groups, int replicas, int hosts, int nodes) {
         assertThat(NodeLayout.sharedNodes(
@@ -102,7 +110,9 @@ class SharedNodesTest {
         Topology topology = config.topology();
 
         assertThat(topology.groupNumbers().stream()
-                        .map(group -> config.membersOf(group).get(topology.preferredLeader(group)).host())
+                        .map(group -> config.membersOf(group)
+                                .get(topology.preferredLeader(group))
+                                .host())
                         .distinct())
                 .hasSize(nodes / 7);
     }

@@ -33,7 +33,7 @@ final class ReadBugs {
                     new PlantedBug(
                             "Overload: no read gets a second try",
                             "reads/fetch/FetchBudget.java",
-                            "secondTries.hasRoom(now)",
+                            "take(secondTries, SECOND_TRY_MICROS, now)",
                             "false"),
                     "CalmReadsTest",
                     "p8AColdStandInAnswersABurstOfCheapReads"),

@@ -112,7 +112,7 @@ final class Stage {
         return startRead(node, call, argument, null);
     }
 
-    private Reply startRead(int node, String call, Object argument, String token) {
+    Reply startRead(int node, String call, Object argument, String token) {
         String[] name = call.split("\\.", 2);
         return start(node, Request.read(name[0], name[1], bytes(argument), token));
     }

@@ -48,11 +48,16 @@ public final class FetchBudget {
     /** So 50 reads at once may try again on a reader and 150 on a voter, and then 25 a second. */
     private static final long SECOND_TRY_MICROS = 40_000;
 
+    /** Work that only may be quicker than waiting is done 400 times at once, and then 200 times a second. */
+    private static final long SPECULATION_MICROS = 5_000;
+
     private final Node node;
     private final BooleanSupplier keepsUp;
     private final Ration time = new Ration(500_000);
     private final Ration trickle = new Ration(2_000_000);
     private final Ration troubledTrickle = new Ration(2_000_000);
+    private final Ration inFeedsStead = new Ration(2_000_000);
+    private final Ration offers = new Ration(2_000_000);
     private final Ration secondTries;
     private volatile boolean lastWasPrompt;
 
@@ -102,11 +107,7 @@ public final class FetchBudget {
 
     /** Whether a read that found no room may ask again shortly, when a burst's first reads have shown what they cost. */
     public boolean allowsSecondTry(long now) {
-        boolean room = secondTries.hasRoom(now);
-        if (room) {
-            secondTries.spend(SECOND_TRY_MICROS, now);
-        }
-        return room;
+        return take(secondTries, SECOND_TRY_MICROS, now);
     }
 
     /** Whether the last read to end got its deposit back. */
@@ -118,11 +119,20 @@ public final class FetchBudget {
         time.spend(micros * 100 / share().percent, now);
     }
 
-    /** Whether rows that a feed is late with may be fetched instead. */
-    boolean admitInFeedsStead(long costMicros, long now) {
-        boolean room = time.hasRoom(now) || takeFromTrickle(now);
+    /** Whether rows that a feed is late with may be fetched instead. It is most often late because its group is busy. */
+    boolean admitInFeedsStead(int lookups, long now) {
+        return take(inFeedsStead, lookups * SPECULATION_MICROS, now);
+    }
+
+    /** Whether a read that is slow here may be offered to another node as well. When many are slow, that node's are too. */
+    public boolean admitOffer(long now) {
+        return take(offers, SPECULATION_MICROS, now);
+    }
+
+    private static boolean take(Ration ration, long micros, long now) {
+        boolean room = ration.hasRoom(now);
         if (room) {
-            spend(costMicros, now);
+            ration.spend(micros, now);
         }
         return room;
     }
@@ -132,11 +142,7 @@ public final class FetchBudget {
     }
 
     private boolean takeFrom(Ration ration, long now) {
-        boolean room = ration.hasRoom(now);
-        if (room) {
-            ration.spend(TRICKLE_MICROS_FOR_EACH_GROUP * node.topology().groupCount(), now);
-        }
-        return room;
+        return take(ration, TRICKLE_MICROS_FOR_EACH_GROUP * node.topology().groupCount(), now);
     }
 
     private Share share() {

@@ -2,7 +2,6 @@ package dev.stillframe.core.reads.fetch;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.ledger.AppliedBlock;
-import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.Store;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
@@ -16,22 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Gets the rows that a node's lanes lack: from its own group's state, from a feed that is about to bring them, or else from a replica. */
 public final class Fetches {
-    /** A feed that is later than this for a frame has probably stalled, and a replica may do better. */
-    private static final long FEED_PATIENCE_MICROS = 40_000;
-
     private static final long DOWN_MICROS = 200_000;
 
     // What cannot be timed here: a row's cost to its server, and a batch's to the links at both ends.
     private static final long ROW_MICROS = 1;
     private static final long BATCH_MICROS = 50;
 
-    private record Held(FetchBatch errand, long untilMicros) {}
-
     private record Arrival(Trip trip, Fetched.Served served) {}
 
     private final Node node;
     private final Store store;
-    private final Cursor cursor;
     private final @Nullable OwnRows own;
     private final SteadyReplica.RoundTrip everywhere = new SteadyReplica.RoundTrip(256);
     private final AtomicReferenceArray<Upstream> upstreams;
@@ -41,7 +34,7 @@ public final class Fetches {
     private final BitSet active = new BitSet();
 
     /** Like the errands under way, these are bounded by the reads that the lanes have admitted. */
-    private final List<Held> held = new ArrayList<>();
+    private final HeldBatches held;
 
     private final List<Arrival> arrived = new ArrayList<>();
 
@@ -52,7 +45,7 @@ public final class Fetches {
         this.budget = new FetchBudget(node, keepsUp);
         this.node = node;
         this.store = store;
-        this.cursor = store.cursor();
+        this.held = new HeldBatches(node, store.cursor(), budget, this::send);
         this.own = own;
         this.links = new LinkBudget(node);
         this.rounds = new Rounds(node);
@@ -76,7 +69,7 @@ public final class Fetches {
 
     public void start(FetchBatch errand) {
         if (errand.awaitsFeed) {
-            held.add(new Held(errand, node.now() + FEED_PATIENCE_MICROS));
+            held.add(errand);
         } else {
             send(errand);
         }
@@ -107,9 +100,7 @@ public final class Fetches {
     }
 
     public void turn() {
-        if (!held.isEmpty()) {
-            held.removeIf(this::release);
-        }
+        held.turn();
         deliverIfDue();
         List<Trip> round = rounds.take();
         if (!round.isEmpty()) {
@@ -160,7 +151,7 @@ public final class Fetches {
     }
 
     public int count() {
-        return held.size()
+        return held.count()
                 + arrived.size()
                 + rounds.count()
                 + active.stream().map(group -> upstream(group).count()).sum();
@@ -200,21 +191,6 @@ public final class Fetches {
     private void charge(long beganAt, long moreMicros) {
         long now = node.host().monotonicMicros();
         budget.spend(now - beganAt + moreMicros, now);
-    }
-
-    private boolean release(Held waiting) {
-        FetchBatch errand = waiting.errand();
-        if (cursor.sealed(errand.group) >= errand.frame) {
-            errand.end(new Fetched.CaughtUp());
-        } else if (!node.timers().isDue(waiting.untilMicros())) {
-            return false;
-        } else if (budget.admitInFeedsStead(ROW_MICROS * errand.rows().size(), node.now())) {
-            send(errand);
-        } else {
-            node.timers().wakeIn(FEED_PATIENCE_MICROS);
-            return node.now() >= errand.deadlineAt;
-        }
-        return true;
     }
 
     private void send(FetchBatch errand) {

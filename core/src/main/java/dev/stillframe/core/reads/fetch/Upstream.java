@@ -96,7 +96,8 @@ final class Upstream {
             trip.tooOld += behind.tooOld() ? 1 : 0;
             trip.busy += behind.busy() ? 1 : 0;
             hurry(trip);
-            trip.turnedDown = !behind.busy();
+            // Once every replica has declined, to go round again is a repeat too.
+            trip.turnedDown = !behind.busy() && trip.tries < node.topology().voting();
         }
     }
 

@@ -444,7 +444,9 @@ final class ReadTask extends Task {
         } else if (state == State.DEFERRED) {
             runAgain();
         }
-        if (state == State.AWAITING_FRAME || (state == State.RUNNING && isStuck(chain()))) {
+        boolean slow = state == State.AWAITING_FRAME || (state == State.RUNNING && isStuck(chain()));
+        if (slow
+                && (sender == Sender.PEER || (!offered && reads.fetches.budget().admitOffer(lane.now())))) {
             lookElsewhere();
         }
     }
