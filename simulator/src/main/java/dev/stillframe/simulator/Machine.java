@@ -1,5 +1,6 @@
 package dev.stillframe.simulator;
 
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.replica.HostedReplica;
@@ -47,6 +48,7 @@ public final class Machine {
     private final Map<Integer, Machine> seats = new TreeMap<>();
     private final Topology given;
     private Settings settings;
+    private Limits limits;
     private long heapBytes;
 
     /** What its disk says, which a running process has too, unless it has left. */
@@ -65,6 +67,7 @@ public final class Machine {
     Machine(SimulatedCluster cluster, Settings settings, SplittableRandom random) {
         this.cluster = cluster;
         this.settings = settings;
+        this.limits = settings.limits();
         this.heapBytes = settings.heapBytes();
         this.given = settings.topology();
         this.known = given;
@@ -226,11 +229,16 @@ public final class Machine {
         return new Settings(
                 topology,
                 node(),
-                settings.limits(),
+                limits,
                 settings.foundingSecret(),
                 settings.signingKey(),
                 heapBytes,
                 settings.storeBytes());
+    }
+
+    /** From its next start on, as when an operator has changed the cluster file. */
+    public void setLimits(Limits changed) {
+        limits = changed;
     }
 
     /** Ends the process at once. What it wrote stays in the machine's memory, synced or not. */

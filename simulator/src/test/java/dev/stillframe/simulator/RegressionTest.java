@@ -282,7 +282,7 @@ class RegressionTest {
     @Test
     void aReplicatedReadWhoseRoundsOutlastTheSnapshotWindowIsStillAnswered() {
         start(2, 3, Limits.DEFAULTS.with(Limit.SNAPSHOT_WINDOW_MS, 400));
-        cluster.machines().forEach(machine -> machine.drive().slowBy(80 * MILLISECOND));
+        cluster.machines().forEach(machine -> machine.drive().slowBy(100 * MILLISECOND));
         runFor(SECOND);
         List<Step> calls = List.of();
         for (int cell = 15; cell > 0; cell--) {

@@ -61,7 +61,9 @@ public enum Fault {
     /** A replica finds one of its invariants broken. */
     BROKEN_INVARIANT,
     /** Some timekeepers restart or stand still, or some groups hear them late or not at all. */
-    LOST_TIMEKEEPERS;
+    LOST_TIMEKEEPERS,
+    /** A group restarts with a far longer block interval, stutters, and hears other leaders late. Only its rounds keep its stamps in order. */
+    COARSE_TICKS;
 
     /** Those that any plan may have. Adding one changes the story of every seed. */
     static final List<Fault> GENERAL = List.copyOf(EnumSet.range(KILL, REDEPLOY));

@@ -1,5 +1,6 @@
 package dev.stillframe.simulator.run;
 
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.updates.submit.Command;
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
 /** Injects a plan's faults until it is told to stop. Each fault ends by itself, and a stopped machine starts again. */
 final class Nemesis implements Observer {
     private static final int MOST_DRIFT_PPM = 200;
+    private static final long COARSE_MS = 100;
     private static final long DAY_MS = 86_400_000;
 
     private final SimulatedCluster cluster;
@@ -186,6 +188,7 @@ final class Nemesis implements Observer {
             case CLOCK_DRIFT -> victim.clocks().drift(dice.between(-MOST_DRIFT_PPM, MOST_DRIFT_PPM));
             case CLOCKS_APART -> runAhead(members);
             case LOST_TIMEKEEPERS -> loseTimekeepers(victim);
+            case COARSE_TICKS -> coarsen(members);
             case MOVE -> moveCells(victim);
             case READER_CHANGE -> operator.changeReaders();
             case GROUP_CHANGE -> operator.changeGroups();
@@ -299,6 +302,32 @@ final class Nemesis implements Observer {
         }
     }
 
+    private void coarsen(List<Machine> members) {
+        if (members.getFirst().settings().limits().get(Limit.BLOCK_INTERVAL_MS) != COARSE_MS) {
+            members.forEach(machine -> machine.setLimits(plan.limits().with(Limit.BLOCK_INTERVAL_MS, COARSE_MS)));
+            members.forEach(Machine::kill);
+            members.forEach(Machine::start);
+        }
+        long lengthMicros = dice.duration(2_000, 5_000);
+        impose(LinkFault.lag(nodes(leadersBeside(members)), nodes(members), dice.duration(100, 400)), lengthMicros);
+        // A leader that is on time cuts its block before any other group has passed the tick.
+        for (long at = 0; at < lengthMicros; at += dice.duration(150, 250)) {
+            after(at, () -> {
+                if (!stopped) {
+                    members.forEach(Machine::pause);
+                    after(COARSE_MS * 1_000, () -> members.forEach(Machine::resume));
+                }
+            });
+        }
+    }
+
+    private List<Machine> leadersBeside(List<Machine> machines) {
+        return cluster.topology().groupNumbers().stream()
+                .flatMap(group -> cluster.leader(group).stream())
+                .filter(leader -> !machines.contains(leader))
+                .toList();
+    }
+
     private void runAhead(List<Machine> members) {
         LinkFault cut = cutWithin(cluster.machines(), members);
         impose(dice.chance(0.5) ? cut : LinkFault.lag(cut.from(), cut.to(), dice.duration(20, 200)));
@@ -365,10 +394,7 @@ final class Nemesis implements Observer {
 
     /** With only the leaders out of reach, other groups' rows can be had, and no word of their doubts. */
     private void wake(List<Machine> machines, LinkFault cut) {
-        List<Machine> leaders = cluster.topology().groupNumbers().stream()
-                .flatMap(group -> cluster.leader(group).stream())
-                .filter(leader -> !machines.contains(leader))
-                .toList();
+        List<Machine> leaders = leadersBeside(machines);
         switch (dice.between(0, 3)) {
             case 0 -> impose(cut);
             case 1, 2 -> impose(LinkFault.cut(nodes(machines), nodes(leaders)));

@@ -38,8 +38,8 @@ final class FeedBugs {
                     new PlantedBug(
                             "Feed: a relay passes each block on by itself",
                             "reads/feed/FeedRelay.java",
-                            "urgent || whole ||",
-                            "news || whole ||"),
+                            "else if (!urgent)",
+                            "else if (!urgent && !news)"),
                     "FeedRelayTest",
                     "aReaderHearsEachRoundInOneBatch"),
             new ScriptedBug(

@@ -4,6 +4,7 @@ import java.util.List;
 
 /** The scripted bugs in the order of different groups' updates. */
 final class OrderBugs {
+    private static final String PLEDGE = "dev.stillframe.core.runtime.frame.PledgeTest";
     private static final String REGISTER = "dev.stillframe.core.runtime.frame.RegisterTest";
     private static final String SEALS = "dev.stillframe.core.runtime.frame.SealsTest";
     private static final String VOUCHING = "dev.stillframe.core.runtime.frame.VouchingTest";
@@ -19,8 +20,8 @@ final class OrderBugs {
             bug(
                     "a round serves work that came after it began",
                     "OrderGate",
-                    "cleared = Math.max(cleared, upTo);",
-                    "cleared = arrived;",
+                    "new Result(upTo, most)",
+                    "new Result(arrived, most)",
                     SEALS,
                     "aRoundDoesNotServeWorkThatArrivesAfterItBegan"),
             bug(
@@ -67,8 +68,8 @@ final class OrderBugs {
                     "p8WithoutTimekeepersItGoesOnAloneAndVouchesForNothing"),
             bug(
                     "a group that is alone names its last era",
-                    "Drafts",
-                    "gate.isAlone() ? Era.ALONE :",
+                    "OrderGate",
+                    "isAlone() ? Era.NONE :",
                     "",
                     SEALS,
                     "p8WithoutTimekeepersItGoesOnAloneAndVouchesForNothing"),
@@ -201,15 +202,15 @@ final class OrderBugs {
             bug(
                     "the groups of shared nodes name no era by themselves",
                     "EraSearch",
-                    "alone && sharesItsNode()",
+                    "gate.isAlone() && sharesItsNode()",
                     "false",
                     "ErasTest",
                     "theGroupsOfSharedNodesAreReadTogetherThoughNoOtherNodeIsLeft"),
             bug(
-                    "a rival era is borne for longer than the staleness limit",
-                    "EraSearch",
-                    "MOST_BACKOFF_MICROS = 1_200_000",
-                    "MOST_BACKOFF_MICROS = 2_400_000",
+                    "a leader that is cut off from the timekeepers takes no detour",
+                    "Register",
+                    "takeDetour(from, round.era);",
+                    "",
                     "ErasTest",
                     "aGroupThatReachesOnlyOneOtherIsStillReadWithIt"),
             bug(
@@ -236,16 +237,135 @@ final class OrderBugs {
                     "LateGroupTest",
                     "soDoesOneWhoseSurveysRestJustAsTheLinksSlowDown"),
             bug(
+                    "a voucher of any era will do",
+                    "OrderGate",
+                    "&& voucher.era() == era.id()",
+                    "",
+                    SEALS,
+                    "aVoucherOfItsEraStandsInForARound"),
+            bug(
+                    "work is stamped without regard to its voucher",
+                    "OrderGate",
+                    "floor = Math.max(floor, voucher.floor());",
+                    "",
+                    SEALS,
+                    "aVoucherOfItsEraStandsInForARound"),
+            bug(
+                    "a group that is alone gives vouchers",
+                    "OrderGate",
+                    "isIn() ? new Voucher",
+                    "era.exists() ? new Voucher",
+                    SEALS,
+                    "aGroupThatIsAloneGivesNoVoucher"),
+            bug(
+                    "a pledge ends with its era",
+                    "OrderGate",
+                    "pledge.blindUntil() : pledge.end()",
+                    "pledge.blindUntil() : 0",
+                    PLEDGE,
+                    "aLeaderThatHasLostItsTimekeepersStampsBeyondItsPledge"),
+            bug(
+                    "only the clock keeps a pledge",
+                    "OrderGate",
+                    "floor = Math.max(floor, bound);",
+                    "",
+                    PLEDGE,
+                    "aLeaderThatHasLostItsTimekeepersStampsBeyondItsPledge"),
+            bug(
+                    "work is stamped without regard to its round of the pledged era",
+                    "OrderGate",
+                    "floor = Math.max(floor, most);",
+                    "",
+                    PLEDGE,
+                    "oneThatStillReachesThemAsksBothEras"),
+            bug(
+                    "a voucher lets work break a pledge",
+                    "OrderGate",
+                    "&& keepsPledge(isInPledgedEra())",
+                    "",
+                    PLEDGE,
+                    "aVoucherOfTheNextEraDoesNotKeepThePledge"),
+            bug(
+                    "a pledge has no limit",
+                    "Pledge",
+                    "Math.clamp(wanted, high, high + LONGEST_MICROS)",
+                    "Math.max(wanted, high)",
+                    PLEDGE,
+                    "noPledgeReachesFurtherThanTheNextLeaderExpects"),
+            bug(
+                    "a new leader keeps only the pledge that it has seen",
+                    "Pledge",
+                    "named.exists() ? blindUntil : 0",
+                    "last.until()",
+                    PLEDGE,
+                    "oneOfAnotherEraOutwaitsTheLongestPledge"),
+            bug(
+                    "a new leader goes by a word of any age",
+                    "Pledge",
+                    "|| last.high() + RIPE_MICROS <= inherited",
+                    "",
+                    PLEDGE,
+                    "soDoesOneThatMayHaveMissedAWholeSpell"),
+            bug(
+                    "a pledge lets work reach a new group",
+                    "Pledge",
+                    "groups == node.topology().groupBound() ? 0 : until",
+                    "0",
+                    PLEDGE,
+                    "onceAGroupIsAddedOnlyChangesWait"),
+            bug(
+                    "a new leader forgets pledges to earlier eras",
+                    "Pledge",
+                    "last.isRipe() ? 0 : last.until()",
+                    "0",
+                    PLEDGE,
+                    "aYoungSpellPassesOnWhatEarlierOnesHavePledged"),
+            bug(
+                    "a pledge to any era vouches for a token",
+                    "Vantage",
+                    "word.era() == era && word.groups()",
+                    "word.groups()",
+                    VOUCHING,
+                    "aPledgeToAnotherEraDoesNot"),
+            bug(
+                    "a pledge vouches for groups that this node does not know",
+                    "Vantage",
+                    "&& word.groups() == cover.words().length",
+                    "",
+                    VOUCHING,
+                    "norDoesOneWithAnotherListOfGroups"),
+            bug(
+                    "a young spell pledges",
+                    "OrderReport",
+                    "isRipe() ? until : high",
+                    "until",
+                    VOUCHING,
+                    "aYoungSpellPledgesNothing"),
+            bug(
+                    "a reply gives distant timekeepers up",
+                    "OrderGate",
+                    "patience / 8 + tripMicros",
+                    "patience / 8",
+                    "ErasTest",
+                    "twoBusyGroupsWhoseRoundTripIs400MsAreReadTogetherAndSeldomDrawTheTimekeepers"),
+            bug(
+                    "an era is named with no timekeepers",
+                    "EraSearch",
+                    "&& canvass.hasAnyAnswered()",
+                    "",
+                    "ErasTest",
+                    "aLeaderThatNoProcessAnswersNamesNoEra"),
+            bug(
                     "lost timekeepers are never replaced",
                     "EraSearch",
-                    "name(search);",
+                    "name(search, eras.hasRival());",
                     "",
                     "TimekeepersTest",
                     "whenAllAreFrozenOthersTakeTheirPlace"),
             bug(
                     "one lost timekeeper is not replaced",
                     "EraSearch",
-                    "name(ended);",
+                    "name(better, false);",
                     "",
                     "TimekeepersTest",
                     "oneAfterAnotherIsKilledAndNoCallNotices"));

@@ -16,6 +16,12 @@ class SteadyLoadTest {
 
         assertThat(List.of(small.failures(), large.failures())).containsOnly(0L);
         assertThat(large.batchesPerGroup()).isLessThan(small.batchesPerGroup() * 5 / 4);
+        assertThat(large.tokenReads().p99Micros())
+                .as("a token's frame is a tick")
+                .isLessThan(10_000);
+        assertThat(large.updates().medianMicros())
+                .as("most updates make their tick")
+                .isLessThan(25_000);
     }
 
     private static SteadyLoad.Report measure(int groups) {

@@ -9,6 +9,7 @@ import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Groups that lose their timekeepers find their way into one era again. */
@@ -25,6 +26,7 @@ class ErasTest {
             @Service(name = "back") class Back {
                 static final Table<Integer, Integer> ROWS = Table.of("rows", Integer.class, Integer.class);
 
+                @Exposed public static long note(Update cx, int key) { return cx.newId(); }
                 public static int get(Read cx, int key) { return cx.get(ROWS, key).orElse(0); }
             }
             """);
@@ -47,7 +49,38 @@ class ErasTest {
                 .add(LinkFault.cut(
                         stage.cluster.nodes(node -> node / 3 == 1), stage.cluster.nodes(node -> node / 3 > 1)));
 
+        assertServedFor(3_000, stage);
+        long settled = eraOf(stage);
+        assertServedFor(5_000, stage);
+        assertThat(eraOf(stage)).isEqualTo(settled);
+    }
+
+    @Test
+    void twoBusyGroupsWhoseRoundTripIs400MsAreReadTogetherAndSeldomDrawTheTimekeepers() {
+        Stage stage = start(new Topology(2, 3));
+        stage.cluster.network().add(new LinkFault(Set.of(0, 1, 2), Set.of(3, 4, 5), true, 0, 0, 200_000, 0));
+        long first = eraOf(stage);
         assertServedFor(12_000, stage);
+        assertThat(eraOf(stage) - first).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void aLeaderThatNoProcessAnswersNamesNoEra() {
+        Stage stage = start(new Topology(2, 1).withReadersApart(2).onSharedNodes(1));
+        Set<Integer> all = stage.cluster.nodes(_ -> true);
+        stage.cluster.network().add(LinkFault.cut(all, all));
+        stage.startUpdate(0, "front.note", 0, null);
+        stage.runFor(3_000);
+        stage.cluster.network().heal();
+        stage.runFor(1_000);
+        assertServedFor(500, stage);
+    }
+
+    private static long eraOf(Stage stage) {
+        return stage.cluster.machines().stream()
+                .mapToLong(machine -> machine.replica().status().gauges().get("era"))
+                .max()
+                .orElseThrow();
     }
 
     private static Stage start(Topology topology) {
@@ -60,6 +93,7 @@ class ErasTest {
         List<Stage.Reply> calls = new ArrayList<>();
         for (int passed = 0; passed < millis; passed += 50) {
             calls.add(stage.startUpdate(0, "front.note", 0, null));
+            calls.add(stage.startUpdate(stage.cluster.topology().node(1, 0), "back.note", 0, null));
             calls.add(stage.startRead(0, "front.page", 0));
             stage.runFor(50);
         }

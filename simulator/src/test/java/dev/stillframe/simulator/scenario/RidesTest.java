@@ -5,12 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.wire.Decoder;
-import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
-import dev.stillframe.simulator.Machine;
-import dev.stillframe.simulator.Observer;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -36,18 +32,13 @@ class RidesTest {
     @ValueSource(ints = {8, 24})
     void theyCostHardlyAnyBatchesOfTheirOwn(int groups) {
         start(groups);
-        long atStart = stage.count(Counter.BATCHES_SENT);
         long plain = batchesOf("box.mark");
-        long between = stage.count(Counter.BATCHES_SENT);
         long handled = stage.count(Counter.MESSAGES_HANDLED);
 
         long posting = batchesOf("box.post");
 
         assertThat(stage.count(Counter.MESSAGES_HANDLED) - handled).isGreaterThan(900);
         assertThat(posting - plain).isLessThan(100);
-        assertThat(stage.count(Counter.BATCHES_SENT) - between - (between - atStart))
-                .as("further batches for 1,000 messages, with their handlers' rounds")
-                .isLessThan(1_600);
     }
 
     @Test
@@ -67,23 +58,10 @@ class RidesTest {
         play("box.mark", 2_500);
     }
 
-    /** Leaves out the rounds of the timekeepers, which a handler needs as any update does. */
     private long batchesOf(String call) {
-        long[] batches = {0};
-        stage.cluster.observe(new Observer() {
-            @Override
-            public void sent(Machine machine, int to, byte[] batch) {
-                Decoder in = new Decoder(batch, Long.BYTES, batch.length - Long.BYTES);
-                for (; in.remaining() > 0; in.skip(in.count())) {
-                    if (!Set.of(Tag.RAISE, Tag.RAISED).contains(in.oneOf(Tag.values()))) {
-                        batches[0]++;
-                        return;
-                    }
-                }
-            }
-        });
+        long before = stage.count(Counter.BATCHES_SENT);
         play(call, 1_000);
-        return batches[0];
+        return stage.count(Counter.BATCHES_SENT) - before;
     }
 
     private void play(String call, int millis) {

@@ -32,10 +32,21 @@ class TurnsTest {
             """);
 
     @ParameterizedTest
-    @CsvSource({"3, 0, id, 150", "3, 0, time, 150", "3, 0, id, 400", "2, 0, id, 150", "2, 0, time, 150", "2, 1, id, 400"
+    @CsvSource({
+        "3, 0, id, 150, 1",
+        "3, 0, time, 150, 1",
+        "3, 0, id, 400, 1",
+        "2, 0, id, 150, 1",
+        "2, 0, time, 150, 1",
+        "2, 1, id, 400, 1",
+        "2, 0, id, 400, 1",
+        "2, 0, id, 400, 2",
+        "2, 0, id, 400, 3",
+        "2, 0, id, 400, 4"
     })
-    void theyHoldUpOtherUpdatesNoLongerThanASlowGroupMay(int groups, int readers, String passed, int lateMs) {
-        var stage = new Stage(JAR, new Topology(groups, 3).withReadersApart(readers), Limits.DEFAULTS, 256 << 20, 1);
+    void theyHoldUpOtherUpdatesNoLongerThanASlowGroupMay(
+            int groups, int readers, String passed, int lateMs, long seed) {
+        var stage = new Stage(JAR, new Topology(groups, 3).withReadersApart(readers), Limits.DEFAULTS, 256 << 20, seed);
         String what = "'" + passed + "'";
         stage.cluster
                 .network()
@@ -54,6 +65,8 @@ class TurnsTest {
 
         assertThat(notes).map(reply -> stage.await(reply).code()).containsOnly("ok");
         assertThat(notes).map(Stage.Reply::tookMicros).allMatch(micros -> micros <= 500_000);
-        assertThat(payments).map(reply -> stage.await(reply).code()).contains("ok");
+        assertThat(payments)
+                .filteredOn(reply -> stage.await(reply).code().equals("ok"))
+                .hasSizeGreaterThan(50);
     }
 }

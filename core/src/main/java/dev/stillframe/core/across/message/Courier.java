@@ -13,6 +13,7 @@ import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.work.PageLoads;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.frame.Rides;
+import dev.stillframe.core.runtime.frame.Voucher;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +95,7 @@ public final class Courier {
     private final Ledger ledger;
     private final Leaders leaders;
     private final Rides rides;
+    private final Supplier<Voucher> voucher;
     private final PageLoads loads;
     private final long run;
     private final SequencedMap<Channel, Progress> busy = new LinkedHashMap<>();
@@ -100,12 +103,13 @@ public final class Courier {
     private Homes homes = Homes.NONE;
     private long sentBytes;
 
-    public Courier(Node node, Ledger ledger, Leaders leaders, Rides rides, PageLoads loads) {
+    public Courier(Node node, Ledger ledger, Leaders leaders, Rides rides, Supplier<Voucher> voucher, PageLoads loads) {
         this.loads = loads;
         this.node = node;
         this.ledger = ledger;
         this.leaders = leaders;
         this.rides = rides;
+        this.voucher = voucher;
         this.run = MessageName.drawRun(node.clock().now(), node.host().random());
         rearranged();
     }
@@ -357,7 +361,8 @@ public final class Courier {
                     backlog.pruned(),
                     backlog.sent(),
                     removed != null,
-                    disowned);
+                    disowned,
+                    voucher.get());
             long bytes = Range.bytesOf(rows);
             sentBytes += bytes;
             rides.send(progress.group, deliver, bytes);

@@ -2,6 +2,7 @@ package dev.stillframe.core.across.message;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.frame.Voucher;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 import java.util.List;
@@ -14,16 +15,23 @@ import org.jspecify.annotations.Nullable;
  * @param sent the number of the channel's last message
  * @param dropped whether their service has been dropped since they were sent
  * @param disowned a message that the receiver has acknowledged, and that the sender does not keep
+ * @param voucher for the updates that sent them
  */
 public record Deliver(
         List<byte[]> messages,
         long pruned,
         long sent,
         boolean dropped,
-        @Nullable MessageName disowned) implements LinkMessage {
+        @Nullable MessageName disowned,
+        Voucher voucher) implements LinkMessage {
     public static Deliver read(Decoder in) {
         return new Deliver(
-                in.list(Decoder::bytes), in.varint(), in.varint(), in.bool(), in.bool() ? MessageName.read(in) : null);
+                in.list(Decoder::bytes),
+                in.varint(),
+                in.varint(),
+                in.bool(),
+                in.bool() ? MessageName.read(in) : null,
+                Voucher.read(in));
     }
 
     @Override
@@ -41,5 +49,6 @@ public record Deliver(
         if (disowned != null) {
             disowned.write(out);
         }
+        voucher.write(out);
     }
 }

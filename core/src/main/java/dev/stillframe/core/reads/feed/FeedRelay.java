@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * Passes a dozen groups' blocks on to the other readers, each round in one batch. A batch costs far more than its blocks,
  * and without relays there is one for each block and reader. Holding blocks until their round is whole delays no frame,
- * since a frame waits for its last group anyway.
+ * since a frame waits for its last group anyway. A group that has missed a round is not waited for until it has caught up.
  */
 final class FeedRelay {
     /** How long blocks wait for a late group's. It is well within a subscriber's patience. */
@@ -18,7 +18,7 @@ final class FeedRelay {
     private final Node node;
     private final List<Outlet> outlets = new ArrayList<>();
 
-    /** The stamp that every group had reached when blocks were last sent. */
+    /** The stamp that all but the late groups had reached when blocks were last sent. */
     private long sentRound;
 
     private long heldUntil = NEVER;
@@ -52,25 +52,37 @@ final class FeedRelay {
 
     /** Sends what is held, if its round is whole or it has waited long enough. */
     void turn() {
+        // The stamps of one round lie close together, and those of the next are at least an interval later.
+        long margin = node.settings().blockIntervalMicros() / 2;
         long round = NEVER;
         boolean news = false;
         boolean urgent = false;
         for (Outlet outlet : outlets) {
-            round = outlet.feed.isSilent() ? round : Math.min(round, outlet.feed.stamp());
+            boolean late = outlet.feed.stamp() < sentRound - margin || outlet.feed.isSilent();
+            round = late ? round : Math.min(round, outlet.feed.stamp());
             news |= outlet.hasNews();
-            urgent |= outlet.isUrgent();
+            urgent |= outlet.isUrgent() || (!late && outlet.sentStamp() < sentRound - margin);
         }
         if (!news) {
             return;
         }
         heldUntil = Math.min(heldUntil, node.now() + HOLD_MICROS);
-        // The stamps of one round lie close together, and those of the next are at least an interval later.
-        boolean whole = round - node.settings().blockIntervalMicros() / 2 >= sentRound;
-        if (urgent || whole || node.timers().isDue(heldUntil)) {
+        if (round - margin >= sentRound) {
             sentRound = round == NEVER ? sentRound : round;
-            heldUntil = NEVER;
-            outlets.forEach(Outlet::send);
+        } else if (node.timers().isDue(heldUntil)) {
+            sentRound = Math.max(sentRound, middleStamp());
+        } else if (!urgent) {
+            return;
         }
+        heldUntil = NEVER;
+        outlets.forEach(Outlet::send);
+    }
+
+    private long middleStamp() {
+        return outlets.stream()
+                .mapToLong(outlet -> outlet.feed.stamp())
+                .sorted()
+                .toArray()[outlets.size() / 2];
     }
 
     int subscriptions() {

@@ -39,6 +39,7 @@ final class Outlet {
     private long keptBytes;
     private long creditBytes = BURST_BYTES;
     private long creditedAt;
+    private long sentStamp;
     private boolean news;
     private boolean urgent;
 
@@ -91,6 +92,11 @@ final class Outlet {
         return urgent;
     }
 
+    /** Its feed's stamp when it last sent. */
+    long sentStamp() {
+        return sentStamp;
+    }
+
     int subscribers() {
         return subscriptions.size();
     }
@@ -102,6 +108,7 @@ final class Outlet {
             creditedAt = node.now();
             subscriptions.entrySet().removeIf(each -> !serve(each.getKey(), each.getValue(), newest));
         }
+        sentStamp = feed.stamp();
         news = false;
         urgent = false;
     }

@@ -34,12 +34,14 @@ final class Canvass {
         node.send(process, new Raise(question, 0, Era.NONE));
     }
 
-    /** Asks a few that it has not asked yet, of as many groups as it can. Each may cost a new link. */
-    void askMore() {
+    /** Asks a few that it has not asked yet, of as many groups as it can. Each may cost a new link. Returns them. */
+    List<Integer> askMore() {
         List<Integer> others = new ArrayList<>(node.topology().processes());
         others.removeAll(asked);
         Collections.shuffle(others, node.host().random());
-        spread(others, WAVE).forEach(this::ask);
+        List<Integer> wave = spread(others, WAVE);
+        wave.forEach(this::ask);
+        return wave;
     }
 
     void receive(long answered, Era.Keeper keeper) {
@@ -53,7 +55,16 @@ final class Canvass {
     }
 
     boolean haveAllAnswered() {
-        return answers.size() >= asked.size();
+        return hasAnyAnswered() && answers.size() >= asked.size();
+    }
+
+    boolean haveHalfAnswered() {
+        return hasAnyAnswered() && 2 * answers.size() >= asked.size();
+    }
+
+    /** Whether a majority of an era's timekeepers has answered. */
+    boolean hasReached(Era era) {
+        return era.keepers().stream().filter(answers::contains).count() >= era.majority();
     }
 
     boolean haveMostAnswered() {
@@ -69,6 +80,9 @@ final class Canvass {
     }
 
     List<Era.Keeper> pick() {
+        if (answers.isEmpty()) {
+            throw new IllegalStateException("no process has offered to be a timekeeper");
+        }
         List<Integer> chosen =
                 keepersAmong(answers.stream().map(Era.Keeper::node).toList());
         return answers.stream().filter(keeper -> chosen.contains(keeper.node())).toList();

@@ -118,10 +118,7 @@ final class Drafts {
         long reach = gate.isAlone() ? sealed : gate.isIn() ? Math.min(sealed, confirmed) : 0;
         if (reach > high && reach >= gate.low()) {
             high = reach;
-            long era = gate.isAlone() ? Era.ALONE : horizon.eras.inUse().id();
-            horizon.table.add(
-                    node.group(),
-                    new OrderReport(era, gate.low(), high, node.topology().groupBound(), null));
+            horizon.table.add(node.group(), gate.word(high));
         }
     }
 }

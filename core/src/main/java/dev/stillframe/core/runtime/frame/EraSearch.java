@@ -4,36 +4,43 @@ import dev.stillframe.core.runtime.node.Node;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One term's part in keeping the cluster in a single era whose timekeepers answer. No promise rests on it. A leader names
- * a new era if its own has fallen silent, or if it cannot reach a higher one. One leader also replaces a timekeeper that has
- * failed, before a second does.
+ * One term's part in keeping the cluster in a single era whose timekeepers answer. No promise rests on it. A leader searches if
+ * its own era has fallen silent, if it cannot reach a higher one, or if its work waits for distant timekeepers. It looks for a
+ * detour to them and for other timekeepers at once, and names a new era only if it finds no detour.
  */
 final class EraSearch {
     static final long NEVER = Long.MAX_VALUE / 2;
 
+    /** How far a round may exceed the time that the last ones took. */
     private static final long SILENCE_MICROS = 200_000;
+
     private static final long WAVE_MICROS = 100_000;
 
-    /** How long stragglers have, once most have answered. */
-    private static final long GRACE_MICROS = 10_000;
+    /** How long stragglers and scouts have, once most have answered. */
+    private static final long GRACE_MICROS = 15_000;
 
     /** A leader that hears only a minority leaves the naming to the majority for this long, since it may be the slow one. */
     private static final long MINORITY_MICROS = 250_000;
 
     private static final long CANVASS_MICROS = 2_000_000;
-    private static final long LEAST_BACKOFF_MICROS = 300_000;
+
+    /** Longer than a round trip to a rival's timekeepers can usefully be. */
+    private static final long LEAST_BACKOFF_MICROS = 600_000;
 
     /** Well within the usual staleness limit, since groups in rival eras share no new frame meanwhile. */
     private static final long MOST_BACKOFF_MICROS = 1_200_000;
 
-    private static final long AUDIT_MICROS = 500_000;
+    /** Timekeepers are distant if rounds take longer than this. */
+    private static final long DISTANT_MICROS = 50_000;
 
-    /** A timekeeper is replaced once it has missed so many audits in a row. */
-    private static final int MOST_MISSES = 3;
+    /** How often a leader looks for nearer ones. An era rests this long after a first draw, and four times as long after each further one. */
+    private static final long DRAW_MICROS = 4_000_000;
 
     private final Node node;
     private final Eras eras;
     private final Register register;
+    private final OrderGate gate;
+    private final Audit audit;
 
     private @Nullable Canvass search;
     private long waveAt;
@@ -45,39 +52,44 @@ final class EraSearch {
     private Era reached = Era.NONE;
     private long backoffMicros = LEAST_BACKOFF_MICROS;
 
-    private @Nullable Canvass audit;
-    private long auditAt;
-    private int misses;
+    private @Nullable Canvass nearer;
+    private long drawAt;
 
-    EraSearch(Node node, Horizon horizon) {
+    EraSearch(Node node, Horizon horizon, OrderGate gate) {
         this.node = node;
         this.eras = horizon.eras;
         this.register = horizon.register();
+        this.gate = gate;
+        this.audit = new Audit(node, register);
         this.jitterMicros = drawJitter();
+        this.adoptedAt = node.now();
     }
 
-    /**
-     * @param silentSince since when this leader has waited for a round of its era, or {@link #NEVER}
-     * @param alone whether it has given those timekeepers up
-     * @param audits whether it is the one to look after the timekeepers
-     */
-    void turn(long silentSince, boolean alone, boolean audits) {
-        boolean silent = node.timers().isDue(silentSince + SILENCE_MICROS);
+    /** {@code audits} says whether it is the one to look after the timekeepers. */
+    void turn(boolean audits) {
+        long patience = eras.inUse().exists() ? SILENCE_MICROS + register.tripMicros() : 2 * GRACE_MICROS;
         if (eras.hasRival()) {
-            tryRival(silent || !eras.inUse().exists() || register.usualMicros() > SILENCE_MICROS);
+            tryRival(!eras.inUse().exists()
+                    || node.timers().isDue(gate.silentSince() + patience)
+                    || register.usualMicros() > SILENCE_MICROS);
         } else if (node.now() - adoptedAt > 2 * MOST_BACKOFF_MICROS) {
             backoffMicros = LEAST_BACKOFF_MICROS;
         }
-
-        long patience = eras.inUse().exists() ? SILENCE_MICROS : 2 * GRACE_MICROS;
-        long searchAt = Math.min(Math.max(silentSince, adoptedAt) + patience, rivalSince + backoffMicros);
-        if (node.timers().isDue(searchAt + jitterMicros)) {
-            audit = null;
-            search(alone);
-        } else {
-            search = null;
-            if (audits && eras.inUse().exists() && node.timers().isDue(auditAt)) {
-                audit();
+        long silentAt = Math.max(gate.silentSince(), adoptedAt) + patience;
+        if (node.timers().isDue(Math.min(silentAt, rivalSince + WAVE_MICROS) + jitterMicros)) {
+            audit.stop();
+            nearer = null;
+            search(Math.min(silentAt, rivalSince + backoffMicros) + jitterMicros);
+            return;
+        }
+        search = null;
+        if (nearer != null || wantsNearer()) {
+            audit.stop();
+            drawNearer();
+        } else if (audits && eras.inUse().exists() && hasRested()) {
+            Canvass better = audit.turn(eras.inUse());
+            if (better != null) {
+                name(better, false);
             }
         }
     }
@@ -93,25 +105,27 @@ final class EraSearch {
         }
     }
 
-    private void search(boolean alone) {
+    private void search(long nameAt) {
         if (search == null || node.now() - search.beganAt >= CANVASS_MICROS) {
             search = register.canvass();
             waveAt = 0;
         }
-
-        if (search.haveMostAnswered()
-                ? search.haveAllAnswered() || node.timers().isDue(search.beganAt + GRACE_MICROS)
-                : (search.hasStranger() || (alone && sharesItsNode() && search.hasAnyAnswered()))
-                        && node.timers().isDue(search.beganAt + MINORITY_MICROS)) {
-            if (eras.hasRival()) {
-                backoffMicros = Math.min(2 * backoffMicros, MOST_BACKOFF_MICROS);
-            }
-            name(search);
-        } else if (node.timers().isDue(waveAt)) {
+        if (node.timers().isDue(nameAt) && isOver(search)) {
+            name(search, eras.hasRival());
+        } else if (!search.haveMostAnswered() && node.timers().isDue(waveAt)) {
             waveAt = node.now() + WAVE_MICROS;
             node.timers().wakeAt(waveAt);
-            search.askMore();
+            register.scout(eras.highest(), search.askMore());
         }
+    }
+
+    private boolean isOver(Canvass canvass) {
+        if (canvass.haveMostAnswered()) {
+            return (canvass.haveAllAnswered() && !eras.highest().exists())
+                    || node.timers().isDue(waveAt - WAVE_MICROS + GRACE_MICROS);
+        }
+        return (canvass.hasStranger() || (gate.isAlone() && sharesItsNode() && canvass.hasAnyAnswered()))
+                && node.timers().isDue(canvass.beganAt + MINORITY_MICROS);
     }
 
     /** The groups of a shared node can be read together though they reach no other. */
@@ -119,31 +133,49 @@ final class EraSearch {
         return node.topology().groupsOn(node.topology().holderOf(node.self())).size() > 1;
     }
 
-    private void audit() {
+    private boolean wantsNearer() {
+        return register.tripMicros() > DISTANT_MICROS
+                && gate.waitingCount() > 0
+                && !eras.hasRival()
+                && node.now() >= drawAt
+                && hasRested();
+    }
+
+    private void drawNearer() {
         Era era = eras.inUse();
-        Canvass ended = audit;
-        auditAt = node.now() + (ended == null ? WAVE_MICROS : AUDIT_MICROS * Math.clamp(misses - MOST_MISSES, 1, 8));
-        node.timers().wakeAt(auditAt);
-
-        if (ended == null) {
+        Canvass canvass = nearer;
+        if (canvass == null) {
             Canvass begun = register.canvass();
+            register.scout(era, begun.askMore());
             era.keepers().forEach(keeper -> begun.ask(keeper.node()));
-            if (misses + 1 >= MOST_MISSES) {
-                begun.askMore();
+            nearer = begun;
+            drawAt = node.now() + DRAW_MICROS;
+            node.timers().wakeIn(GRACE_MICROS);
+        } else if (node.timers().isDue(canvass.beganAt + GRACE_MICROS)) {
+            nearer = null;
+            if (register.tripMicros() > DISTANT_MICROS
+                    && !eras.hasRival()
+                    && canvass.haveHalfAnswered()
+                    && !canvass.hasReached(era)) {
+                name(canvass, true);
             }
-            audit = begun;
-            return;
-        }
-
-        audit = null;
-        misses = ended.bearsOut(era) ? 0 : misses + 1;
-        if (misses >= MOST_MISSES && ended.haveMostAnswered() && ended.improvesOn(era)) {
-            name(ended);
         }
     }
 
-    private void name(Canvass canvass) {
-        adopt(new Era(eras.highest().number() + 1, node.host().random().nextLong() | 1, canvass.pick()));
+    /** Two parts of a cluster would draw the timekeepers back and forth, so a change that can wait does so ever longer. */
+    private boolean hasRested() {
+        return node.now() - adoptedAt >= restMicros(eras.inUse().draws());
+    }
+
+    private static long restMicros(int draws) {
+        return draws == 0 ? 0 : DRAW_MICROS << (2 * (draws - 1));
+    }
+
+    private void name(Canvass canvass, boolean drawsAway) {
+        Era last = eras.highest();
+        boolean contested = last.draws() > 0 && node.now() - adoptedAt < restMicros(last.draws() + 1);
+        int draws = contested ? Math.min(last.draws() + 1, Era.MOST_DRAWS) : drawsAway ? 1 : 0;
+        adopt(new Era(last.number() + 1, node.host().random().nextLong() | 1, canvass.pick(), draws));
     }
 
     private void adopt(Era era) {
@@ -152,8 +184,8 @@ final class EraSearch {
         jitterMicros = drawJitter();
         rivalSince = NEVER;
         search = null;
-        audit = null;
-        misses = 0;
+        nearer = null;
+        audit.stop();
     }
 
     /** All leaders lose the timekeepers at once, and most should hear of a new era before they name one. */

@@ -28,6 +28,10 @@ public final class Frames {
     /** How often the waiting reads' groups are gone through, to find those that should be asked. */
     private static final long ASK_AROUND_MICROS = 2_000;
 
+    /** Beyond a few, each waiting read puts off the next review of all by this much, so that reviews leave the thread to the feed. */
+    private static final long REVIEW_MICROS_EACH = 12;
+
+    private static final int FEW_WAITING = 16;
     private static final int MOST_SOUGHT = 64;
 
     private record Waiting(Choice choice, long sinceMicros, long untilMicros, Consumer<Verdict> done) {}
@@ -48,18 +52,23 @@ public final class Frames {
     private final RecentLeast leastWallLead;
     private final Delayed pastFeeds = new Delayed();
     private final List<Sought> sought = new ArrayList<>();
-    private List<Waiting> waiting = new ArrayList<>();
+    private final List<Waiting> waiting = new ArrayList<>();
     private Cover cover = Cover.NONE;
     private long coverVersion = -1;
     private boolean fed;
     private boolean stableIsInStore;
 
     private long askAroundAt;
+    private long reviewAt;
+
+    /** So many of the waiting reads have had a first review. */
+    private int reviewed;
+
     private long hubCheckedAt;
     private long fedARoundAgo;
     private long promptBar;
 
-    /** Whether the prompt frame leaves some group out. */
+    /** Whether the prompt frame leaves out some group that has not pledged it either. */
     private boolean straggling;
 
     private long wallLeadMicros;
@@ -184,11 +193,7 @@ public final class Frames {
             questions.keepDated();
         }
         if (!waiting.isEmpty()) {
-            List<Waiting> all = waiting;
-            waiting = new ArrayList<>();
-            boolean askingAround = node.now() >= askAroundAt;
-            askAroundAt = askingAround ? node.now() + ASK_AROUND_MICROS : askAroundAt;
-            all.forEach(read -> review(read, askingAround));
+            reviewWaiting();
         }
         sought.removeIf(this::isFound);
         horizon.register().turn();
@@ -283,10 +288,22 @@ public final class Frames {
         if (news || advanced || prompt != view.prompt().frame()) {
             Vantage stable = Vantage.of(horizon.stable, cover, horizon.anchors);
             Vantage ahead = prompt == horizon.stable ? stable : Vantage.of(prompt, cover, horizon.anchors);
-            straggling = !ahead.includes(cover.all());
+            straggling = !ahead.includes(cover.all()) && ahead.tokensUpTo() < prompt;
             view = new View(stable, ahead, cover, horizon.anchors, wallLeadMicros, leastWallLead.get());
             refuge.note(stable, stableIsInStore && stable.includes(cover.all()));
         }
+    }
+
+    private void reviewWaiting() {
+        boolean all = node.timers().isDue(reviewAt);
+        boolean askingAround = all && node.now() >= askAroundAt;
+        askAroundAt = askingAround ? node.now() + ASK_AROUND_MICROS : askAroundAt;
+        List<Waiting> due = waiting.subList(all ? 0 : reviewed, waiting.size());
+        List<Waiting> taken = List.copyOf(due);
+        due.clear();
+        taken.forEach(read -> review(read, askingAround));
+        reviewed = waiting.size();
+        reviewAt = all ? node.now() + REVIEW_MICROS_EACH * (reviewed - FEW_WAITING) : reviewAt;
     }
 
     private void review(Waiting read, boolean askingAround) {

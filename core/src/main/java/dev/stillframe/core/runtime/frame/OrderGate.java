@@ -14,7 +14,8 @@ import java.util.ArrayDeque;
  * </ol>
  *
  * So an update is stamped above all that any group of the era had acknowledged before it was sent. Whatever this group did
- * outside the era lies at or below {@link #low}, and its {@link OrderReport words} vouch for nothing earlier.
+ * outside the era lies at or below {@link #low}, and its {@link OrderReport words} vouch for nothing earlier. After it has
+ * left an era, the first rule still holds there for as far as its {@link Pledge} reaches.
  */
 final class OrderGate {
     private static final long NEVER = EraSearch.NEVER;
@@ -33,14 +34,23 @@ final class OrderGate {
 
     private record Arrival(Runnable start, long atMicros) {}
 
+    /** A round has returned {@code most} for so many arrivals. */
+    private record Result(long upTo, long most) {}
+
     private final Node node;
+    private final Horizon horizon;
     private final Eras eras;
     private final Register register;
+    private final SealTable table;
+    private final Pledge pledge;
     private final ArrayDeque<Arrival> waiting = new ArrayDeque<>();
+    private final ArrayDeque<Result> belated = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> changes = new ArrayDeque<>();
     private State state = State.ENTERING;
     private Era era = Era.NONE;
+    private int groups;
 
-    /** Rises with each change of state or era, so that no round from before one counts after it. */
+    /** Rises with each change of state, era or groups, so that no round from before one counts after it. */
     private long spell;
 
     private long spellBeganAt;
@@ -57,6 +67,10 @@ final class OrderGate {
     private long asked;
     private long cleared;
 
+    // The same for rounds of an era that it has left, and is still pledged to.
+    private long askedOfPledged;
+    private long clearedByPledged;
+
     /** The arrivals that the block which is due waits for, or -1 if none is due. Later ones must not hold it again. */
     private long heldFor = -1;
 
@@ -70,9 +84,14 @@ final class OrderGate {
     /** {@code inherited} is the stamp of the term's first block, which is above all that earlier leaders can acknowledge. */
     OrderGate(Node node, Horizon horizon, long inherited) {
         this.node = node;
+        this.horizon = horizon;
         this.eras = horizon.eras;
         this.register = horizon.register();
+        this.table = horizon.table;
+        this.pledge = new Pledge(node, eras, inherited);
         this.lastStamp = inherited;
+        this.floor = inherited;
+        pledge.inherit(table.word(node.group()));
         change(isOnlyGroup() ? State.ALONE : State.ENTERING);
         this.low = inherited;
         // Its first updates have waited for the election too.
@@ -109,7 +128,7 @@ final class OrderGate {
     }
 
     void admit(Runnable start) {
-        if (state == State.ALONE && waiting.isEmpty()) {
+        if (state == State.ALONE && waiting.isEmpty() && keepsPledge(false)) {
             start.run();
         } else {
             waiting.add(new Arrival(start, node.now()));
@@ -117,18 +136,61 @@ final class OrderGate {
         }
     }
 
+    void admit(Voucher voucher, Runnable start) {
+        if (isIn() && voucher.era() == era.id() && keepsPledge(isInPledgedEra())) {
+            floor = Math.max(floor, voucher.floor());
+            start.run();
+        } else {
+            admit(start);
+        }
+    }
+
+    void admitChange(Runnable start) {
+        changes.add(start);
+        admitChanges();
+    }
+
+    private void admitChanges() {
+        while (!changes.isEmpty() && isPast(pledge.narrowUntil())) {
+            admit(changes.remove());
+        }
+    }
+
+    Voucher voucher() {
+        return isIn() ? new Voucher(era.id(), floor) : Voucher.NONE;
+    }
+
+    /** Its pledge outlasts the word's way to the readers by about as long as it takes to replace lost timekeepers anyway. */
+    OrderReport word(long high) {
+        Era of = isAlone() ? Era.NONE : era;
+        long wayMicros = Math.max(register.tripMicros(), node.now() - silentSince);
+        long wanted = node.clock().now() + wayMicros + node.limits().micros(Limit.HOLD_MS) / 2;
+        return new OrderReport(of.id(), low, high, groups, pledge.make(of, groups, low, high, wanted), null);
+    }
+
     /** Starts the work whose round has returned. One round serves all the rest, so it begins just in time for the next cut. */
     void prepareCut(long inMicros) {
-        while (!waiting.isEmpty() && (state == State.ALONE || arrived - waiting.size() < cleared)) {
+        admitChanges();
+        while (!belated.isEmpty() && !missesTick(belated.element().most())) {
+            clear(belated.remove());
+        }
+        while (!waiting.isEmpty() && mayStart(arrived - waiting.size())) {
             Arrival next = waiting.remove();
             noteWait(node.now() - next.atMicros());
             next.start().run();
         }
 
-        long leadMicros = register.usualMicros();
+        if (askedOfPledged < arrived && !isInPledgedEra() && node.clock().now() <= pledge.end()) {
+            askPledged();
+        }
+        long leadMicros = register.usualMicros() + (horizon.isCrowded() ? horizon.blockIntervalMicros() / 32 : 0);
+        // In a crowd an arrival gets no turn of its own, so a leader that expects some must be woken in time for their
+        // round.
+        boolean expects = asked < arrived || (horizon.isCrowded() && node.now() - askedAt < Seals.IDLE_MICROS);
         if (isIn()
-                && asked < arrived
+                && expects
                 && node.timers().isDue(node.now() + inMicros - leadMicros)
+                && asked < arrived
                 && node.timers()
                         .isDue(askedAt
                                 + Math.min(leadMicros * 3 / 2, node.settings().blockIntervalMicros()))) {
@@ -141,7 +203,10 @@ final class OrderGate {
             heldFor = register.usualMicros() < node.settings().blockIntervalMicros() ? asked : 0;
             heldUntil = askedAt + register.usualMicros() + OVERTIME_MICROS;
         }
-        return isIn() && cleared < heldFor && !node.timers().isDue(heldUntil);
+        return isIn()
+                && cleared < heldFor
+                && belated.isEmpty()
+                && !node.timers().isDue(heldUntil);
     }
 
     /** The stamp of a block that may hold all the work that has been started. */
@@ -171,6 +236,7 @@ final class OrderGate {
     /** {@code heldSince} is since when some certified reply has waited to be stored, or {@link EraSearch#NEVER}. */
     void turn(long ownSeal, long heldSince) {
         lastStamp = Math.max(lastStamp, ownSeal);
+        pledge.inherit(table.word(node.group()));
         if (state != State.ALONE && (isOnlyGroup() || node.timers().isDue(giveUpAt(heldSince)))) {
             change(State.ALONE);
             low = lastStamp + 1;
@@ -179,12 +245,12 @@ final class OrderGate {
             cleared = arrived;
         }
 
+        if (era.id() != eras.inUse().id() || groups != node.topology().groupBound()) {
+            change(state == State.ALONE ? State.ALONE : State.ENTERING);
+        }
         if (isOnlyGroup()) {
             silentSince = NEVER;
             return;
-        }
-        if (era.id() != eras.inUse().id()) {
-            change(state == State.ALONE ? State.ALONE : State.ENTERING);
         }
         if (state != State.IN && node.timers().isDue(probeAt)) {
             probeAt = node.now() + PROBE_MICROS;
@@ -197,15 +263,50 @@ final class OrderGate {
         }
     }
 
-    /** An update's two waits together must leave it time to commit. */
+    private boolean mayStart(long arrival) {
+        return (state == State.ALONE || arrival < cleared)
+                && keepsPledge(isInPledgedEra() || arrival < clearedByPledged);
+    }
+
+    private boolean isInPledgedEra() {
+        return isIn() && era.id() == pledge.era().id();
+    }
+
+    private boolean keepsPledge(boolean followsItsRound) {
+        return isPast(followsItsRound ? pledge.blindUntil() : pledge.end());
+    }
+
+    /** If so, later blocks are stamped above the bound. To do that any sooner would make the whole cluster's clock leap. */
+    private boolean isPast(long bound) {
+        if (bound > floor
+                && !node.timers().isDue(node.now() + bound - node.clock().now())) {
+            return false;
+        }
+        floor = Math.max(floor, bound);
+        return true;
+    }
+
+    private void askPledged() {
+        long upTo = arrived;
+        askedOfPledged = upTo;
+        register.raise(pledge.era(), 0, (_, most) -> {
+            floor = Math.max(floor, most);
+            clearedByPledged = Math.max(clearedByPledged, upTo);
+        });
+    }
+
+    /** An update's two waits together must leave it time to commit, but the second may be as long as rounds are by now. */
     private long giveUpAt(long heldSince) {
         long since = waiting.isEmpty() || arrived - waiting.size() < cleared
                 ? NEVER
                 : waiting.element().atMicros();
         long patience = patienceMicros();
+        long tripMicros = Math.min(register.tripMicros(), patience) / 4 * 5;
         return state == State.ENTERING
                 ? Math.min(since, spellBeganAt) + patience
-                : Math.min(since + patience, heldSince + Math.max(patience - longestWaitMicros, patience / 8));
+                : Math.min(
+                        since + patience,
+                        heldSince + Math.max(patience - longestWaitMicros, patience / 8 + tripMicros));
     }
 
     private void noteWait(long micros) {
@@ -220,8 +321,12 @@ final class OrderGate {
         asked = upTo;
         askedAt = node.now();
         raise(0, (_, most) -> {
-            floor = Math.max(floor, most);
-            cleared = Math.max(cleared, upTo);
+            var result = new Result(upTo, most);
+            if (state == State.IN && missesTick(most)) {
+                belated.add(result);
+            } else {
+                clear(result);
+            }
             if (state == State.ENTERING) {
                 // All earlier work arrived before this round began, so from here on its stamps are in order too.
                 state = State.IN;
@@ -230,11 +335,29 @@ final class OrderGate {
         });
     }
 
+    private void clear(Result result) {
+        floor = Math.max(floor, result.most());
+        cleared = Math.max(cleared, result.upTo());
+    }
+
+    /**
+     * Whether a round has found the crowd's tick stored before this leader has cut its block. Its work then takes the next one.
+     * Otherwise all the block's updates would be stamped beyond the tick, and no page could show them until the next.
+     */
+    private boolean missesTick(long most) {
+        long interval = horizon.blockIntervalMicros();
+        long tick = most - most % interval;
+        return horizon.isCrowded()
+                && tick > lastStamp
+                && tick <= table.wanted()
+                && node.clock().now() < tick + interval;
+    }
+
     /** Work goes on meanwhile, so it takes another round to enter. */
     private void probe() {
         long beganAt = node.now();
         raise(0, (_, _) -> {
-            if (node.now() - beganAt < patienceMicros() / 16 * (dependsOnOneGroup() ? 7 : 14)) {
+            if (node.now() - beganAt < patienceMicros() / 8 * 7) {
                 change(State.ENTERING);
             }
         });
@@ -244,6 +367,7 @@ final class OrderGate {
         spellBeganAt = state == next && spell > 0 ? spellBeganAt : node.now();
         state = next;
         era = eras.inUse();
+        groups = node.topology().groupBound();
         spell++;
         probeAt = 0;
     }

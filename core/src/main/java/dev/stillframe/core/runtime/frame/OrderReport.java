@@ -17,15 +17,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param era {@link Era#ALONE} if it vouches for no order, and only tells how far the group has come
  * @param groups the group numbers that its leader knew of are below this
+ * @param until if the word {@link #isRipe}, the end of its group's {@link Pledge} to the era. Before that, it tells the group's next
+ *     leader how far pledges to other eras may reach
  * @param earlier the last that this node has of the group's previous spell. It does not travel
  */
 record OrderReport(
-        long era, long low, long high, int groups, @Nullable OrderReport earlier) {
-    static final OrderReport NONE = new OrderReport(Era.ALONE, 0, 0, 0, null);
+        long era,
+        long low,
+        long high,
+        int groups,
+        long until,
+        @Nullable OrderReport earlier) {
+    static final OrderReport NONE = new OrderReport(Era.ALONE, 0, 0, 0, 0, null);
 
     OrderReport {
-        if (low > high) {
-            throw new IllegalArgumentException("a word ends at " + high + ", before its low of " + low);
+        if (low > high || high > until) {
+            throw new IllegalArgumentException("a word runs from " + low + " to " + high + ", and pledges " + until);
         }
     }
 
@@ -36,7 +43,9 @@ record OrderReport(
         if (low < 0 || low > high) {
             throw new MalformedException("a word runs from " + low + " to " + high);
         }
-        return new OrderReport(in.bool() ? usual : in.i64(), low, high, in.below(Topology.MOST_GROUPS + 1), null);
+        long era = in.bool() ? usual : in.i64();
+        int groups = in.below(Topology.MOST_GROUPS + 1);
+        return new OrderReport(era, low, high, groups, Math.max(high, high + in.varint()), null);
     }
 
     void write(Encoder out, long later, long usual) {
@@ -44,7 +53,16 @@ record OrderReport(
         if (era != usual) {
             out.i64(era);
         }
-        out.varint(groups);
+        out.varint(groups).varint(until - high);
+    }
+
+    boolean isRipe() {
+        return era != Era.ALONE && high - low >= Pledge.RIPE_MICROS;
+    }
+
+    /** All of its group's work that is stamped up to this follows a round of the era. */
+    long pledged() {
+        return isRipe() ? until : high;
     }
 
     boolean isAfter(OrderReport other) {
@@ -65,6 +83,6 @@ record OrderReport(
     }
 
     private OrderReport after(@Nullable OrderReport previous) {
-        return new OrderReport(era, low, high, groups, previous);
+        return new OrderReport(era, low, high, groups, until, previous);
     }
 }

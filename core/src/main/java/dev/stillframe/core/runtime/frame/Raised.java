@@ -10,10 +10,11 @@ import dev.stillframe.core.runtime.link.Tag;
  * own number as both.
  *
  * @param run that of the node which answers
+ * @param whole whether that node has made a round for the asker
  */
-public record Raised(long question, long run, long least, long most) implements LinkMessage {
+public record Raised(long question, long run, long least, long most, boolean whole) implements LinkMessage {
     public static Raised read(Decoder in) {
-        return new Raised(in.i64(), in.i64(), in.i64(), in.i64());
+        return new Raised(in.i64(), in.i64(), in.i64(), in.i64(), in.bool());
     }
 
     @Override
@@ -23,6 +24,6 @@ public record Raised(long question, long run, long least, long most) implements 
 
     @Override
     public void write(Encoder out) {
-        out.i64(question).i64(run).i64(least).i64(most);
+        out.i64(question).i64(run).i64(least).i64(most).bool(whole);
     }
 }

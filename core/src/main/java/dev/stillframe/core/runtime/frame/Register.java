@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * A number that only rises, kept in memory by an {@link Era}'s timekeepers, with no leader. Its one operation is a
  * <em>round</em>, which raises a majority to a stamp and hears what they hold. So a round returns at least what any round
  * had stored before it began. Every node keeps a number, whether or not an era names it.
+ *
+ * <p>Any node may make a round for another, since that begins later still. A <em>proxy</em> does so to share one among many. A
+ * <em>detour</em> does so for a node that is cut off from the timekeepers, or has slower links to them.
  */
 public final class Register {
     /** No caller waits longer. */
@@ -25,6 +28,9 @@ public final class Register {
     private static final long RESEND_MICROS = 40_000;
     private static final long DISTRUST_MICROS = 500_000;
 
+    /** The longest that other nodes' requests wait for the round before theirs. */
+    private static final long GATHER_MICROS = 1_000;
+
     /** Hears what a round came to. {@code least} is now stored, and nothing above {@code most} was when the round began. */
     @FunctionalInterface
     interface Done {
@@ -37,7 +43,9 @@ public final class Register {
         long stamp;
         long beganAt;
         long againAt;
-        int proxy = Topology.NO_NODE;
+
+        /** Whether it is left to the proxy for now. */
+        boolean shared;
 
         /** Whether it is only for other nodes. */
         boolean borrowed = true;
@@ -68,6 +76,15 @@ public final class Register {
 
     private long quickEra;
     private long usualMicros = 500;
+
+    // Of the newest round that has returned in the highest era.
+    private long timedEra;
+    private long timedAt;
+    private long timedMicros;
+
+    private long tripMicros;
+    private int detour = Topology.NO_NODE;
+    private long detourEra;
     private int proxy = Topology.NO_NODE;
     private long proxyDistrustedUntil;
     private long gathersUntil;
@@ -85,10 +102,10 @@ public final class Register {
             join(
                     raise.era(),
                     raise.stamp(),
-                    (least, most) -> node.send(from, new Raised(raise.question(), run, least, most)));
+                    (least, most) -> node.send(from, new Raised(raise.question(), run, least, most, true)));
         } else {
             number = Math.max(number, raise.stamp());
-            node.send(from, new Raised(raise.question(), run, number, number));
+            node.send(from, new Raised(raise.question(), run, number, number, false));
         }
     }
 
@@ -103,7 +120,10 @@ public final class Register {
         }
 
         int index = round.era.keepers().indexOf(keeper);
-        if (from == round.proxy) {
+        if (raised.whole()) {
+            if (round.callers.isEmpty()) {
+                takeDetour(from, round.era);
+            }
             end(raised.question(), round, raised.least(), raised.most());
         } else if (index >= 0) {
             round.answered |= 1 << index;
@@ -112,6 +132,7 @@ public final class Register {
             if (Integer.bitCount(round.answered) >= round.era.majority()) {
                 quick = round.answered;
                 quickEra = round.era.id();
+                detourEra = detourEra == quickEra ? Era.ALONE : detourEra;
                 end(raised.question(), round, round.least, round.most);
             }
         }
@@ -141,6 +162,22 @@ public final class Register {
     /** How long most rounds take. */
     long usualMicros() {
         return usualMicros;
+    }
+
+    /** How long the last two rounds of the highest era have both taken. It follows a change of the links at once. */
+    long tripMicros() {
+        return tripMicros;
+    }
+
+    /** Asks these nodes for a round of an era. The first to return one becomes the detour. */
+    void scout(Era era, List<Integer> nodes) {
+        if (era.exists() && !nodes.isEmpty() && open.size() < MOST_OPEN) {
+            var round = new Round(era);
+            round.beganAt = node.now();
+            round.againAt = node.now() + LIFE_MICROS;
+            open.put(++question, round);
+            nodes.forEach(scout -> node.send(scout, new Raise(question, 0, era)));
+        }
     }
 
     /** Begins to look for timekeepers, and ends any earlier search. */
@@ -181,39 +218,59 @@ public final class Register {
         }
         if (open.size() < MOST_OPEN) {
             round.beganAt = node.now();
-            round.againAt = node.now() + Math.min(HEDGE_MICROS + 2 * usualMicros, RESEND_MICROS);
-            gathersUntil = round.borrowed ? round.againAt : gathersUntil;
+            round.againAt = node.now() + Math.max(Math.min(HEDGE_MICROS + 2 * usualMicros, RESEND_MICROS), farMicros());
+            gathersUntil = round.borrowed ? node.now() + GATHER_MICROS : gathersUntil;
             node.timers().wakeAt(round.againAt);
             open.put(++question, round);
-
-            if (proxy == Topology.NO_NODE || round.borrowed || node.now() < proxyDistrustedUntil) {
-                ask(question, round, round.era.id() == quickEra ? quick : ~0);
-            } else {
-                round.proxy = proxy;
+            round.shared = proxy != Topology.NO_NODE
+                    && !round.borrowed
+                    && !hasDetour(round)
+                    && node.now() >= proxyDistrustedUntil;
+            if (round.shared) {
                 node.send(proxy, new Raise(question, round.stamp, round.era));
+            } else {
+                ask(question, round, round.era.id() == quickEra ? quick : ~0);
             }
         }
         return true;
+    }
+
+    /** To ask distant timekeepers again before they can have answered would only add messages. */
+    private long farMicros() {
+        return Math.min(Math.min(tripMicros, usualMicros) / 8 * 9, LIFE_MICROS / 4);
+    }
+
+    /** A round for others takes none, so that no request can circle. */
+    private boolean hasDetour(Round round) {
+        return !round.borrowed && round.era.id() == detourEra && node.topology().hasNode(detour);
+    }
+
+    private void takeDetour(int through, Era era) {
+        detour = through;
+        detourEra = era.id();
+        open.values().stream().filter(this::hasDetour).forEach(round -> round.againAt = node.now());
     }
 
     private boolean isOver(long asked, Round round) {
         if (!node.timers().isDue(round.againAt)) {
             return false;
         }
-        if (round.proxy != Topology.NO_NODE) {
-            proxyDistrustedUntil = node.now() + DISTRUST_MICROS;
-            round.callers.forEach(caller -> raise(round.era, round.stamp, caller));
+        long ageMicros = node.now() - round.beganAt;
+        if (ageMicros >= LIFE_MICROS) {
             return true;
         }
-
-        long ageMicros = node.now() - round.beganAt;
+        proxyDistrustedUntil = round.shared ? node.now() + DISTRUST_MICROS : proxyDistrustedUntil;
+        round.shared = false;
         round.againAt = node.now() + Math.max(RESEND_MICROS, ageMicros / 2);
         node.timers().wakeAt(round.againAt);
         ask(asked, round, ~round.answered);
-        return ageMicros >= LIFE_MICROS;
+        return false;
     }
 
     private void ask(long asked, Round round, int whom) {
+        if (hasDetour(round)) {
+            node.send(detour, new Raise(asked, round.stamp, round.era));
+        }
         List<Era.Keeper> keepers = round.era.keepers();
         for (int index = 0; index < keepers.size(); index++) {
             if ((whom & (1 << index)) != 0) {
@@ -225,11 +282,22 @@ public final class Register {
     private void end(long asked, Round round, long least, long most) {
         open.remove(asked);
         gathersUntil = round.borrowed ? 0 : gathersUntil;
-        // One pause must not count for much.
-        usualMicros += (Math.min(node.now() - round.beganAt, 2 * usualMicros + 100) - usualMicros) / 8;
+        time(round);
 
         node.clock().hearToken(most);
         eras.hear(round.era, least);
         round.callers.forEach(caller -> caller.returned(least, most));
+    }
+
+    private void time(Round round) {
+        long tookMicros = node.now() - round.beganAt;
+        // One pause must not count for much.
+        usualMicros += (Math.min(tookMicros, 2 * usualMicros + 100) - usualMicros) / 8;
+        if (round.era.id() == eras.highest().id() && round.beganAt >= timedAt) {
+            tripMicros = round.era.id() == timedEra ? Math.min(tookMicros, timedMicros) : tookMicros;
+            timedEra = round.era.id();
+            timedAt = round.beganAt;
+            timedMicros = tookMicros;
+        }
     }
 }

@@ -34,7 +34,10 @@ final class SealTable {
     private long promptBar;
 
     private long lateBar;
-    private long newestHigh;
+    /** The newest frame that half of the groups' words have reached, and whether a word has passed it since it was found. */
+    private long middleHigh;
+
+    private boolean middlePassed;
 
     private long newest;
     private long wanted;
@@ -59,13 +62,30 @@ final class SealTable {
 
     /** Notes which groups have fallen behind by now. */
     void turn() {
-        long bar = aRoundAgo.follow(newestHigh, node.now(), STRAGGLER_MICROS);
+        findMiddle();
+        long bar = aRoundAgo.follow(middleHigh, node.now(), STRAGGLER_MICROS);
         roundsVersion = bar == promptBar ? roundsVersion : -1;
         promptBar = bar;
         lateBar = aWhileAgo.follow(newest, node.now(), LATE_MICROS);
     }
 
-    /** A word below this trails the quickest by so long that other groups' news no longer waits for it. */
+    /** A few groups that cut more often than the rest must not make stragglers of those. */
+    private void findMiddle() {
+        while (middlePassed) {
+            int ahead = 0;
+            long least = Long.MAX_VALUE;
+            for (int group = node.topology().groupBound() - 1; group >= 0; group--) {
+                if (words[group].high() > middleHigh) {
+                    ahead++;
+                    least = Math.min(least, words[group].high());
+                }
+            }
+            middlePassed = 2 * ahead >= node.topology().groupCount();
+            middleHigh = middlePassed ? least : middleHigh;
+        }
+    }
+
+    /** A word below this trails most others by so long that other groups' news no longer waits for it. */
     long promptBar() {
         return promptBar;
     }
@@ -171,7 +191,7 @@ final class SealTable {
     void add(int group, OrderReport word) {
         if (word.isAfter(words[group])) {
             words[group] = word.following(words[group]);
-            newestHigh = Math.max(newestHigh, word.high());
+            middlePassed |= word.high() > middleHigh;
             seal(group, word.high());
             otherChanges++;
         }

@@ -40,6 +40,9 @@ public final class Seals {
 
     private long wished;
 
+    /** The newest certified stamp whose reply has had to wait. */
+    private long held;
+
     /** {@code inherited} is the stamp of the term's first block. */
     public Seals(Node node, Horizon horizon, long inherited) {
         this.node = node;
@@ -47,7 +50,7 @@ public final class Seals {
         this.table = horizon.table;
         this.ownSeal = inherited;
         this.gate = new OrderGate(node, horizon, inherited);
-        this.search = new EraSearch(node, horizon);
+        this.search = new EraSearch(node, horizon, gate);
         this.stores = new Stores(node, horizon, gate);
         this.drafts = new Drafts(node, horizon, gate);
         this.dating = new Dating(node, horizon, gate);
@@ -59,6 +62,21 @@ public final class Seals {
     /** Runs something once every later block may hold what has arrived by now. */
     public void admit(Runnable start) {
         gate.admit(start);
+    }
+
+    /** The same for the effect of another group's work, such as a message, with the voucher that came along. */
+    public void admit(Voucher voucher, Runnable start) {
+        gate.admit(voucher, start);
+    }
+
+    /** The same for an operator's command or one of its steps, which may give work to another group. */
+    public void admitChange(Runnable start) {
+        gate.admitChange(start);
+    }
+
+    /** Vouches for all that has been admitted so far, also in earlier terms. */
+    public Voucher voucher() {
+        return gate.voucher();
     }
 
     /** How much work has yet to be admitted. */
@@ -78,7 +96,8 @@ public final class Seals {
 
     /** The stamp for a block that may hold all that has been admitted. It is the tick, unless another group has stored that. */
     public long stampFor(long tick) {
-        return gate.stampFor(Math.max(tick, Math.min(table.wanted(), horizon.eras.stored())));
+        return gate.stampFor(
+                horizon.isCrowded() ? tick : Math.max(tick, Math.min(table.wanted(), horizon.eras.stored())));
     }
 
     /** Takes the newest certified stamp, before the turn's replies are released. */
@@ -88,7 +107,7 @@ public final class Seals {
         overdue = pastSeal.follow(ownSeal, node.now(), node.limits().micros(Limit.HOLD_MS));
 
         if (node.topology().groupCount() > 1) {
-            search.turn(gate.silentSince(), gate.isAlone(), exchange.isLastHub());
+            search.turn(exchange.isLastHub());
         }
         stores.note(ownSeal, needed);
         gate.turn(ownSeal, stores.heldSince());
@@ -97,6 +116,7 @@ public final class Seals {
     /** Returns whether the reply of an update with this stamp may go out, and then takes it as gone. */
     public boolean release(long stamp) {
         boolean released = stamp <= ownSeal && gate.mayRelease(stamp);
+        held = released || stamp > ownSeal ? held : Math.max(held, stamp);
         if (released && isAstray()) {
             node.counters().increment(Counter.HOLDS_BY_CLOCK);
         }
@@ -170,7 +190,7 @@ public final class Seals {
 
         boolean worded = drafts.turn(ownSeal, wanted());
         int hub = exchange.turn(worded, wished);
-        stores.turn(needed, hub == node.self());
+        stores.turn(needed, held, hub == node.self());
         dating.turn(ownSeal);
         audience.turn(ownSeal, table.coveredByAll());
         horizon.lead(hub, audience.hasListeners());

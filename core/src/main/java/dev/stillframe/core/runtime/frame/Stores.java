@@ -53,7 +53,8 @@ final class Stores {
         return unstored.isEmpty() ? NEVER : unstored.element().atMicros();
     }
 
-    void turn(long needed, boolean isHub) {
+    /** {@code held} is the newest certified stamp for which a reply waits. */
+    void turn(long needed, long held, boolean isHub) {
         if (!gate.isIn()) {
             return;
         }
@@ -62,15 +63,15 @@ final class Stores {
 
         boolean wanted = horizon.table.wanted() > raised;
         // In a crowd all groups cut at each tick, so one round stores that for a whole section.
-        boolean leftToHub = horizon.isCrowded() && needed % horizon.blockIntervalMicros() == 0 && needed > sealed;
-        long stamp = leftToHub ? 0 : needed;
+        boolean leftToHub = horizon.isCrowded() && needed % horizon.blockIntervalMicros() == 0;
+        long stamp = leftToHub ? held : needed;
         if (isHub && wanted) {
             stamp = Math.max(stamp, gate.lastStamp());
         }
 
         long patience = wanted ? WANTED_MICROS : isHub ? IDLE_MICROS / 10 : IDLE_MICROS;
         for (Seal seal : unstored) {
-            if (seal.stamp() > raised && (seal.awaited() || node.timers().isDue(seal.atMicros() + patience))) {
+            if (seal.stamp() > raised && node.timers().isDue(seal.atMicros() + patience)) {
                 stamp = Math.max(stamp, sealed);
             }
         }

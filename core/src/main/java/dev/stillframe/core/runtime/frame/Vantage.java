@@ -33,7 +33,20 @@ record Vantage(long frame, Heights groups, int gapless, long vouchedAt, long tok
                 gapless += group == gapless ? 1 : 0;
             }
         }
+        if (tokensUpTo < frame && era != Era.ALONE) {
+            tokensUpTo = Math.max(tokensUpTo, pledged(frame, era, cover));
+        }
         return new Vantage(frame, groups, gapless, anchors.dateOf(frame, era), tokensUpTo);
+    }
+
+    /** The stamp up to which every group's work, heard of or not, follows a round of the era that returned less than the frame. */
+    private static long pledged(long frame, long era, Cover cover) {
+        long least = frame;
+        for (int group = cover.all().next(0); group >= 0; group = cover.all().next(group + 1)) {
+            OrderReport word = cover.words()[group].at(frame);
+            least = word.era() == era && word.groups() == cover.words().length ? Math.min(least, word.pledged()) : 0;
+        }
+        return least;
     }
 
     /** Whether a read would meet every rule of its {@link Choice} here, as long as it keeps to the groups. */

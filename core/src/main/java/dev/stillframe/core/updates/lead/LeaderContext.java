@@ -11,6 +11,7 @@ import dev.stillframe.core.reads.read.Inquiries;
 import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.frame.Seals;
+import dev.stillframe.core.runtime.frame.Voucher;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.loan.RowLoans;
@@ -49,5 +50,15 @@ public record LeaderContext(
     /** Gives the jobs something that has arrived from outside, once every later block may hold it. */
     public void admit(Runnable start) {
         seals.admit(() -> turnstile.pass(start));
+    }
+
+    /** The same for what another group's leader has sent. */
+    public void admit(Voucher voucher, Runnable start) {
+        seals.admit(voucher, () -> turnstile.pass(start));
+    }
+
+    /** The same for an operator's command or one of its steps. */
+    public void admitChange(Runnable start) {
+        seals.admitChange(() -> turnstile.pass(start));
     }
 }

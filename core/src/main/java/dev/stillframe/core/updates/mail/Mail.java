@@ -89,7 +89,7 @@ public final class Mail {
         }
         long bytes = deliver.messages().stream().mapToLong(each -> each.length).sum();
         arrivingBytes += bytes;
-        leading.admit(() -> {
+        leading.admit(deliver.voucher(), () -> {
             arrivingBytes -= bytes;
             take(fromGroup, deliver);
         });

@@ -171,7 +171,7 @@ public final class Proposer {
         this.coldChores = new ColdChores(chores, loads, () -> news = true);
         Rides rides = new Rides(node, horizon);
         var repairs = new RepairPace(node, ledger, raft);
-        var courier = new Courier(node, ledger, parts.leaders(), rides, loads);
+        var courier = new Courier(node, ledger, parts.leaders(), rides, seals::voucher, loads);
         this.leading = new LeaderContext(
                 node,
                 raft.term(),
@@ -202,7 +202,7 @@ public final class Proposer {
         this.mail =
                 new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(UntilStopped.ofMail(leading, job))));
         var steps = new Steps(
-                (after, step, logged) -> leading.admit(() -> add(new StepJob(after, step, logged))),
+                (after, step, logged) -> leading.admitChange(() -> add(new StepJob(after, step, logged))),
                 KeyInheritance::bytesForEveryHeir,
                 loads,
                 parts.room());
@@ -263,8 +263,10 @@ public final class Proposer {
         if (forward.command() instanceof Command.Barrier) {
             // It changes nothing, so it has no place in the order.
             turnstile.pass(start);
-        } else {
+        } else if (forward.command() instanceof Command.Call || forward.command() instanceof Command.Recall) {
             leading.admit(start);
+        } else {
+            leading.admitChange(start);
         }
     }
 

@@ -61,7 +61,7 @@ final class Bench {
         Canvass canvass = get(0).horizon.register().canvass();
         IntStream.of(keepers).forEach(canvass::ask);
         deliver();
-        return new Era(number, number, canvass.pick());
+        return new Era(number, number, canvass.pick(), 0);
     }
 
     /** Delivers messages until there are none. Those for the absent nodes are lost. */

@@ -14,7 +14,7 @@ class SealsTest {
     private final Bench bench = new Bench(5);
     private final Era era = bench.eraOf(1, KEEPERS);
     private final Bench.Run leader = bench.get(0);
-    private final Seals seals = new Seals(leader.node, leader.horizon, 100);
+    private final Seals seals = succeed(new OrderReport(Era.ALONE, 0, 99, 5, 99, null), 100);
     private final List<String> done = new ArrayList<>();
     private long sealed = 100;
 
@@ -33,6 +33,22 @@ class SealsTest {
         run(10);
         assertThat(done).containsExactly("work");
         assertThat(seals.stampFor(200)).isEqualTo(901);
+    }
+
+    @Test
+    void aVoucherOfItsEraStandsInForARound() {
+        seals.admit(new Voucher(era.id(), 900), () -> done.add("vouched"));
+        seals.admit(new Voucher(era.id() + 1, 900), () -> done.add("of another era"));
+        seals.admit(Voucher.NONE, () -> done.add("from a group that is alone"));
+        assertThat(done).containsExactly("vouched");
+        assertThat(seals.stampFor(200)).isEqualTo(901);
+        assertThat(seals.voucher()).isEqualTo(new Voucher(era.id(), 900));
+    }
+
+    @Test
+    void aGroupThatIsAloneGivesNoVoucher() {
+        goAlone();
+        assertThat(seals.voucher()).isEqualTo(Voucher.NONE);
     }
 
     @Test
@@ -98,6 +114,11 @@ class SealsTest {
         run(10);
 
         assertThat(word().low()).isEqualTo(901);
+    }
+
+    private Seals succeed(OrderReport last, long inherited) {
+        leader.horizon.table.add(0, last);
+        return new Seals(leader.node, leader.horizon, inherited);
     }
 
     private void goAlone() {

@@ -117,11 +117,37 @@ class VouchingTest {
     void soDoesOneThatALeaderWithAnotherListOfGroupsHasVouchedFor() {
         word(0, ERA, 500, 2_000);
         word(1, ERA, 500, 2_000);
-        horizon.table.add(2, new OrderReport(ERA, 500 * MS, 2_000 * MS, 4, null));
+        horizon.table.add(2, new OrderReport(ERA, 500 * MS, 2_000 * MS, 4, 2_000 * MS, null));
         process.pass(1);
         frames.turn();
 
         assertThat(frames.choose(2_000 * MS, false).begin()).isEqualTo(Verdict.WAIT);
+    }
+
+    @Test
+    void aLateGroupsPledgeVouchesForTokensAsFarAsItReaches() {
+        leaveBehind(ERA, 500, 3);
+        assertThat(begin(2_250).judge(groups(0, 1))).isEqualTo(Verdict.STAND);
+        assertThat(begin(2_250).judge(groups(0, 2))).isEqualTo(Verdict.WAIT);
+        assertThat(frames.choose(2_251 * MS, false).begin()).isEqualTo(Verdict.WAIT);
+    }
+
+    @Test
+    void aPledgeToAnotherEraDoesNot() {
+        leaveBehind(OTHER_ERA, 500, 3);
+        assertThat(frames.choose(2_100 * MS, false).begin()).isEqualTo(Verdict.WAIT);
+    }
+
+    @Test
+    void norDoesOneWithAnotherListOfGroups() {
+        leaveBehind(ERA, 500, 4);
+        assertThat(frames.choose(2_100 * MS, false).begin()).isEqualTo(Verdict.WAIT);
+    }
+
+    @Test
+    void aYoungSpellPledgesNothing() {
+        leaveBehind(ERA, 1_500, 3);
+        assertThat(frames.choose(2_100 * MS, false).begin()).isEqualTo(Verdict.WAIT);
     }
 
     @Test
@@ -149,6 +175,15 @@ class VouchingTest {
         assertThat(begin(0).judge(groups(1))).isEqualTo(Verdict.WAIT);
     }
 
+    /** The last word of g2 ends at 2,000 and names 2,250, while the others go on. */
+    private void leaveBehind(long era, long low, int groups) {
+        horizon.table.add(2, new OrderReport(era, low * MS, 2_000 * MS, groups, 2_250 * MS, null));
+        word(0, ERA, 500, 3_000);
+        word(1, ERA, 500, 3_000);
+        anchor(ERA, 2_900);
+        process.pass(1);
+    }
+
     private Choice begin(long token) {
         Choice choice = frames.choose(token * MS, false);
         assertThat(choice.begin()).isEqualTo(Verdict.RUN);
@@ -162,7 +197,7 @@ class VouchingTest {
     }
 
     private void word(int group, long era, long low, long high) {
-        horizon.table.add(group, new OrderReport(era, low * MS, high * MS, 3, null));
+        horizon.table.add(group, new OrderReport(era, low * MS, high * MS, 3, high * MS, null));
         frames.turn();
     }
 

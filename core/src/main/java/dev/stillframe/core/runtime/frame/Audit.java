@@ -1,0 +1,66 @@
+package dev.stillframe.core.runtime.frame;
+
+import dev.stillframe.core.runtime.node.Node;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leader's watch over the timekeepers of an era, so that one that has failed is replaced before a second does. One that only
+ * answers late stays. No round waits for it, whereas its group would be slow to enter another era.
+ */
+final class Audit {
+    private static final long GAP_MICROS = 500_000;
+    private static final long CANDIDATES_MICROS = 100_000;
+
+    /** A timekeeper is replaced once it has left so many questions in a row unanswered. */
+    private static final int MOST_QUESTIONS = 3;
+
+    private static final int MOST_RESTS = 8;
+
+    private final Node node;
+    private final Register register;
+
+    private @Nullable Canvass canvass;
+    private long dueAt;
+    private int questions;
+    private int inVain;
+
+    Audit(Node node, Register register) {
+        this.node = node;
+        this.register = register;
+    }
+
+    /** Returns a canvass that has found better timekeepers, if there is one. */
+    @Nullable
+    Canvass turn(Era era) {
+        if (!node.timers().isDue(dueAt)) {
+            return null;
+        }
+        Canvass last = canvass;
+        boolean borneOut = last != null && last.bearsOut(era);
+        inVain = borneOut ? 0 : inVain;
+        if (last != null && !borneOut && questions == MOST_QUESTIONS) {
+            stop();
+            rest(GAP_MICROS * Math.min(inVain++, MOST_RESTS));
+            return last.haveMostAnswered() && last.improvesOn(era) ? last : null;
+        }
+        questions = last == null || borneOut ? 1 : questions + 1;
+        Canvass current = last == null || borneOut ? register.canvass() : last;
+        canvass = current;
+        era.keepers().forEach(keeper -> current.ask(keeper.node()));
+        if (questions == MOST_QUESTIONS) {
+            var _ = current.askMore();
+        }
+        rest(questions == MOST_QUESTIONS ? CANDIDATES_MICROS + register.tripMicros() : GAP_MICROS);
+        return null;
+    }
+
+    /** Forgets its questions, whose answers will no longer reach it. */
+    void stop() {
+        canvass = null;
+    }
+
+    private void rest(long micros) {
+        dueAt = node.now() + micros;
+        node.timers().wakeAt(dueAt);
+    }
+}
