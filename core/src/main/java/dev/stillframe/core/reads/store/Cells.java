@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,10 @@ final class Cells {
     private final @Nullable Size[] sizes;
     private final BitSet takenSlabs = new BitSet();
     private final BitSet touchedSlabs = new BitSet();
+
+    /** These take no new cells, so that they can be emptied. */
+    private final BitSet closedSlabs = new BitSet();
+
     private int takenSlabCount;
     private int mostSlabs;
     private long usedBytes;
@@ -226,13 +231,55 @@ final class Cells {
         count--;
         freed = true;
         Size size = size(bytes);
-        size.open.set(number, --slab.takenCount > 0);
+        size.open.set(number, --slab.takenCount > 0 && !closedSlabs.get(number));
         if (slab.takenCount == 0) {
             size.current = size.current == number ? -1 : size.current;
             slabs[number] = null;
             takenSlabs.clear(number);
+            closedSlabs.clear(number);
             takenSlabCount--;
         }
+    }
+
+    /** Closes the emptiest slabs whose cells would fit in the gaps of the others, if they come to so many bytes. Returns whether it did. */
+    boolean closeSparsest(long leastBytes) {
+        for (int units = 1; units < sizes.length; units++) {
+            Size size = sizes[units];
+            if (size != null) {
+                int perSlab = bytesPerSlab() / (units << UNIT_SHIFT);
+                long gaps = size.open.stream()
+                        .mapToLong(number -> perSlab - takenIn(number))
+                        .sum();
+                size.open.stream()
+                        .boxed()
+                        .sorted(Comparator.comparingInt(this::takenIn))
+                        .limit(gaps / perSlab)
+                        .forEach(closedSlabs::set);
+            }
+        }
+        if ((long) closedSlabs.cardinality() * bytesPerSlab() < leastBytes) {
+            closedSlabs.clear();
+        }
+        closedSlabs.stream().forEach(number -> {
+            Size size = size(cellBytes[number]);
+            size.open.clear(number);
+            size.current = size.current == number ? -1 : size.current;
+        });
+        return !closedSlabs.isEmpty();
+    }
+
+    boolean isInClosedSlab(int cell) {
+        return closedSlabs.get(slabOf(cell));
+    }
+
+    /** Lets the closed slabs that are not yet empty take cells again. */
+    void reopen() {
+        closedSlabs.stream().forEach(number -> size(cellBytes[number]).open.set(number));
+        closedSlabs.clear();
+    }
+
+    private int takenIn(int slab) {
+        return Objects.requireNonNull(slabs[slab]).takenCount;
     }
 
     private int allocate(int bytes) {

@@ -37,6 +37,14 @@ public final class DiskTier {
     /** What is left of a table's heat after each review. */
     private static final double DECAY = 0.95;
 
+    /** A table comes back only if it is worth so much more than the one that must go, or near rivals would take turns. */
+    private static final double RETURN_FACTOR = 1.25;
+
+    /** Of the rows and the scanned pages that are read again, one in so many is kept. That favours those which are read most. */
+    private static final int ROWS_PER_KEPT = 2;
+
+    private static final int SCANS_PER_KEPT = 8;
+
     /** About 2 ms of work. */
     private static final int STEPS_PER_TURN = 16;
 
@@ -45,37 +53,29 @@ public final class DiskTier {
     private static final int MOST_REWRITES = 256;
     private static final long MOST_UNWRITTEN_BYTES = 32 << 20;
 
-    private record Held(GroupRows group, Table table, Index index) {
-        /** What it could send to disk. */
-        long spareBytes() {
-            return index.sizeBytes() - index.disk.stubBytes();
-        }
-
-        double heatPerByte() {
-            return (index.disk.heat + 1) / spareBytes();
-        }
-    }
-
     /** The read of a page that is to be written anew with its changes, and the first cell of its run at that time. */
     private record Rewrite(PageRead read, int cell) {}
 
     private final Store store;
     private final PageFile pages;
     private final Pager pager;
+    private final Compactor compactor;
     private final long mostUnwrittenBytes;
     private final DiskTrouble trouble = new DiskTrouble();
 
     /** What follows from the reads and writes that have ended. The disk's threads add to it. */
     private final Queue<Runnable> ended = new ConcurrentLinkedQueue<>();
 
-    private final Set<Held> writing = new LinkedHashSet<>();
+    private final Set<WholeTable> writing = new LinkedHashSet<>();
     private final List<Rewrite> unsentRewrites = new ArrayList<>();
     private final Set<Integer> rewriting = new HashSet<>();
+    private long draws;
 
     DiskTier(Store store, long heapBytes) {
         this.store = store;
         this.pages = store.pages;
         this.pager = new Pager(store);
+        this.compactor = new Compactor(store.cells, pager);
         this.mostUnwrittenBytes = Math.min(MOST_UNWRITTEN_BYTES, heapBytes / 8);
     }
 
@@ -108,30 +108,33 @@ public final class DiskTier {
         }
         sendWrites();
         sendRewrites();
-        return steps == STEPS_PER_TURN || (isAwaitingDisk() && trouble.allowsWrites());
+        return compactor.step() || steps == STEPS_PER_TURN || (isAwaitingDisk() && trouble.allowsWrites());
     }
 
     /** Weighs the tables by their use since the last time, which should be about half a second ago. It comes before their counts are taken. */
     public void review() {
-        List<Held> tables = tables();
-        for (Held held : tables) {
+        List<WholeTable> tables = tables();
+        for (WholeTable held : tables) {
             DiskPart part = held.index().disk;
             part.heat =
                     part.heat * DECAY + held.table().sampledReads + (double) READS_PER_CHANGE * held.table().changes;
             part.exhaustedBytes = 0;
             part.growsAtEnd &= held.table().changes > 0;
         }
-        Held coldest = coldest(tables);
-        double bar = coldest == null ? Double.MAX_VALUE : coldest.heatPerByte();
-        for (Held held : tables) {
-            held.index().disk.returns = held.index().disk.heat / held.table().wholeBytes() > bar;
+        WholeTable coldest = coldest(tables);
+        double bar = coldest == null ? Double.MAX_VALUE : coldest.worth();
+        for (WholeTable held : tables) {
+            held.index().disk.returns = held.worthInMemory() > bar * RETURN_FACTOR;
+        }
+        if (usedBytes() > 0) {
+            compactor.beginIfWorthwhile(tables);
         }
     }
 
     /** Hears of pages that a lane has read, and keeps what is read often. */
     public void hear(List<PageRead> reads) {
         for (PageRead read : reads) {
-            Held held = heldAt(read);
+            WholeTable held = heldAt(read);
             if (held != null && !read.isSound()) {
                 dropIfDamaged(held, read);
             } else if (held != null && !store.isNearlyFull()) {
@@ -143,7 +146,8 @@ public final class DiskTier {
 
     /** Frees some memory, or goes on looking for some. Returns false if it can do neither. */
     boolean step() {
-        Held held = pages.file == ScratchFile.NONE || !trouble.allowsWrites() || isAtLimit() ? null : coldest(tables());
+        WholeTable held =
+                pages.file == ScratchFile.NONE || !trouble.allowsWrites() || isAtLimit() ? null : coldest(tables());
         if (held == null) {
             return false;
         }
@@ -183,13 +187,15 @@ public final class DiskTier {
 
     private boolean isShortBy(int marginPercent) {
         return pages.file != ScratchFile.NONE
-                && (store.isWithin(marginPercent) || store.cells.usedBytes() > pages.file.mostBytesInMemory());
+                && (store.isWithin(marginPercent)
+                        || store.cells.usedBytes() * marginPercent / MARGIN_PERCENT > pages.file.mostBytesInMemory());
     }
 
     /** What is read only once does not push out the rest. */
-    private void admit(Held held, PageRead read) {
+    private void admit(WholeTable held, PageRead read) {
         boolean whole = held.index().disk.returns || !isShortBy(AMPLE_MARGIN_PERCENT);
-        if (!whole && !store.recent.isFetchedAgain(read.key)) {
+        if (!whole
+                && !(store.recent.isFetchedAgain(read.key) && isOneIn(read.scans ? SCANS_PER_KEPT : ROWS_PER_KEPT))) {
             return;
         }
         if (!whole && !read.scans) {
@@ -202,8 +208,12 @@ public final class DiskTier {
         }
     }
 
+    private boolean isOneIn(int count) {
+        return Math.unsignedMultiplyHigh(Keys.mix(++draws), count) == 0;
+    }
+
     /** Returns whether the run has left memory, or is now on its way out. */
-    private boolean evict(Held held, LeafRun run) {
+    private boolean evict(WholeTable held, LeafRun run) {
         if (run.base == Page.NONE) {
             writing.add(held);
             return pager.send(run);
@@ -227,7 +237,7 @@ public final class DiskTier {
     private void sendWrites() {
         List<Long> names = pages.takeUnsent();
         if (!names.isEmpty()) {
-            List<Held> owners = List.copyOf(writing);
+            List<WholeTable> owners = List.copyOf(writing);
             pages.file.write(
                     names.stream().map(pages::toWrite).toList(),
                     written -> ended.add(() -> writeEnded(names, owners, written)));
@@ -235,7 +245,7 @@ public final class DiskTier {
         writing.clear();
     }
 
-    private void writeEnded(List<Long> names, List<Held> owners, boolean written) {
+    private void writeEnded(List<Long> names, List<WholeTable> owners, boolean written) {
         if (!written) {
             if (trouble.allowsWrites()) {
                 LOG.warn(
@@ -261,7 +271,7 @@ public final class DiskTier {
         rewriting.remove(rewrite.cell());
         PageRead read = rewrite.read();
         read.check();
-        Held held = heldAt(read);
+        WholeTable held = heldAt(read);
         if (held != null && !read.isSound()) {
             dropIfDamaged(held, read);
         } else if (held != null && trouble.allowsWrites()) {
@@ -274,7 +284,7 @@ public final class DiskTier {
     }
 
     /** A page that is no longer in use may simply have lost its place to another. */
-    private void dropIfDamaged(Held held, PageRead read) {
+    private void dropIfDamaged(WholeTable held, PageRead read) {
         if (runOf(held, read) != null) {
             LOG.warn(
                     "cannot read back rows that it wrote to its disk, and copies their table again: if this recurs, replace the disk");
@@ -283,7 +293,7 @@ public final class DiskTier {
         }
     }
 
-    private void drop(Held held) {
+    private void drop(WholeTable held) {
         if (!held.index().isDropped()) {
             pager.flush();
             held.group().dropWhole(held.table());
@@ -291,27 +301,27 @@ public final class DiskTier {
     }
 
     /** Null if the leaves at a read's key are no longer based on its page. */
-    private @Nullable LeafRun runOf(Held held, PageRead read) {
+    private @Nullable LeafRun runOf(WholeTable held, PageRead read) {
         LeafRun run = new LeafRun(store, held.group(), held.index(), read.key);
         return run.base == read.name ? run : null;
     }
 
-    private @Nullable Held heldAt(PageRead read) {
+    private @Nullable WholeTable heldAt(PageRead read) {
         GroupRows group = store.group(read.group);
         Table table = group.tables.get(Table.idOf(read.key, read.key.length));
         Index index = table == null ? null : table.whole;
-        return table == null || index == null ? null : new Held(group, table, index);
+        return table == null || index == null ? null : new WholeTable(group, table, index);
     }
 
     /** A table with little to spare beside its stubs does not repay a lap. */
-    private @Nullable Held coldest(List<Held> tables) {
+    private @Nullable WholeTable coldest(List<WholeTable> tables) {
         long leastBytes = Math.min(pages.blockBytes, pages.file.mostBytesInMemory() / 16);
-        Held coldest = null;
-        for (Held held : tables) {
+        WholeTable coldest = null;
+        for (WholeTable held : tables) {
             DiskPart part = held.index().disk;
             if (held.spareBytes() > Math.max(leastBytes, part.stubBytes() / 4)
                     && held.index().sizeBytes() > part.exhaustedBytes
-                    && (coldest == null || held.heatPerByte() < coldest.heatPerByte())) {
+                    && (coldest == null || held.worth() < coldest.worth())) {
                 coldest = held;
             }
         }
@@ -319,13 +329,13 @@ public final class DiskTier {
     }
 
     /** The platform's own rows stay in memory, since no read could begin without them. */
-    private List<Held> tables() {
-        List<Held> tables = new ArrayList<>();
+    private List<WholeTable> tables() {
+        List<WholeTable> tables = new ArrayList<>();
         for (GroupRows group : store.groups()) {
             for (Table table : group.tables()) {
                 Index index = table.whole;
                 if (index != null && !table.isOfPlatform()) {
-                    tables.add(new Held(group, table, index));
+                    tables.add(new WholeTable(group, table, index));
                 }
             }
         }

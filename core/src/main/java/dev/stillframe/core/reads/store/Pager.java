@@ -105,6 +105,21 @@ final class Pager {
         }
     }
 
+    /** Gives a leaf another cell. */
+    void relocate(WholeTable table, Branch branch, int place) {
+        int cell = branch.number(place);
+        leaf.load(cell);
+        int moved = cells.write(leaf.bytes(), 0, cells.sizeOf(cell));
+        if (moved != Cells.NONE) {
+            branch.setNumber(place, moved);
+            retired.add(cell);
+            HashIndex hash = table.index().clearedHash();
+            if (hash != null) {
+                store.hashWriter.moved(hash, unsealedStamp(table.group()), table.index().prefix, moved);
+            }
+        }
+    }
+
     /** Ends some moves. Nothing else may change the store before it. */
     void flush() {
         // No hash index may point into a cell that is free.

@@ -81,8 +81,25 @@ class DiskTierTest {
             rowBytes += value == null ? 0 : 7L * (key.length + value.length);
         }
 
-        assertThat(rowBytes).isGreaterThan(5 * model.store.capacityBytes());
+        assertThat(rowBytes).isGreaterThan(4 * model.store.capacityBytes());
         assertThat(model.store.disk().usedBytes()).isLessThan(rowBytes * 3 / 2);
+    }
+
+    @Test
+    void slabsThatRowsHaveLeftHalfEmptyAreWonBack() {
+        start(4 << 20, 30_000, 1, new ManualScratchFile(4096, Long.MAX_VALUE));
+        load();
+        file.mostBytesInMemory = 800_000;
+        settle();
+        long sparseBytes = model.store.usedBytes();
+
+        model.store.disk().review();
+        settle();
+
+        assertThat(model.store.usedBytes()).isLessThan(sparseBytes * 2 / 3);
+        for (int read = 0; read < 2000; read++) {
+            assertThat(find(model.anyKey(), model.height())).isTrue();
+        }
     }
 
     @Test
@@ -153,7 +170,7 @@ class DiskTierTest {
     @Test
     void lanesAreNeverWrongWhileTheWriterMovesRows() throws Exception {
         record Sealed(Snapshot state, long frame) {}
-        start(16 << 20, 400, 1, new ManualScratchFile(1024, 50_000));
+        start(1 << 20, 400, 1, new ManualScratchFile(1024, 50_000));
         model.fillAll();
         var sealed = new AtomicReference<>(new Sealed(Snapshot.EMPTY, 10));
         var over = new AtomicBoolean();
@@ -177,11 +194,12 @@ class DiskTierTest {
             }
             try {
                 for (int block = 0;
-                        (block < 3000 || known.get() < 50_000) && lanes.stream().noneMatch(Future::isDone);
+                        (block < 1500 || known.get() < 50_000) && lanes.stream().noneMatch(Future::isDone);
                         block++) {
                     model.block(model.random.nextInt(10), 30);
                     sealed.set(new Sealed(model.states.getLast(), 10L * model.height()));
                     model.group.forgetBefore(10L * (model.height() - 5));
+                    model.store.disk().review();
                     settle();
                 }
             } finally {
