@@ -36,4 +36,4 @@ A handler that sends large messages waits from 6% past its group's limit, in the
 ## How it ended
 
 The reserves that this entry describes are gone. Queues [lie on disk, in a room of their own](rows-on-disk.md#room), and a handler waits only when that room runs short.
-`SwellingQueuesTest` and `DiskRoomTest` hold that rule.
+If they fill it, [an overdraft](overdraft.md) gets them moving. `SwellingQueuesTest` and `short-queues-fill-the-reserve` both reach that limit, and pass.

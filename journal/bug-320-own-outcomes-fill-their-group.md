@@ -1,6 +1,6 @@
 # Bug 320: the outcomes of a shard's messages to itself fill its group
 
-Found by the tester of the fixes to queues (a model). It is open.
+Found by the tester of the fixes to queues (a model).
 
 ## How it showed
 
@@ -20,11 +20,7 @@ A pair of shards has one queue, so the outcomes lie behind the requests that hav
 Two more were ruled out by argument. No refusal of the client helps, since it sends 2,000 small messages in one update, and nobody knows the size of a result until its handler has run.
 Outcomes could overtake requests, or have a queue of their own. A callback would then run before a message that its handler had sent to the same shard, and moves, reshardings and backups would need a new format.
 
-## Scripts
-
-`own-outcomes-fill-their-group` is an expected failure.
-
 ## How it ended
 
 The reserves that this entry describes are gone. Queues [lie on disk, in a room of their own](rows-on-disk.md#room), and a handler waits only when that room runs short.
-`SwellingQueuesTest` and `DiskRoomTest` hold that rule.
+If they fill it, [an overdraft](overdraft.md) gets them moving. `SwellingQueuesTest` and `own-outcomes-fill-their-group` both reach that limit, and pass.

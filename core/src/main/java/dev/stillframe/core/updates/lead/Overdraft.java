@@ -21,10 +21,15 @@ public final class Overdraft {
         return drawnAt <= stamp;
     }
 
-    /** Lends about so much to the messages that were sent at a stamp or later, in the place of the last loan. */
+    /**
+ * Lends about so much to the messages that were sent at a stamp or later, with what is left of the last loan. That is
+ * never taken back, since a queue that moves by it does not look jammed meanwhile.
+ */
     public void lend(long bytes, long fromStamp) {
-        leftBytes = bytes;
-        youngestStamp = fromStamp;
+        if (fromStamp < Long.MAX_VALUE) {
+leftBytes = Math.max(leftBytes, bytes);
+ youngestStamp = fromStamp;
+}
     }
 
     /** Whether the next message of one queue waits for room, and how it ranks. */

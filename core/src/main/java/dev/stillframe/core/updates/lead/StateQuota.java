@@ -140,7 +140,7 @@ public final class StateQuota {
 
     /** How much may be on its way beyond the queues' room at one time. */
     public long overdraftStepBytes() {
-        return (room.queueBytes() - messageBytes()) / OVERDRAFT_STEPS;
+        return Math.min(room.queueBytes(), room.jammedQueueBytes() - messageBytes()) / OVERDRAFT_STEPS;
     }
 
     /** A small jar always has room, so that a full group can be given the code that empties it. */
