@@ -41,6 +41,13 @@
     <bouncycastle.version>1.87</bouncycastle.version>
     <slf4j.version>2.0.20</slf4j.version>
     <test.forks>1</test.forks>
+    <!-- .ci/checks runs each module's tests in one of four lanes, and the static checks in a folder of their own. -->
+    <skipTests>${skip.others}</skipTests>
+    <skip.core>false</skip.core>
+    <skip.simulator>false</skip.simulator>
+    <skip.system>false</skip.system>
+    <skip.others>false</skip.others>
+    <build.folder>target</build.folder>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -XepOpt:NullAway:AnnotatedPackages=dev.stillframe</errorprone>
   </properties>
   <dependencyManagement>
@@ -216,6 +223,7 @@
     </dependency>
   </dependencies>
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <pluginManagement>
       <plugins>
         <plugin>

@@ -9,6 +9,7 @@
   <artifactId>stillframe-core</artifactId>
   <properties>
     <test.forks>0.25C</test.forks>
+    <skipTests>${skip.core}</skipTests>
   </properties>
   <dependencies>
     <dependency>

@@ -9,6 +9,7 @@
   <artifactId>stillframe-simulator</artifactId>
   <properties>
     <test.forks>0.25C</test.forks>
+    <skipTests>${skip.simulator}</skipTests>
   </properties>
   <dependencies>
     <dependency>

@@ -9,6 +9,7 @@
   <artifactId>stillframe-system-tests</artifactId>
   <properties>
     <test.forks>0.25C</test.forks>
+    <skipTests>${skip.system}</skipTests>
   </properties>
   <dependencies>
     <dependency>

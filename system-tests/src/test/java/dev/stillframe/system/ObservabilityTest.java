@@ -3,6 +3,7 @@ package dev.stillframe.system;
 import static dev.stillframe.system.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -92,6 +93,9 @@ class ObservabilityTest {
         var response = cluster.post(0, "read/cell-0/missing", "{}", "traceparent", PARENT);
 
         String header = response.headers().firstValue("traceparent").orElseThrow();
+        eventually(
+                "the log has the call",
+                () -> contentOf(cluster.nodes.logFile(0).toFile()).contains("cell-0.missing"));
         assertThat(Files.readString(cluster.nodes.logFile(0)))
                 .contains("call=\"cell-0.missing\" code=\"not_found\"")
                 .contains("trace_id=\"" + TRACE_ID + "\" span_id=\"" + header.substring(36, 52) + "\"");

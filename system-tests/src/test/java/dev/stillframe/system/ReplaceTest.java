@@ -10,6 +10,7 @@ import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -124,9 +125,14 @@ class ReplaceTest {
     }
 
     static Path copy(Path from, Path to) throws IOException {
-        try (Stream<Path> files = Files.walk(from)) {
+        Files.copy(from, to);
+        try (Stream<Path> files = Files.isDirectory(from) ? Files.list(from) : Stream.empty()) {
             for (Path file : files.toList()) {
-                Files.copy(file, to.resolve(from.relativize(file)));
+                try {
+                    copy(file, to.resolve(file.getFileName()));
+                } catch (NoSuchFileException _) {
+                    // A running node has renamed its draft meanwhile.
+                }
             }
         }
         return to;

@@ -22,14 +22,14 @@ public final class Overdraft {
     }
 
     /**
- * Lends about so much to the messages that were sent at a stamp or later, with what is left of the last loan. That is
- * never taken back, since a queue that moves by it does not look jammed meanwhile.
- */
+     * Lends about so much to the messages that were sent at a stamp or later, with what is left of the last loan. That is
+     * never taken back, since a queue that moves by it does not look jammed meanwhile.
+     */
     public void lend(long bytes, long fromStamp) {
         if (fromStamp < Long.MAX_VALUE) {
-leftBytes = Math.max(leftBytes, bytes);
- youngestStamp = fromStamp;
-}
+            leftBytes = Math.max(leftBytes, bytes);
+            youngestStamp = fromStamp;
+        }
     }
 
     /** Whether the next message of one queue waits for room, and how it ranks. */
