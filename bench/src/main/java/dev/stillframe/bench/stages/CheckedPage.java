@@ -2,8 +2,6 @@ package dev.stillframe.bench.stages;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.stillframe.bench.draw.Zipf;
-import dev.stillframe.bench.load.Shoppers;
 import dev.stillframe.bench.market.Call;
 import dev.stillframe.bench.market.Market;
 import dev.stillframe.bench.market.Service;
@@ -11,12 +9,8 @@ import dev.stillframe.bench.market.Shard;
 import dev.stillframe.bench.market.Table;
 import dev.stillframe.bench.model.PageWriter;
 import dev.stillframe.bench.model.Rows;
-import dev.stillframe.bench.workload.Phase;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.core.runtime.call.Request;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** A page's request, and the length and checksum of what the model says that its answer starts with. */
@@ -34,24 +28,7 @@ record CheckedPage(Request request, int length, long checksum, int subReads) {
         public void called(Service service, int key) {}
     }
 
-    /** The pages of a phase, with its mix and skew. */
-    static List<CheckedPage> draw(Market market, Phase phase, int count) {
-        if (phase.pages() == 0 || phase.traffic().runaway() == 1) {
-            throw new ClusterException("the workload's first phase has no pages");
-        }
-        var shoppers = new Shoppers(market.seed(), market, phase);
-        var users = new Zipf(market.data().users(), phase.traffic().userSkew());
-        var random = new SplittableRandom(market.seed());
-        return Stream.generate(() -> shoppers.draw(random, 0, users.draw(random), 1))
-                .filter(Call.Page.class::isInstance)
-                .limit(count)
-                .toList()
-                .parallelStream()
-                .map(call -> of(market, (Call.Page) call))
-                .toList();
-    }
-
-    private static CheckedPage of(Market market, Call.Page page) {
+    static CheckedPage of(Market market, Call.Page page) {
         PageWriter.Expected expected = PageWriter.write(market, new FirstRows(market), page);
         byte[] start = ("{\"result\":" + expected.result() + ",").getBytes(UTF_8);
         Request request = Request.read(

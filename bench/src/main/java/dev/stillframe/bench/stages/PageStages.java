@@ -19,6 +19,7 @@ import dev.stillframe.core.reads.chain.Source;
 import dev.stillframe.core.reads.chain.StoreSource;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.reads.chain.Trail;
+import dev.stillframe.core.reads.reuse.Reuse;
 import dev.stillframe.core.reads.store.Store;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.frame.Tokens;
@@ -39,18 +40,16 @@ import java.util.stream.DoubleStream;
 
 /** Runs a workload's pages over a reader's store, from the argument's JSON to the answer's, and checks each answer. */
 public final class PageStages {
-    /** Enough that their rows come to many times the processor's caches. */
-    private static final int PAGES = 1 << 17;
 
     private static final int GROUPS_PER_SPREAD = 12;
-    private static final int PAGES_PER_LOOK_AT_CLOCK = 64;
+
     private static final long ROUND_NANOS = 250_000_000;
     private static final int ROUNDS_PER_SECOND = 4;
     private static final long MEMORY_BYTES = 1L << 30;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private final Store store;
-    private final List<CheckedPage> pages;
+    private final PageTraffic traffic;
     private final Counters counters = new Counters();
     private final Chains chains;
     private final Tokens tokens;
@@ -58,12 +57,12 @@ public final class PageStages {
     private long calls;
     private long jsonBytes;
 
-    private PageStages(FilledMarket filled, int groups, List<CheckedPage> pages) {
+    private PageStages(FilledMarket filled, int groups, PageTraffic traffic) {
         var settings =
                 new Settings(new Topology(groups, 1), 0, Limits.DEFAULTS, new byte[32], new byte[32], MEMORY_BYTES);
-        Source source = new StoreSource(filled.store.cursor(), filled.catalog, true);
+        Source source = new StoreSource(filled.store.cursor(), filled.catalog, true, new Reuse(filled.store));
         this.store = filled.store;
-        this.pages = pages;
+        this.traffic = traffic;
         this.chains = new Chains(settings, source, new Memory(settings), counters, () -> 0, ServiceLog.STANDARD);
         this.tokens = new Tokens(settings::secrets);
     }
@@ -73,8 +72,9 @@ public final class PageStages {
             throws IOException, InvalidApplication, InterruptedException {
         Roofline roofline = Roofline.measure();
         var market = new Market(workload.seed(), workload.data(), new Layout(GROUPS_PER_SPREAD * spread, spread));
-        List<CheckedPage> pages = CheckedPage.draw(market, workload.phases().getFirst(), PAGES);
+
         var filled = new FilledMarket(Files.readAllBytes(quillmarket), market);
+        var traffic = new PageTraffic(filled, market, workload.phases().getFirst());
         System.gc();
         out.printf(
                 Locale.ROOT,
@@ -84,7 +84,8 @@ public final class PageStages {
                 roofline.cycleNanos(),
                 roofline.missNanos());
         var lane = new FutureTask<>(() -> {
-            new PageStages(filled, market.layout().groups(), pages).report(roofline, seconds * ROUNDS_PER_SECOND, out);
+            new PageStages(filled, market.layout().groups(), traffic)
+                    .report(roofline, seconds * ROUNDS_PER_SECOND, out);
             return true;
         });
         new ServiceThread("lane", lane).start();
@@ -104,23 +105,26 @@ public final class PageStages {
                 store.hashIndexes().sizeBytes() >> 20);
         time(rounds);
         long warm = served;
+        long reused = counters.get(Counter.CALLS_REUSED);
+        long read = counters.get(Counter.ROWS_READ);
         long allocated = THREADS.getCurrentThreadAllocatedBytes();
         double[] nanos = time(rounds);
         allocated = (THREADS.getCurrentThreadAllocatedBytes() - allocated) / (served - warm);
-        double rows = perPage(counters.get(Counter.ROWS_READ));
+        double rows = (double) (counters.get(Counter.ROWS_READ) - read) / (served - warm);
         out.printf(
                 Locale.ROOT,
-                "A page makes %.0f calls, reads %.0f rows and ranges (%.0f sought ahead), writes %,.0f bytes and allocates %,d.%n",
+                "A page makes %.0f calls, of which %.0f are reused. It reads %.0f rows and ranges, writes %,.0f bytes and allocates %,d.%n",
                 perPage(calls),
+                (double) (counters.get(Counter.CALLS_REUSED) - reused) / (served - warm),
                 rows,
-                perPage(counters.get(Counter.ROWS_READIED)),
                 perPage(jsonBytes),
                 allocated);
         out.printf(
                 Locale.ROOT,
-                "Its quickest round took %.2f us a page, and its slowest %.2f.%n",
+                "Its quickest round took %.2f us a page, and its slowest %.2f. Kept results take %,d MiB.%n",
                 nanos[0] / 1e3,
-                nanos[rounds - 1] / 1e3);
+                nanos[rounds - 1] / 1e3,
+                store.results().usedBytes() >> 20);
         List<Stage> stages = stages(roofline, perPage(calls), rows, perPage(jsonBytes));
         Stage.print("A PAGE", stages, Stage.shares(stages, () -> time(rounds)), nanos[rounds / 2], out);
     }
@@ -133,7 +137,9 @@ public final class PageStages {
                 new Stage("JSON in", "Arguments\\.bind", 300 * cycle),
                 new Stage("JSON out", "Chain\\.toJson", jsonBytes / 2 * cycle),
                 new Stage(
-                        "Waiting for rows sought ahead", "Cursor\\.(expect|prefetch)", 2 * rows * roofline.missNanos()),
+                        "Waiting for rows sought ahead",
+                        "(Cursor|ResultReader)\\.(expect|prefetch)",
+                        2 * rows * roofline.missNanos()),
                 new Stage("Lookups and scans", "reads\\.store\\.", 20 * rows * cycle),
                 new Stage("Planning what to seek", "reads\\.prefetch\\.", 10 * rows * cycle),
                 new Stage("Checks between services", "Codec\\.(admit|isolate)|passesAsItIs", 4 * calls * cycle),
@@ -154,22 +160,23 @@ public final class PageStages {
         long first = served;
         long began = THREADS.getCurrentThreadCpuTime();
         for (long end = System.nanoTime() + ROUND_NANOS; System.nanoTime() < end; ) {
-            for (int i = 0; i < PAGES_PER_LOOK_AT_CLOCK; i++) {
-                serve(pages.get((int) (served++ % PAGES)));
+            for (CheckedPage page : traffic.next()) {
+                serve(page);
+                served++;
             }
         }
         return (double) (THREADS.getCurrentThreadCpuTime() - began) / (served - first);
     }
 
     private void serve(CheckedPage page) {
-        var terms = new Terms(FilledMarket.FRAME, Long.MAX_VALUE, Trail.outside(""), Budget.of(Limits.DEFAULTS));
+        var terms = new Terms(traffic.frame(), Long.MAX_VALUE, Trail.outside(""), Budget.of(Limits.DEFAULTS));
         Chain chain = chains.start(
                 terms, Extras.NONE, catalog -> Arguments.bind(page.request(), catalog, Limits.DEFAULTS, 0), () -> {});
         try {
             if (chain.advance() != Chain.Progress.ENDED || chain.failure() != null) {
                 throw new ClusterException("it has no result: " + chain.failure());
             }
-            byte[] json = chain.toJson(out -> tokens.writeJson(chain.heights(), FilledMarket.FRAME, out));
+            byte[] json = chain.toJson(out -> tokens.writeJson(chain.heights(), traffic.frame(), out));
             page.check(json, chain.subReads());
             calls += chain.subReads();
             jsonBytes += json.length;

@@ -53,6 +53,7 @@ public abstract class Codec extends Part {
 
     private boolean shareable = true;
     private @Nullable Shortcuts shortcuts;
+    private volatile @Nullable KeyCodec key;
 
     Codec(Class<?> declared, String kind) {
         this.type = MethodType.methodType(declared).wrap().returnType();
@@ -174,6 +175,23 @@ public abstract class Codec extends Part {
     /** Tells apart types whose bytes mean different things. No upgrade that can read the values changes it. */
     public final String layout() {
         return kind;
+    }
+
+    /** Whether its values are made of nothing but records, numbers, text and the like. */
+    public final boolean isPlain() {
+        return plainDepth() < NOT_PLAIN;
+    }
+
+    /** The same type as a key, or null if it cannot be one. Threads that race here make equal ones. */
+    public final @Nullable KeyCodec asKey() {
+        if (key == null && isPlain()) {
+            try {
+                key = KeyCodec.of(this, "", 0);
+            } catch (UnsupportedTypeException _) {
+                return null;
+            }
+        }
+        return key;
     }
 
     /** False if the type can hold a {@code byte[]}, so that a value must be isolated again for each recipient. */

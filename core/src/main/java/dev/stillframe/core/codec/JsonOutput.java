@@ -2,6 +2,7 @@ package dev.stillframe.core.codec;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Pieces;
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
@@ -82,6 +83,16 @@ public final class JsonOutput extends OutputStream {
         reserve(length);
         System.arraycopy(json, offset, buffer, size, length);
         size += length;
+    }
+
+    /** Writes a part of the text, and appends that to {@code copy} too, unless it is long. Returns whether it did. */
+    public boolean writeAndCopy(Text part, Encoder copy) {
+        int start = size;
+        part.write(this);
+        if (earlier == null) {
+            copy.raw(buffer, start, size - start);
+        }
+        return earlier == null;
     }
 
     /** A few bytes, which {@link #wordOf} has packed. */

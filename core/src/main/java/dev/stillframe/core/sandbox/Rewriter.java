@@ -42,6 +42,7 @@ final class Rewriter {
                     Metering.instrument(method, calledByJdk, classes, halting);
                     JdkCalls.rewriteShortcutsOfEquals(method);
                     Repricing.apply(method);
+                    SortCalls.apply(method);
                 }
             }
             Records.rewrite(type);

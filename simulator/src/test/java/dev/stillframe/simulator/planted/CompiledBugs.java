@@ -8,8 +8,8 @@ final class CompiledBugs {
             inCluster(bug(
                     "a call enters a group of another release",
                     "CompiledRun",
-                    "state.catalog().isApart() || !groups.runs(shard)",
-                    "!groups.runs(shard) && state.catalog().isApart()")),
+                    "state.catalog().isApart() || !groups.runs(group, placement)",
+                    "!groups.runs(group, placement) && state.catalog().isApart()")),
             new ScriptedBug(
                     bug(
                             "a missing row is taken for absent",
@@ -58,11 +58,11 @@ final class CompiledBugs {
         return new PlantedBug("Compiled: " + name, "reads/chain/" + file + ".java", right, wrong);
     }
 
-    private static ScriptedBug inCluster(PlantedBug bug) {
+    static ScriptedBug inCluster(PlantedBug bug) {
         return new ScriptedBug(bug, "BothEnginesTest", "aReadIsAnsweredAlikeWithATraceAndWithout");
     }
 
-    private static ScriptedBug onStore(PlantedBug bug) {
+    static ScriptedBug onStore(PlantedBug bug) {
         return new ScriptedBug(
                 bug,
                 "dev.stillframe.core.reads.chain.CompiledReadsTest",

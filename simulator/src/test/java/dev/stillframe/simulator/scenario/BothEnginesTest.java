@@ -19,7 +19,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /**
- * Compiled code against the general engine in a whole cluster, through updates, moves and deployments. A traced read always runs
+ * Compiled code against the general engine in a whole cluster, through updates, moves, reshardings and deployments. A traced read always runs
  * in the general engine, so each read is sent at one instant, with a trace and without. {@code -Dapplications=N} runs more.
  */
 class BothEnginesTest {
@@ -63,6 +63,10 @@ class BothEnginesTest {
                 moveShard();
                 return moves > ended;
             });
+            reshard();
+            readWhile(this::write);
+            stage.cluster.await(
+                    "the resharding to end", () -> reshard() && stage.warnings().isEmpty());
             stage.upgradeAllBut(seed % GROUPS, next);
             readWhile(this::write);
             stage.cluster.deploy(next, 1);
@@ -74,16 +78,28 @@ class BothEnginesTest {
 
         private void readWhile(Runnable change) {
             long compiled = stage.count(Counter.READS_COMPILED);
+            long reused = stage.count(Counter.CALLS_REUSED);
             for (int read = 0; read < READS; read++) {
                 change.run();
                 stage.runFor(random.nextInt(10));
                 compare();
             }
             assertThat(stage.count(Counter.READS_COMPILED)).isGreaterThan(compiled);
+            assertThat(stage.count(Counter.CALLS_REUSED)).isGreaterThan(reused);
         }
 
         private void write() {
             stage.startUpdate(0, "s" + random.nextInt(RandomApplication.SERVICES) + ".write", random.nextInt(), null);
+            stage.startUpdate(0, "spread.write", random.nextInt(RandomApplication.KEYS), null);
+        }
+
+        /** Returns whether it is done. */
+        private boolean reshard() {
+            return stage.administer(0, 0, new Command.ReshardService("spread", 4))
+                    .body()
+                    .get("stage")
+                    .asText()
+                    .equals("done");
         }
 
         /** Takes one shard round the groups. Only the group that has it acts on the command. */

@@ -52,7 +52,8 @@ class ReadRoutesTest {
             }
 
             @Service(name = "tax") class Tax {
-                public static int rate(Read cx, int region) { return 10; }
+                // It asks who called, so that no result is reused, and its calls show where reads ran.
+                public static int rate(Read cx, int region) { cx.caller(); return 10; }
             }
             """;
     private static final byte[] JAR = TestJars.compile(SOURCE);

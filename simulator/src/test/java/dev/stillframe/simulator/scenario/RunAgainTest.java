@@ -151,7 +151,7 @@ class RunAgainTest {
         stage.repeat(READER, "front.nag", ask(0, 0), "0");
         long rows = stage.count(Counter.ROWS_READ);
 
-        assertThat(stage.read(READER, "front.nag", ask(0, 0))
+        assertThat(stage.read(READER, "front.nag", ask(0, 1))
                         .body()
                         .get("sub_reads")
                         .asInt())

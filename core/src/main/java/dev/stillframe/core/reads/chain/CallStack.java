@@ -38,6 +38,15 @@ final class CallStack {
         return (int) (places[depth] >> Integer.SIZE);
     }
 
+    /** The {@linkplain ServiceMethod#bit bits} of the methods above a depth. */
+    int methodsAbove(int depth) {
+        int bits = 0;
+        for (int above = 0; above < depth; above++) {
+            bits |= 1 << methodAt(above);
+        }
+        return bits;
+    }
+
     /** Notes a recursive call's argument until it is dropped, and returns its length. */
     int pushArgument(int depth, Codec codec, @Nullable Object argument) {
         starts[depth] = arguments.size();

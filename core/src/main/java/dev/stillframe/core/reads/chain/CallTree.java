@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.run.Arguments;
@@ -31,6 +32,11 @@ final class CallTree {
     final Repeats repeats = new Repeats();
 
     private final List<Logged> logged = new ArrayList<>(0);
+
+    /** Set if compiled code has found the first call's JSON, or wants to keep it. */
+    @Nullable
+    KeptAnswer keptAnswer;
+
     private int unfinishedCalls;
 
     /** The part of the chain's memory that its calls hold. The rest is rows that were fetched. */
@@ -139,6 +145,16 @@ final class CallTree {
     <T extends @Nullable Object> T convertResult(Call call, Function<Codec, T> work) throws Refusal {
         Codec codec = call.method.result();
         return Arguments.convert(call.shard, host.limits, Code.SERVICE_ERROR, () -> work.apply(codec));
+    }
+
+    /** Writes the result of the chain's first call. */
+    void writeJson(Call first, JsonOutput out) {
+        JsonOutput.Text anew = text -> first.method.result().writeAdmittedJson(first.value, text);
+        if (keptAnswer == null) {
+            anew.write(out);
+        } else {
+            keptAnswer.write(anew, out);
+        }
     }
 
     void log(Logged lines) {

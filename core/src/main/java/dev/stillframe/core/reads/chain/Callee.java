@@ -16,6 +16,7 @@ import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.run.Run;
 import dev.stillframe.core.group.run.Tables;
+import dev.stillframe.core.reads.reuse.CallKey;
 import dev.stillframe.core.reads.store.TableHandle;
 import dev.stillframe.core.runtime.call.Failure;
 import java.time.Instant;
@@ -41,6 +42,10 @@ final class Callee extends Run implements Read {
     final LinkedCode code;
     final CompiledMethod compiled;
     final Experience experience;
+    final @Nullable Reusable reusable;
+    /** What the keys of its kept results start with. */
+    final long resultPrefix;
+
     final int group;
 
     /** What stands for it in a {@link CallStack}. */
@@ -60,6 +65,8 @@ final class Callee extends Run implements Read {
         this.code = code;
         this.compiled = CompiledMethod.of(method);
         this.experience = code.experienceOf(method);
+        this.reusable = experience.asValue;
+        this.resultPrefix = CallKey.prefixOf(method, shard);
         this.group = shard.group();
         this.place = CallStack.placeOf(method, shard);
     }

@@ -159,8 +159,8 @@ public final class Chain {
     public byte[] toJson(JsonOutput.Text fields) throws Refusal {
         Call first = first();
         long mostBytes = host.memory.answerBytes();
-        byte[] json = tree.convertResult(
-                first, codec -> Json.resultWithin(mostBytes, out -> codec.writeAdmittedJson(first.value, out), fields));
+        byte[] json =
+                tree.convertResult(first, _ -> Json.resultWithin(mostBytes, out -> tree.writeJson(first, out), fields));
         if (json == null) {
             throw new Refusal(Json.tooLong(path(), mostBytes));
         }

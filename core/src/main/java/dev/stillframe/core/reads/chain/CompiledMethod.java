@@ -33,6 +33,12 @@ abstract class CompiledMethod {
     /** Makes a call with an admitted argument. Returns its admitted result, or its {@code Failure} if it said no. */
     abstract @Nullable Object call(Callee callee, @Nullable Object argument, boolean byNumber);
 
-    /** The part of {@link #call} that runs the method, which a repeat is spared. */
+    /** Decodes a result that was kept. */
+    abstract @Nullable Object readResult(byte[] bytes, int offset, int length);
+
+    /** The part of {@link #call} that a repeat is spared: it reuses a result, or runs the method. */
+    abstract @Nullable Object obtain(Callee callee, @Nullable Object argument, boolean byNumber);
+
+    /** Runs the method. */
     abstract @Nullable Object invoke(Callee callee, @Nullable Object argument, boolean byNumber);
 }

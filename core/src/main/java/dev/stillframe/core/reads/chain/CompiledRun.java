@@ -14,13 +14,16 @@ import dev.stillframe.core.codec.BadValueException;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.catalog.Invocation;
+import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.reads.prefetch.Lesson;
-import dev.stillframe.core.reads.prefetch.Plan;
+import dev.stillframe.core.reads.reuse.Dependencies;
+import dev.stillframe.core.reads.reuse.Prices;
+import dev.stillframe.core.reads.reuse.Reuse;
 import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.TableHandle;
 import dev.stillframe.core.runtime.call.Failure;
@@ -46,6 +49,8 @@ final class CompiledRun {
 
     private final ChainHost host;
     private final @Nullable Cursor cursor;
+    private final @Nullable Reuse reuse;
+    final @Nullable Reuser reuser;
     private final CallStack stack = new CallStack();
 
     /** By group, the {@link #serial} of the last read that could call any of its shards. */
@@ -64,6 +69,22 @@ final class CompiledRun {
     /** Whether the running call's rows have been sought ahead, or it is part of a lesson. */
     boolean foreseen;
 
+    /** Set while a call runs whose result may be kept. */
+    @Nullable
+    Dependencies recording;
+
+    /** How many calls came before the innermost record began. A repeat of one of those would hide its rows from that. */
+    long callsBeforeRecord;
+
+    /** Set once the first call's JSON has been found, or is to be kept. */
+    @Nullable
+    KeptAnswer answer;
+
+    private boolean reusing;
+    /** Whether the rows of the next call at the head of a plan have been sought already. */
+    private boolean soughtWithOthers;
+
+    private @Nullable Shard firstShard;
     private @Nullable CallTree tree;
     private @Nullable Lesson lesson;
     private Fallback fallback = Fallback.LIMIT;
@@ -74,14 +95,20 @@ final class CompiledRun {
     /** How many calls are under way. */
     private int depth;
 
-    /** Rises with each call, and whenever a call learns who made it. */
-    private int events;
+    /** Rises whenever a call learns who made it. */
+    private long callersTold;
 
     CompiledRun(ChainHost host) {
         this.host = host;
         this.cursor = host.source.cursor();
         this.spending = new Spending(stack);
         this.mostValueBytes = host.mostValueBytes;
+        this.reuse = host.source.reuse();
+        this.reuser = reuse == null || cursor == null ? null : new Reuser(this, host, reuse, cursor);
+    }
+
+    Reuse.@Nullable Scope scopeOf(Placement placement) {
+        return reuse == null ? null : reuse.scopeOf(placement);
     }
 
     boolean isPossible() {
@@ -93,7 +120,7 @@ final class CompiledRun {
     Fallback run(CallTree chain, Call first, LinkedCode code) {
         Cursor rows = Objects.requireNonNull(cursor);
         long lookedUp = rows.lookups();
-        begin(chain);
+        begin(chain, first.shard, code);
         try {
             Object result = runMetered(code.calleeOf(first.method, first.shard), first);
             if (result != ServiceMethod.HALTED && spending.settle(chain, first)) {
@@ -109,6 +136,9 @@ final class CompiledRun {
             return null;
         } finally {
             tree = null;
+            firstShard = null;
+            answer = null;
+            recording = null;
             lesson = null;
             firstCalls = NO_CALLS;
             stack.clear();
@@ -116,15 +146,25 @@ final class CompiledRun {
         }
     }
 
-    private void begin(CallTree chain) {
+    private void begin(CallTree chain, Shard first, LinkedCode code) {
+        List<Question> hops = chain.state.terms.trail().hops();
         serial++;
         tree = chain;
+        firstShard = first;
         meter = Meter.current();
         firstCalls = new FirstCall[FirstCall.SLOTS];
         foreseen = false;
         fallback = Fallback.LIMIT;
         frame = chain.state.terms.frame();
-        mostDepth = host.mostDepth - chain.state.terms.trail().hops().size();
+        mostDepth = host.mostDepth - hops.size();
+        callsBeforeRecord = 0;
+        soughtWithOthers = false;
+        reusing = reuser != null
+                && reuser.begin(
+                        frame,
+                        hops.isEmpty()
+                                ? Topology.NO_GROUP
+                                : code.groupOf(hops.getFirst().shard()));
         lookups = 0;
         depth = 0;
         spending.begin(chain.state, meter);
@@ -134,13 +174,25 @@ final class CompiledRun {
         try {
             return first.shard
                     .program()
-                    .metered(spending.allowance, () -> seekAndCall(callee, first.argument, first.byNumber));
+                    .metered(spending.allowance, () -> open(callee, first.argument, first.byNumber));
         } catch (OverBudget _) {
             return ServiceMethod.HALTED;
         }
     }
 
+    /** A client's call may be answered with JSON that was kept. */
+    private @Nullable Object open(Callee callee, @Nullable Object argument, boolean byNumber) {
+        Reusable json = reusing && !tree().state.terms.trail().forUpdate() ? callee.experience.asJson : null;
+        return reuser != null && json != null && json.gains().countCall() && reuser.wants(callee, json, argument)
+                ? reuser.call(callee, json, argument, byNumber)
+                : seekAndCall(callee, argument, byNumber);
+    }
+
     private void finish(CallTree chain, Call first, @Nullable Object result) {
+        chain.keptAnswer = answer;
+        if (reuser != null) {
+            reuser.succeeded();
+        }
         first.shard.countCall(meter);
         chain.lookups.count(first, lookups, 0);
         if (result instanceof Failure rejection) {
@@ -154,7 +206,6 @@ final class CompiledRun {
 
     /** Counts a call that is about to be made, and enters its group. */
     void announce(Callee callee) {
-        events++;
         if (!spending.call() || depth >= mostDepth || callee.runningIn == serial) {
             throw giveUp(Fallback.LIMIT);
         }
@@ -163,6 +214,9 @@ final class CompiledRun {
         }
         if (depth > 0) {
             callee.home().countCall(meter);
+        }
+        if (recording != null && reuser != null) {
+            reuser.called(callee, depth);
         }
     }
 
@@ -199,7 +253,7 @@ final class CompiledRun {
             throw giveUp(Fallback.LIMIT);
         }
         boolean outerByNumber = callee.byNumber;
-        Object result = callee.compiled.invoke(callee, argument, byNumber);
+        Object result = callee.compiled.obtain(callee, argument, byNumber);
         callee.byNumber = outerByNumber;
         stack.dropArgument(depth);
         return result;
@@ -208,12 +262,19 @@ final class CompiledRun {
     /** Makes the read's first call of a method, and keeps it for those that may repeat it. */
     @Nullable
     Object callFirst(Callee callee, @Nullable Object argument, boolean byNumber) {
-        long steps = meter.steps();
-        long bytes = meter.bytes();
-        int before = events;
-        Object result = callee.compiled.invoke(callee, argument, byNumber);
-        firstCalls[FirstCall.slotOf(callee.method())] = events == before
-                ? new FirstCall(callee, argument, byNumber, result, steps - meter.steps(), bytes - meter.bytes())
+        long steps = spending.steps();
+        long bytes = spending.bytes();
+        long before = spending.calls() + callersTold;
+        Object result = callee.compiled.obtain(callee, argument, byNumber);
+        firstCalls[FirstCall.slotOf(callee.method())] = spending.calls() + callersTold == before
+                ? new FirstCall(
+                        callee,
+                        argument,
+                        byNumber,
+                        result,
+                        spending.steps() - steps,
+                        spending.bytes() - bytes,
+                        spending.calls())
                 : FirstCall.UNREPEATABLE;
         return result;
     }
@@ -227,12 +288,20 @@ final class CompiledRun {
     /** Makes a call that no plan of a caller's covers. */
     @Nullable
     Object seekAndCall(Callee callee, @Nullable Object argument, boolean byNumber) {
+        if (isLikelyKept(callee)) {
+            return callee.compiled.call(callee, argument, byNumber);
+        }
         Invocation call = new Invocation(callee.home(), callee.method(), argument, byNumber);
-        Plan plan = callee.experience.habit.plan();
-        return watch(
-                callee,
-                call,
-                Prefetcher.repays(plan, 1) && host.prefetcher.seek(plan, new Invocation[] {call}, tree().lookups));
+        return watch(callee, call, seek(callee, call), false);
+    }
+
+    /** Runs a call that has been announced, and whose caller's plan had expected to find its result. */
+    @Nullable
+    Object seekAndInvoke(Callee callee, @Nullable Object argument, boolean byNumber) {
+        Invocation call = new Invocation(callee.home(), callee.method(), argument, byNumber);
+        boolean sought = soughtWithOthers || seek(callee, call);
+        soughtWithOthers = false;
+        return watch(callee, call, sought, true);
     }
 
     /** Makes calls of one method, with their rows sought ahead, and returns what each came to. */
@@ -244,22 +313,38 @@ final class CompiledRun {
                 stride[i] = calls.get(done + i);
             }
             Callee[] callees = code.calleesOf(stride[0].method());
-            boolean sought = host.prefetcher.seek(callees[0].experience.habit.plan(), stride, tree().lookups);
-            for (Invocation call : stride) {
-                results.add(watch(callees[call.shard().index()], call, sought));
+            Reusable reusable = callees[0].reusable;
+            if (reuser != null && reusable != null && isLikelyKept(callees[0])) {
+                boolean sought = seek(callees[0], reuser.withoutResults(callees, reusable, stride));
+                for (Invocation call : stride) {
+                    soughtWithOthers = sought;
+                    results.add(callees[0].compiled.call(callees[call.shard().index()], call.argument(), false));
+                }
+                soughtWithOthers = false;
+            } else {
+                boolean sought = seek(callees[0], stride);
+                for (Invocation call : stride) {
+                    results.add(watch(callees[call.shard().index()], call, sought, false));
+                }
             }
         }
         return results;
     }
 
+    private boolean seek(Callee callee, Invocation... calls) {
+        return host.prefetcher.seek(callee.experience.compiledHabit.plan(), calls, tree().lookups);
+    }
+
     /** Makes a call at the head of a plan, and has it watched while that plan is being learnt. */
-    private @Nullable Object watch(Callee callee, Invocation call, boolean sought) {
+    private @Nullable Object watch(Callee callee, Invocation call, boolean sought, boolean announced) {
         boolean outerForeseen = foreseen;
         Lesson outer = lesson;
-        Lesson own = callee.experience.habit.watch(call);
+        Lesson own = callee.experience.compiledHabit.watch(call);
         lesson = own;
         foreseen = sought || own != null;
-        Object result = callee.compiled.call(callee, call.argument(), call.byNumber());
+        Object result = announced
+                ? callee.compiled.invoke(callee, call.argument(), call.byNumber())
+                : callee.compiled.call(callee, call.argument(), call.byNumber());
         if (own != null && !(result instanceof Failure)) {
             own.end();
         }
@@ -274,21 +359,28 @@ final class CompiledRun {
         if (!hops.isEmpty() && shard.name().equals(hops.getFirst().shard())) {
             throw giveUp(Fallback.FEATURE);
         }
+        enter(shard.group(), shard.placement());
+    }
+
+    private void enter(int group, Placement placement) {
         TouchedGroups groups = tree().groups;
-        if (!groups.isKnownToRun(shard)) {
-            GroupState state = host.source.stateOf(shard.group(), frame);
+        if (!groups.isKnownToRun(group, placement)) {
+            GroupState state = host.source.stateOf(group, frame);
             if (state == null) {
                 throw giveUp(Fallback.MISSING_ROWS);
             }
-            if (state.catalog().isApart() || !groups.runs(shard)) {
+            if (state.catalog().isApart() || !groups.runs(group, placement)) {
                 throw giveUp(Fallback.OTHER_RELEASE);
             }
         }
-        enteredIn[shard.group()] = hops.isEmpty() ? serial : 0;
+        enteredIn[group] = tree().state.terms.trail().hops().isEmpty() ? serial : 0;
     }
 
     Caller caller(LinkedCode code) {
-        events++;
+        callersTold++;
+        if (recording != null) {
+            recording.spoil();
+        }
         return depth == 1
                 ? tree().state.terms.trail().caller()
                 : new Caller.Inside(
@@ -308,6 +400,42 @@ final class CompiledRun {
         }
     }
 
+    // Reuse
+
+    /** Null if the call must run, as it must while a lesson is to see the rows that it usually reads. */
+    @Nullable
+    Reuser reuserFor(Reusable reusable) {
+        return reusing && depth > 0 && (lesson == null || reusable.gains().keepsAll()) ? reuser : null;
+    }
+
+    private boolean isLikelyKept(Callee callee) {
+        return reusing
+                && depth > 0
+                && callee.reusable != null
+                && callee.reusable.gains().keepsAll();
+    }
+
+    void teach(Callee callee, Encoder resultKey) {
+        if (lesson != null) {
+            lesson.recalled(callee.home(), callee.method(), resultKey);
+        }
+    }
+
+    int depth() {
+        return depth;
+    }
+
+    /** Whether callees of so many levels, and of these methods, surely make the path neither too long nor a cycle. */
+    boolean hasRoomOnPath(int levels, int methods) {
+        return depth + levels < mostDepth && (methods & stack.methodsAbove(depth)) == 0;
+    }
+
+    void enterForReused(int group) {
+        if (enteredIn[group] != serial) {
+            enter(group, Objects.requireNonNull(firstShard).placement());
+        }
+    }
+
     // Rows
 
     /** Finds a row by its {@link KeyWord}, pays for it, and returns the cursor that has it. Null if it must be sought by its bytes. */
@@ -318,6 +446,9 @@ final class CompiledRun {
                 || cursor == null
                 || cursor.find(table, word, frame) != Cursor.Found.FOUND) {
             return null;
+        }
+        if (recording != null) {
+            recording.addRow(table, word);
         }
         lookups++;
         spending.row(Range.ROW_OVERHEAD_BYTES + cursor.length());
@@ -347,9 +478,8 @@ final class CompiledRun {
         ScannedRows found = host.scanned;
         found.paidFor(0);
         try {
-            if (!affordable.isEmpty()
-                    && !host.source.scan(shard.group(), affordable, frame, spending.mostRowBytes(), found)) {
-                throw giveUp(Fallback.MISSING_ROWS);
+            if (!affordable.isEmpty()) {
+                require(shard.group(), affordable, spending.mostRowBytes(), found);
             }
             boolean whole = found.handOver();
             lookups++;
@@ -375,9 +505,7 @@ final class CompiledRun {
 
     private void requireUnlent(int group, Range rows, ScannedRows marks) {
         marks.clear();
-        if (!host.source.scan(group, Loan.marksIn(rows), frame, 0, marks)) {
-            throw giveUp(Fallback.MISSING_ROWS);
-        }
+        require(group, Loan.marksIn(rows), 0, marks);
         if (marks.count() > 0) {
             throw giveUp(Fallback.LENT_ROWS);
         }
@@ -392,7 +520,20 @@ final class CompiledRun {
         if (row == null) {
             throw giveUp(Fallback.MISSING_ROWS);
         }
+        if (recording != null) {
+            recording.addRow(group, key);
+        }
         return row;
+    }
+
+    private void require(int group, Range range, long maxBytes, ScannedRows into) {
+        if (!host.source.scan(group, range, frame, maxBytes, into)) {
+            throw giveUp(Fallback.MISSING_ROWS);
+        }
+        if (recording != null) {
+            recording.addRange(group, range);
+        }
+        spending.addWork(Prices.SCAN);
     }
 
     /** Halts the whole read. The first reason stands. */

@@ -2,6 +2,9 @@ package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.reads.prefetch.Habit;
+import dev.stillframe.core.reads.reuse.Form;
+import dev.stillframe.core.reads.reuse.Reuse;
+import org.jspecify.annotations.Nullable;
 
 /** What one thread has learnt of one method. No answer depends on it. */
 final class Experience {
@@ -14,11 +17,21 @@ final class Experience {
     final ServiceMethod method;
     final Habit habit = new Habit();
 
+    // Null where its results cannot be kept.
+    final @Nullable Reusable asValue;
+    final @Nullable Reusable asJson;
+
+    /** Another, once compiled code seeks kept results in the place of their rows. The general engine must never have that one. */
+    Habit compiledHabit = habit;
+
     private int fallbacks;
     private int pausedReads;
 
-    Experience(ServiceMethod method) {
+    /** {@code plansOutdated} hears when its callers should begin or cease to seek its results ahead. */
+    Experience(ServiceMethod method, Reuse.@Nullable Scope scope, Runnable plansOutdated) {
         this.method = method;
+        this.asValue = Reusable.of(method, Form.VALUE, scope, plansOutdated);
+        this.asJson = Reusable.of(method, Form.JSON, scope, () -> {});
     }
 
     /** Counts a read that begins at the method, and returns whether it should go straight to the general engine. */

@@ -1,15 +1,23 @@
 package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.reads.prefetch.Habit;
+import dev.stillframe.core.reads.reuse.Reuse;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's {@link Callee}s in one placement, and what it has learnt of their methods. Each is made at its first use. */
 final class LinkedCode {
     private final CompiledRun run;
     private final Placement placement;
+    private final Reuse.@Nullable Scope scope;
+    private @Nullable Map<String, Integer> groups;
+    private boolean seeksResults;
 
     // By the number of the method.
     private final @Nullable Experience[] experiences;
@@ -22,6 +30,7 @@ final class LinkedCode {
                 .count();
         this.run = run;
         this.placement = placement;
+        this.scope = run.scopeOf(placement);
         this.experiences = new Experience[reads];
         this.callees = new Callee[reads][];
     }
@@ -29,8 +38,13 @@ final class LinkedCode {
     Experience experienceOf(ServiceMethod method) {
         Experience known = experiences[method.number()];
         if (known == null) {
-            known = new Experience(method);
+            known = new Experience(method, scope, this::forgetPlans);
             experiences[method.number()] = known;
+            if (known.asValue != null && known.asValue.gains().keepsAll()) {
+                forgetPlans();
+            } else if (seeksResults) {
+                known.compiledHabit = new Habit();
+            }
         }
         return known;
     }
@@ -48,6 +62,23 @@ final class LinkedCode {
 
     Callee calleeOf(ServiceMethod method, Shard shard) {
         return calleesOf(method)[shard.index()];
+    }
+
+    /** Of a shard by its name. None if it is another application's. */
+    int groupOf(String shard) {
+        if (groups == null) {
+            groups = placement.shards().collect(Collectors.toMap(Shard::name, Shard::group));
+        }
+        return groups.getOrDefault(shard, Topology.NO_GROUP);
+    }
+
+    private void forgetPlans() {
+        seeksResults = true;
+        for (Experience known : experiences) {
+            if (known != null) {
+                known.compiledHabit = new Habit();
+            }
+        }
     }
 
     private Callee[] link(ServiceMethod method) {

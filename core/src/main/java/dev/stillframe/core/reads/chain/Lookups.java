@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -169,8 +170,16 @@ final class Lookups implements Guesser.Rows {
     }
 
     @Override
+    public void expectResult(long hash) {
+        Objects.requireNonNull(host.compiled.reuser).expect(hash);
+    }
+
+    @Override
     public void prefetch() {
         source.prefetch();
+        if (host.compiled.reuser != null) {
+            host.compiled.reuser.prefetch();
+        }
     }
 
     /** The group's code is sent for too, or a call that enters it would have to wait for that. */

@@ -2,6 +2,7 @@ package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.Shortcuts;
 import dev.stillframe.core.codec.Template;
@@ -62,7 +63,26 @@ final class MethodTemplate extends CompiledMethod {
         if (first == null) {
             return run.callFirst(callee, argument, byNumber);
         }
-        return first.isRepeatedBy(callee, argument, byNumber) ? run.repeat(first) : invoke(callee, argument, byNumber);
+
+        return first.isRepeatedBy(callee, argument, byNumber) && first.number() > run.callsBeforeRecord
+                ? run.repeat(first)
+                : obtain(callee, argument, byNumber);
+    }
+
+    @Override
+    @Nullable
+    Object readResult(byte[] bytes, int offset, int length) {
+        return RESULT.read(new Decoder(bytes, offset, length));
+    }
+
+    @Override
+    @Nullable
+    Object obtain(Callee callee, @Nullable Object argument, boolean byNumber) {
+        Reusable reusable = callee.reusable;
+        Reuser reuser = reusable != null && reusable.gains().countCall() ? callee.run.reuserFor(reusable) : null;
+        return reusable != null && reuser != null && reuser.wants(callee, reusable, argument)
+                ? reuser.call(callee, reusable, argument, byNumber)
+                : invoke(callee, argument, byNumber);
     }
 
     @Override

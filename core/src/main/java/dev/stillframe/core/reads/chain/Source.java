@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.reads.reuse.Reuse;
 import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.PageSet;
 import java.util.function.Consumer;
@@ -40,6 +41,16 @@ public interface Source {
     /** The store in which {@link #find} and {@link #scan} look first. Without one, no read runs as compiled code. */
     default @Nullable Cursor cursor() {
         return null;
+    }
+
+    /** Where compiled code keeps results that it has made from that store's rows, if anywhere. */
+    default @Nullable Reuse reuse() {
+        return null;
+    }
+
+    /** How many finds and scans it has answered from elsewhere than that store. No result that rests on one is kept. */
+    default long lentLookups() {
+        return 0;
     }
 
     /** Names a row that is likely to be read soon. */

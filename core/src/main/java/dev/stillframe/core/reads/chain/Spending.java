@@ -2,6 +2,8 @@ package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.reads.reuse.Charges;
+import dev.stillframe.core.reads.reuse.Prices;
 import dev.stillframe.core.sandbox.Meter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,10 @@ final class Spending {
     // What calls are charged that did not have to run.
     private long sparedSteps;
     private long sparedBytes;
+    private long sparedCalls;
+
+    /** Beyond calls, steps and the bytes of rows, by the {@link Prices}. */
+    private long work;
 
     Spending(CallStack stack) {
         this.stack = stack;
@@ -59,6 +65,8 @@ final class Spending {
         uncountedBytes = 0;
         sparedSteps = 0;
         sparedBytes = 0;
+        sparedCalls = 0;
+        work = 0;
         allowance.reset(firstSteps, firstBytes);
         current.mostAsked = 0;
     }
@@ -87,6 +95,7 @@ final class Spending {
 
     /** Pays for a small row before it is decoded. */
     void row(int bytes) {
+        work += Prices.LOOKUP;
         rowBytes += bytes;
         meter.loop(0, bytes);
         keepRoom();
@@ -106,6 +115,49 @@ final class Spending {
     void spare(long steps, long bytes) {
         sparedSteps += steps;
         sparedBytes += bytes;
+    }
+
+    /** Charges for a call that is reused. */
+    void spare(Charges charges) {
+        spare(charges.steps(), charges.bytes());
+        sparedCalls += charges.calls();
+        callsLeft -= charges.calls();
+        uncountedBytes += charges.heapBytes();
+        meter.mostAsked = Math.max(meter.mostAsked, charges.mostAsked());
+        requireCalls(0);
+    }
+
+    void addWork(long more) {
+        work += more;
+    }
+
+    // While the meter runs: what the read has been charged so far.
+
+    long calls() {
+        return firstCalls - callsLeft;
+    }
+
+    long steps() {
+        return firstSteps - meter.steps() + sparedSteps;
+    }
+
+    long bytes() {
+        return firstBytes - meter.bytes() + sparedBytes;
+    }
+
+    Charges soFar(int depth, int methods) {
+        return new Charges(
+                calls(),
+                steps(),
+                bytes(),
+                heapBytes(meter.bytes()),
+                meter.mostAsked,
+                depth,
+                methods,
+                work
+                        + rowBytes
+                        + (calls() - sparedCalls) * Prices.CALL
+                        + (firstSteps - meter.steps()) / Prices.STEPS_PER_NANO);
     }
 
     /** Now and then, has what has been allocated counted against the node's room, and the work against the thread's effort. */
@@ -153,20 +205,20 @@ final class Spending {
 
     /** The platform's own work. The meter bounds the service's. */
     private boolean hasUsedItsEffort() {
-        return (firstCalls - callsLeft - 1) * ChainState.RUN_EFFORT + rowBytes / ReadRun.ROW_BYTES_PER_STEP
+        return (calls() - sparedCalls - 1) * ChainState.RUN_EFFORT + rowBytes / ReadRun.ROW_BYTES_PER_STEP
                 > chain().effortLeft();
     }
 
     private boolean hold(long bytesLeft) {
-        long bytes = (firstCalls - callsLeft) * CallTree.CALL_BYTES
-                + (firstBytes - bytesLeft)
-                + uncountedBytes
-                + allowance.builtBytes()
-                + 2L * stack.argumentBytes();
+        long bytes = calls() * CallTree.CALL_BYTES + heapBytes(bytesLeft) + 2L * stack.argumentBytes();
         long more = Math.max(0, bytes - heldBytes);
         heldBytes += more;
         askAt = bytesLeft - ROOM_STEP_BYTES;
         return chain().memory.add(more);
+    }
+
+    private long heapBytes(long bytesLeft) {
+        return firstBytes - bytesLeft + uncountedBytes + allowance.builtBytes();
     }
 
     private ChainState chain() {

@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.reads.reuse.Reuse;
 import dev.stillframe.core.reads.store.Cursor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +12,13 @@ import org.jspecify.annotations.Nullable;
  * A store that has every row, of groups that all run one release. Reads are timed and compared on it, apart from any cluster.
  *
  * @param compiles whether reads may run as compiled code
+ * @param reuse null if no result is to be reused
  */
-public record StoreSource(Cursor rows, Catalog likelyCatalog, boolean compiles) implements Source {
+public record StoreSource(
+        Cursor rows,
+        Catalog likelyCatalog,
+        boolean compiles,
+        @Nullable Reuse reuse) implements Source {
     @Override
     public GroupState stateOf(int group, long frame) {
         return new GroupState(rows.heightAt(group, frame), likelyCatalog);

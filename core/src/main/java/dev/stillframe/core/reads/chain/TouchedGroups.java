@@ -68,13 +68,16 @@ final class TouchedGroups {
 
     /** Enters a shard's group, and returns whether that runs this very shard, as far as is known. */
     boolean runs(Shard shard) {
-        return isKnownToRun(shard) || findsRunning(shard);
+        return runs(shard.group(), shard.placement());
     }
 
-    /** Whether a group has been entered, and found to run this very shard. */
-    boolean isKnownToRun(Shard shard) {
-        int group = shard.group();
-        return group < running.length && running[group] == shard.placement();
+    boolean runs(int group, Placement placement) {
+        return isKnownToRun(group, placement) || findsRunning(group, placement);
+    }
+
+    /** Whether a group has been entered, and found to run this very placement. */
+    boolean isKnownToRun(int group, Placement placement) {
+        return group < running.length && running[group] == placement;
     }
 
     /**
@@ -103,10 +106,9 @@ final class TouchedGroups {
         throw new Refusal(Code.UNAVAILABLE, "no group has " + guess.shard().name() + " in this frame");
     }
 
-    private boolean findsRunning(Shard shard) {
-        int group = shard.group();
-        boolean runs = enter(group).runs(shard);
-        running[group] = runs ? shard.placement() : null;
+    private boolean findsRunning(int group, Placement placement) {
+        boolean runs = enter(group).placements().contains(placement);
+        running[group] = runs ? placement : null;
         return runs;
     }
 

@@ -169,6 +169,7 @@ public final class Feeds {
         gauge.accept("store_capacity_bytes", store.capacityBytes());
         gauge.accept("store_disk_bytes", store.disk().usedBytes());
         gauge.accept("store_hash_bytes", store.hashIndexes().sizeBytes());
+        gauge.accept("store_result_bytes", store.results().usedBytes());
         gauge.accept("store_hot_bytes", store.hotBytes());
         gauge.accept("store_version_bytes", store.versionBytes());
         gauge.accept("store_heap_bytes", store.heapBytes());

@@ -6,6 +6,7 @@ import dev.stillframe.core.codec.FieldPath;
 import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.reads.store.ResultReader;
 import dev.stillframe.core.reads.store.TableHandle;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public final class Guesser {
         default boolean expect(TableHandle table, long word) {
             return false;
         }
+
+        /** Names a kept result, by the hash of its key. */
+        default void expectResult(long hash) {}
 
         /** Brings in all that were named, with their misses overlapping. */
         void prefetch();
@@ -92,13 +96,23 @@ public final class Guesser {
             long word = wordOf(guess.key(), base);
             if (word != ClueValues.UNKNOWN && !(word == last && repeats(guess, word, base, width))) {
                 TableHandle table = tableOf(guess, handles, calls[call], base);
-                if (table != null
+                if (table != null && guess.sought() instanceof Sought.Results) {
+                    expectResult(guess, table, word, base, rows);
+                } else if (table != null
                         && (word == KeyWord.NONE || guess.scans() || !rows.expect(table, word))
                         && writeKey(guess, table, base)) {
                     rows.expect(table.group(), key, guess.scans());
                 }
             }
             last = word;
+        }
+    }
+
+    private void expectResult(Plan.Guess guess, TableHandle results, long word, int base, Rows rows) {
+        if (word != KeyWord.NONE) {
+            rows.expectResult(ResultReader.hashOf(results.id(), word));
+        } else if (writeKey(guess, results, base)) {
+            rows.expectResult(ResultReader.hashOf(key.buffer(), key.size()));
         }
     }
 
@@ -169,7 +183,7 @@ public final class Guesser {
     }
 
     private static TableHandle[] handlesOf(Plan.Guess guess, Invocation call) {
-        return guess.handles().in(call.shard().placement(), guess.table());
+        return guess.handles().in(call.shard().placement(), guess.sought());
     }
 
     /** Null if the clue for its shard is missing. */
@@ -184,6 +198,6 @@ public final class Guesser {
         int clue = base + guess.shard();
         return values.word(clue) == ClueValues.UNKNOWN
                 ? null
-                : byShard[guess.table().service().shardOf(values.shardHash(clue), byShard.length)];
+                : byShard[guess.sought().service().shardOf(values.shardHash(clue), byShard.length)];
     }
 }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.prefetch;
 
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -34,25 +35,29 @@ public final class Lesson {
         byte[] kept = length == 0 || length > MOST_ROW_BYTES
                 ? null
                 : Arrays.copyOfRange(value.buffer(), value.position(), value.position() + length);
-        add(shard, table, false, key.toBytes(), kept);
+        add(shard, new Sought.Rows(table), false, key.toBytes(), kept);
     }
 
-    /** Hears of a scan. One that runs backward begins at no key that a clue could give. */
+    /** Hears of a scan. Clues give only the parts that both bounds share, so one that runs backward is sought at its low end too. */
     public void scanned(Shard shard, TableType table, Range range) {
-        if (!range.backward()) {
-            add(shard, table, true, range.from(), null);
-        }
+        add(shard, new Sought.Rows(table), true, range.from(), null);
     }
 
-    private void add(Shard shard, TableType table, boolean scans, byte[] key, byte @Nullable [] value) {
+    /** Hears that a call's result was looked for among those that are kept. */
+    public void recalled(Shard shard, ServiceMethod method, Encoder key) {
+        add(shard, new Sought.Results(method), false, key.toBytes(), null);
+    }
+
+    private void add(Shard shard, Sought sought, boolean scans, byte[] key, byte @Nullable [] value) {
         if (rows.size() == MOST_ROWS
                 || shard.placement() != call.shard().placement()
                 || rows.stream().anyMatch(earlier -> Arrays.equals(earlier.key(), key))) {
             return;
         }
-        long ordinal =
-                rows.stream().filter(earlier -> earlier.slot().table() == table).count();
-        rows.add(new Row(new Slot(table, (int) ordinal, scans), shard, key, value));
+        long ordinal = rows.stream()
+                .filter(earlier -> earlier.slot().sought().equals(sought))
+                .count();
+        rows.add(new Row(new Slot(sought, (int) ordinal, scans), shard, key, value));
     }
 
     /** Hears that the call has returned. */

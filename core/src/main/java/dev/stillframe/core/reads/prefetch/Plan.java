@@ -1,6 +1,5 @@
 package dev.stillframe.core.reads.prefetch;
 
-import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.codec.FieldPath;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.reads.store.TableHandle;
@@ -36,7 +35,7 @@ public final class Plan {
      * @param yields the clues that are fields of this row
      */
     record Guess(
-            TableType table,
+            Sought sought,
             boolean scans,
             int[] key,
             int shard,
@@ -50,11 +49,11 @@ public final class Plan {
         private @Nullable Placement placement;
         private TableHandle[] byShard = {};
 
-        TableHandle[] in(Placement wanted, TableType table) {
+        TableHandle[] in(Placement wanted, Sought sought) {
             if (placement != wanted) {
                 placement = wanted;
-                byShard = wanted.shardsOf(table.service()).stream()
-                        .map(shard -> new TableHandle(shard.group(), shard.prefixOf(table)))
+                byShard = wanted.shardsOf(sought.service()).stream()
+                        .map(shard -> new TableHandle(shard.group(), sought.prefixIn(shard)))
                         .toArray(TableHandle[]::new);
             }
             return byShard;
@@ -117,7 +116,7 @@ public final class Plan {
                     level -> rows.stream()
                             .filter(row -> levels.getOrDefault(row.slot(), 0) == level)
                             .map(row -> new Guess(
-                                    row.slot().table(),
+                                    row.slot().sought(),
                                     row.slot().scans(),
                                     row.key(),
                                     row.shard(),

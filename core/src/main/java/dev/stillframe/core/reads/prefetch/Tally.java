@@ -33,8 +33,8 @@ final class Tally {
         final Map<Integer, Integer> forIndex = new TreeMap<>();
         int forOwnShard;
 
-        Votes(TableType table) {
-            parts = FieldPath.in(table.key());
+        Votes(Sought sought) {
+            parts = FieldPath.in(sought.key());
             parts.forEach(_ -> byPart.add(new LinkedHashMap<>()));
         }
     }
@@ -51,11 +51,11 @@ final class Tally {
         }
         for (Lesson.Row row : lesson.rows) {
             if (votes.size() < MOST_SLOTS || votes.containsKey(row.slot())) {
-                vote(votes.computeIfAbsent(row.slot(), slot -> new Votes(slot.table())), row, known, lesson.call);
+                vote(votes.computeIfAbsent(row.slot(), slot -> new Votes(slot.sought())), row, known, lesson.call);
             }
             byte[] value = row.value();
-            if (value != null) {
-                for (FieldPath path : pathsIn(row.slot().table().value())) {
+            if (value != null && row.slot().sought() instanceof Sought.Rows(TableType table)) {
+                for (FieldPath path : pathsIn(table.value())) {
                     note(known, new Clue(row.slot(), path), path.follow(value, 0, value.length));
                 }
             }
@@ -106,7 +106,7 @@ final class Tally {
     }
 
     private static void vote(Votes cast, Lesson.Row row, Map<Clue, Object> known, Invocation call) {
-        ServiceType service = row.slot().table().service();
+        ServiceType service = row.slot().sought().service();
         cast.forOwnShard += row.shard() == call.shard() ? 1 : 0;
         cast.forIndex.merge(row.shard().index(), 1, Integer::sum);
         List<Object> parts = new ArrayList<>();

@@ -20,6 +20,7 @@ import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.reads.fetch.Fetch;
 import dev.stillframe.core.reads.fetch.FetchBatch;
 import dev.stillframe.core.reads.fetch.Fetched;
+import dev.stillframe.core.reads.reuse.Reuse;
 import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.PageSet;
 import dev.stillframe.core.reads.store.RowSink;
@@ -41,7 +42,7 @@ final class LaneSource implements Source {
     private static final int MOST_LOANS = 4;
 
     /** A feed that has been quiet for longer than this is not about to bring a frame. */
-    private static final long LIVE_FEED_MICROS = 2 * Seals.IDLE_MICROS;
+    private static final long LIVE_FEED_MICROS = 4 * Seals.IDLE_MICROS;
 
     private static final byte[] DEPLOYMENT_KEY = Deployment.key();
 
@@ -64,6 +65,7 @@ final class LaneSource implements Source {
     private long forgetAt = Long.MAX_VALUE;
     private final List<FetchBatch> gathering = new ArrayList<>();
     private long remoteLookups;
+    private long lentLookups;
 
     LaneSource(Lane lane, Cursor cursor) {
         this.lane = lane;
@@ -110,6 +112,7 @@ final class LaneSource implements Source {
         if (loan == null) {
             return false;
         }
+        lentLookups++;
         into.clear();
         return scanLent(loan.state(), range, maxBytes, into);
     }
@@ -117,6 +120,16 @@ final class LaneSource implements Source {
     @Override
     public Cursor cursor() {
         return cursor;
+    }
+
+    @Override
+    public Reuse reuse() {
+        return reads.reuse;
+    }
+
+    @Override
+    public long lentLookups() {
+        return lentLookups;
     }
 
     @Override
@@ -368,6 +381,7 @@ final class LaneSource implements Source {
 
     private @Nullable Decoder findOnLoan(int group, byte[] key, int length, long frame) {
         Loan loan = loanOf(group, frame);
+        lentLookups += loan == null ? 0 : 1;
         return loan == null ? null : findLent(loan.state(), Arrays.copyOf(key, length));
     }
 

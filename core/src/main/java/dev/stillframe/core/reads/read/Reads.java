@@ -7,6 +7,7 @@ import dev.stillframe.core.reads.fetch.Fetches;
 import dev.stillframe.core.reads.fetch.OwnRows;
 import dev.stillframe.core.reads.proof.Proofs;
 import dev.stillframe.core.reads.proof.RowsBeingProved;
+import dev.stillframe.core.reads.reuse.Reuse;
 import dev.stillframe.core.reads.store.Store;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
@@ -70,6 +71,7 @@ public final class Reads {
     // Any thread may use these, as far as each says so.
     final Node node;
     final Store store;
+    final Reuse reuse;
     final Frames frames;
     final Fetches fetches;
     final Catalogs catalogs;
@@ -102,6 +104,7 @@ public final class Reads {
     public Reads(Node node, Parts parts) {
         this.node = node;
         this.store = parts.store();
+        this.reuse = new Reuse(store);
         this.frames = parts.frames();
         this.fetches = parts.fetches();
         this.catalogs = parts.catalogs();

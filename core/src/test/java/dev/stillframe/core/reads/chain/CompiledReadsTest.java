@@ -22,6 +22,7 @@ import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.group.run.Tables;
+import dev.stillframe.core.reads.reuse.Reuse;
 import dev.stillframe.core.reads.store.GroupRows;
 import dev.stillframe.core.reads.store.Piece;
 import dev.stillframe.core.reads.store.Store;
@@ -40,7 +41,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** Compiled code against the general engine, on random applications whose rows keep changing. {@code -Dapplications=N} runs more. */
+/** Compiled code and reuse against the general engine, on random applications whose rows keep changing. {@code -Dapplications=N} runs more. */
 class CompiledReadsTest {
     private static final int APPLICATIONS = Integer.getInteger("applications", 12);
     private static final int READS = 1200;
@@ -59,7 +60,12 @@ class CompiledReadsTest {
         }
 
         assertThat(counters.get(Counter.READS_COMPILED)).isGreaterThan(APPLICATIONS * READS / 2);
-        assertThat(List.of(Counter.GENERAL_READS_LIMIT, Counter.GENERAL_READS_EXCEPTION, Counter.GENERAL_READS_FEATURE))
+        assertThat(counters.get(Counter.CALLS_REUSED)).isGreaterThan(APPLICATIONS * READS / 4);
+        assertThat(List.of(
+                        Counter.RESULTS_OUTDATED,
+                        Counter.GENERAL_READS_LIMIT,
+                        Counter.GENERAL_READS_EXCEPTION,
+                        Counter.GENERAL_READS_FEATURE))
                 .allMatch(counter -> counters.get(counter) > 0);
     }
 
@@ -69,7 +75,8 @@ class CompiledReadsTest {
         private final Store store;
         private final Catalog catalog;
         private final Chains general;
-        private final Chains compiled;
+        private final List<Chains> lanes;
+        private final List<Request> sent = new ArrayList<>();
         private final Limits limits;
         private final List<String> log = new ArrayList<>();
         private long oldest = 1;
@@ -83,8 +90,10 @@ class CompiledReadsTest {
             Program program = Program.load(TestJars.compile(new RandomApplication(seed).source()), 1);
             this.catalog = new Catalog(List.of(new Placement(new Release("shop", "", 1), program, GROUPS)), Homes.NONE);
             this.limits = Limits.DEFAULTS.with(Limit.CALL_DEPTH, 4 + seed % 3 * 3);
-            this.general = chains(false, new Counters());
-            this.compiled = chains(true, counters);
+            this.general = chains(false, null, new Counters());
+            // Some reuse nothing, some all that they can, and the others keep changing their minds.
+            Reuse reuse = seed % 6 == 5 ? null : new Reuse(store, seed % 6 < 3 ? Integer.MAX_VALUE : 2 + seed);
+            this.lanes = List.of(chains(true, reuse, counters), chains(true, reuse, counters));
         }
 
         void run() throws Refusal {
@@ -101,10 +110,19 @@ class CompiledReadsTest {
             }
         }
 
-        private void compare() throws Refusal {
+        /** Half repeat a recent one. */
+        private Request anyRequest() {
+            if (!sent.isEmpty() && random.nextBoolean()) {
+                return sent.get(sent.size() - 1 - random.nextInt(Math.min(sent.size(), 6)));
+            }
             int method = 2 * random.nextInt(RandomApplication.METHODS / 2);
             int key = random.nextInt(1 + random.nextInt(RandomApplication.KEYS));
-            Request request = Request.read("s" + method % RandomApplication.SERVICES, "m" + method, json(key), null);
+            sent.add(Request.read("s" + method % RandomApplication.SERVICES, "m" + method, json(key), null));
+            return sent.getLast();
+        }
+
+        private void compare() throws Refusal {
+            Request request = anyRequest();
             long frame = Math.max(oldest, newest - random.nextInt(1 + random.nextInt(6)));
             Trail trail = anyTrail();
 
@@ -125,7 +143,10 @@ class CompiledReadsTest {
 
         private Seen compare(Request request, long frame, Trail trail, Budget budget) throws Refusal {
             Seen expected = see(general, request, new Terms(frame, Long.MAX_VALUE, trail, budget.copy()));
-            assertThat(see(compiled, request, new Terms(frame, Long.MAX_VALUE, trail, budget.copy())))
+            assertThat(see(
+                            lanes.get(random.nextInt(4) / 3),
+                            request,
+                            new Terms(frame, Long.MAX_VALUE, trail, budget.copy())))
                     .as(() -> "%s(%s) of application %d"
                             .formatted(request.method(), new String(request.argument(), UTF_8), seed))
                     .isEqualTo(expected);
@@ -231,9 +252,9 @@ class CompiledReadsTest {
             return table.value().toBytes(table.value().fromJson(json(value)));
         }
 
-        private Chains chains(boolean compiles, Counters counts) {
+        private Chains chains(boolean compiles, Reuse reuse, Counters counts) {
             var settings = new Settings(new Topology(GROUPS, 1), 0, limits, new byte[32], new byte[32], HEAP_BYTES);
-            Source source = new StoreSource(store.cursor(), catalog, compiles);
+            Source source = new StoreSource(store.cursor(), catalog, compiles, reuse);
             return new Chains(settings, source, new Memory(settings), counts, () -> 0, this);
         }
 

@@ -28,6 +28,8 @@ public final class RandomApplication {
             new Shape("Page", "new Page(n, item, numbers)", "v.total()"),
             new Shape("Blob", "new Blob(n, new byte[] {(byte) n})", "v.bytes()[0]++"),
             new Shape("Many", "new Many(n, new ArrayList<>(List.of(\"z\" + n)))", "v.key()"),
+            new Shape("Set<String>", "new HashSet<>(List.of(\"z\", \"k\" + n, \"a\"))", "v.toString().hashCode()"),
+            new Shape("Raised", "new Raised(n, n == 0 ? 0.0 / n : -0.0, null)", "v.toString().hashCode()"),
             new Shape("Map<String, Item>", "item == null ? null : Map.of(\"i\", item)", "(v == null ? 0 : v.size())"));
 
     private final SplittableRandom random;
@@ -48,14 +50,21 @@ public final class RandomApplication {
      */
     public String source() {
         var source = new StringBuilder("""
-                @Application(name = "shop", services = {S0.class, S1.class, S2.class, S3.class}) class Shop {}
+                @Application(name = "shop", services = {Spread.class, S0.class, S1.class, S2.class, S3.class}) class Shop {}
                 record Pair(@ShardKey int a, long b) {}
                 record Blob(@ShardKey Integer key, byte[] bytes) {}
                 record Many(@ShardKey int key, List<String> names) {
                     Many { for (String name : names) if (name.isEmpty()) throw new Rejected("no name"); }
                 }
+                record Raised(int n, double real, List<Long> none) { Raised { n++; } }
                 record Item(String name, int next, List<Integer> numbers) {}
                 record Page(int total, Item item, List<Integer> numbers) {}
+                @Service(name = "spread", shards = 2, reshardable = true) class Spread {
+                    static final Table<Integer, Long> OWNED = Table.of("owned", Integer.class, Long.class).shardedByKey();
+                    @Exposed public static void write(Update cx, @ShardKey int n) { cx.put(OWNED, n, cx.get(OWNED, n).orElse(0L) + 1); }
+                    public static long one(Read cx, @ShardKey int n) { return cx.get(OWNED, n).orElse(0L); }
+                    public static int some(Read cx, int n) { return cx.scan(OWNED, n, null, 3).hashCode(); }
+                }
                 """);
         for (int service = 0; service < SERVICES; service++) {
             source.append("""
@@ -111,6 +120,7 @@ public final class RandomApplication {
                     "item = cx.get(ITEMS, n).orElse(null); x += item == null ? 1 : item.next();",
                     "x += cx.get(PAIRS, new Pair(n, 300L * (n % 2))).orElse(2L).intValue();",
                     "x += cx.get(TEXTS, \"a long key \" + n).orElse(\"\").indexOf('!');",
+                    "x += cx.call(Spread::one, n).intValue() + cx.askAll(Spread::some, n).get().hashCode();",
                     "for (var row : cx.scan(ITEMS, n, null, 4)) x += row.value().next();",
                     "for (var row : cx.scanBackward(TEXTS, null, null, n)) x += row.value().length();",
                     "for (var row : cx.scanPrefix(PAIRS, 5, n)) x += row.value().intValue();"));

@@ -1,0 +1,32 @@
+package dev.stillframe.core.reads.reuse;
+
+/**
+ * About how many nanoseconds each kind of work takes, by the profiles in journal/result-reuse.md. Only their ratios matter. A clock
+ * would cost more than most calls, and no seed of the simulator could be replayed.
+ */
+public final class Prices {
+    public static final int CALL = 70;
+    public static final int LOOKUP = 150;
+    /** Beyond its {@link #LOOKUP}, and its rows' bytes, which count 1 each. */
+    public static final int SCAN = 400;
+
+    public static final int STEPS_PER_NANO = 2;
+    /** To look for a result in vain. */
+    public static final int MISS = 150;
+
+    private static final int FIND = 220;
+    private static final int KEEP = 400;
+    private static final int MARK = 5;
+
+    private Prices() {}
+
+    /** To find a result, check it, and hand it over. JSON that is found need not be written, so that is taken off. */
+    public static long ofFinding(Form form, int marks, int resultBytes) {
+        return FIND + (long) MARK * marks + (form == Form.JSON ? -resultBytes / 2 : resultBytes);
+    }
+
+    /** To note a result's rows, encode it and store it, which also pushes out other results. */
+    public static long ofKeeping(int marks, int resultBytes) {
+        return KEEP + 6L * MARK * marks + 2L * resultBytes;
+    }
+}

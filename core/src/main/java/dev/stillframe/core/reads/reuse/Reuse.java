@@ -1,0 +1,60 @@
+package dev.stillframe.core.reads.reuse;
+
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.reads.store.ChangeStamps;
+import dev.stillframe.core.reads.store.ResultRing;
+import dev.stillframe.core.reads.store.Store;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What a node's lanes share in order to reuse results. Any thread may use it. */
+public final class Reuse {
+    private static final int CALLS_PER_REPORT = 256;
+
+    /**
+     * One placement's part. A result holds only in the scope that made it, since code and shards may differ in any other.
+     *
+     * @param number tells it from the node's other scopes
+     */
+    public record Scope(int number, int callsPerReport, Map<Integer, Payoff> payoffs) {
+        /** One thread's way to learn whether a method's results repay keeping in a form. */
+        public Gains gainsOf(ServiceMethod method, Form form, Runnable changed) {
+            return new Gains(
+                    payoffs.computeIfAbsent(2 * method.number() + form.ordinal(), _ -> new Payoff(callsPerReport)),
+                    callsPerReport,
+                    changed);
+        }
+    }
+
+    private final Store store;
+    private final int callsPerReport;
+    /** A scope refers to no code, so a release that was replaced can be unloaded. */
+    private final Map<Placement, Scope> scopes = new WeakHashMap<>();
+
+    private int scopesMade;
+
+    public Reuse(Store store) {
+        this(store, CALLS_PER_REPORT);
+    }
+
+    /** All the periods of its learning are multiples of {@code callsPerReport}. */
+    public Reuse(Store store, int callsPerReport) {
+        this.store = store;
+        this.callsPerReport = callsPerReport;
+    }
+
+    public ChangeStamps stamps() {
+        return store.stamps();
+    }
+
+    public ResultRing ring() {
+        return store.results();
+    }
+
+    public synchronized Scope scopeOf(Placement placement) {
+        return scopes.computeIfAbsent(
+                placement, _ -> new Scope(++scopesMade, callsPerReport, new ConcurrentHashMap<>()));
+    }
+}

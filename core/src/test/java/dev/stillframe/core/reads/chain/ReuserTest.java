@@ -1,0 +1,135 @@
+package dev.stillframe.core.reads.chain;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.InvalidApplication;
+import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.run.Arguments;
+import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.reads.reuse.Reuse;
+import dev.stillframe.core.reads.store.GroupRows;
+import dev.stillframe.core.reads.store.Store;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.host.ServiceLog;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Counters;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The rare reasons not to reuse a result, which {@link CompiledReadsTest} seldom comes upon. */
+class ReuserTest {
+    private static final long HEAP_BYTES = 1 << 30;
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
+            @Service(name = "front") class Front {
+                @Exposed public static int plain(Read cx, int n) { return cx.call(Front::middle, 0); }
+                @Exposed public static int round(Read cx, int n) { return n <= 0 ? 7 : cx.call(Front::middle, 0); }
+                public static int middle(Read cx, int n) { return cx.call(Front::round, 0); }
+                @Exposed public static int everywhere(Read cx, int n) { return cx.askAll(Back::peek, n).get().size(); }
+                @Exposed public static int keyed(Read cx, int n) { return n < 0 ? 0 : cx.call(Back::peek, n); }
+                static final String TEXT = "a".repeat(90_000);
+                @Exposed public static int search(Read cx, int n) { return TEXT.indexOf('a', n); }
+                @Exposed public static int large(Read cx, int n) { return cx.call(Front::text, Math.abs(n)).length(); }
+                @Exposed public static String text(Read cx, int n) { return TEXT.substring(0, n); }
+            }
+            @Service(name = "back", shards = 2) class Back {
+                static final Table<Integer, Long> OWNED = Table.of("owned", Integer.class, Long.class).shardedByKey();
+                public static int peek(Read cx, @ShardKey int n) {
+                    for (int key = 0; key < 9; key++) cx.get(OWNED, key);
+                    return n;
+                }
+            }
+            """);
+
+    private final Counters counters = new Counters();
+    private final Chains chains;
+
+    ReuserTest() throws InvalidApplication {
+        var store = new Store(64 << 20, HEAP_BYTES);
+        var catalog =
+                new Catalog(List.of(new Placement(new Release("shop", "", 1), Program.load(JAR, 1), 1)), Homes.NONE);
+        GroupRows held = store.group(0);
+        held.startAt(1, 1);
+        for (Shard shard : catalog.shards()) {
+            for (TableType table : shard.service().tables()) {
+                long id = shard.prefixOf(table);
+                held.fill(store.piece(id, held.table(id).unfilledFrom()).finish(null), 1, List.of());
+            }
+        }
+        var settings = new Settings(new Topology(1, 1), 0, Limits.DEFAULTS, new byte[32], new byte[32], HEAP_BYTES);
+        Source source = new StoreSource(store.cursor(), catalog, true, new Reuse(store));
+        chains = new Chains(settings, source, new Memory(settings), counters, () -> 0, ServiceLog.STANDARD);
+    }
+
+    @Test
+    void aResultThatWouldCloseACycleIsNotReused() throws Refusal {
+        for (int n = 0; n < 50; n++) {
+            assertThat(read("plain", n)).isEqualTo("{\"result\":7}");
+        }
+        assertThat(counters.get(Counter.CALLS_REUSED)).isPositive();
+
+        for (int n = 1; n < 100; n++) {
+            // Only a read that ends is learnt from, and only once that is over does it reuse its callees.
+            read("round", -n);
+            assertThat(read("round", n)).isEqualTo("cycle");
+        }
+    }
+
+    @Test
+    void aCallByKeyIsRefusedWhatACallByNumberWasLetOff() throws Refusal {
+        for (int n = 1; n < 100; n++) {
+            read("keyed", -n);
+            assertThat(read("everywhere", n)).isEqualTo("{\"result\":2}");
+            assertThat(read("keyed", n)).doesNotContain("result");
+        }
+    }
+
+    @Test
+    void aSearchThatCouldNotBePaidForIsRefusedThoughItWasKept() throws Refusal {
+        assertThat(read("search", 1)).isEqualTo("{\"result\":1}");
+        assertThat(counters.get(Counter.RESULTS_KEPT)).isOne();
+
+        assertThat(read("search", 1, new Budget(9, 1000, 1 << 20))).isEqualTo("over_budget");
+    }
+
+    @Test
+    void resultsOfEverySizeAroundTheLargestThatIsKeptAreWhole() throws Refusal {
+        for (int n = 32_550; n < 32_800; n++) {
+            for (int time = 0; time < 2; time++) {
+                assertThat(read("text", n)).isEqualTo("{\"result\":\"" + "a".repeat(n) + "\"}");
+                assertThat(read("large", time == 0 ? n : -n)).isEqualTo("{\"result\":" + n + "}");
+            }
+        }
+        assertThat(counters.get(Counter.CALLS_REUSED)).isBetween(150L, 350L);
+    }
+
+    private String read(String method, int argument) throws Refusal {
+        return read(method, argument, Budget.of(Limits.DEFAULTS));
+    }
+
+    private String read(String method, int argument, Budget budget) throws Refusal {
+        Request request =
+                Request.read("front", method, Integer.toString(argument).getBytes(UTF_8), null);
+        Terms terms = new Terms(1, Long.MAX_VALUE, Trail.outside(""), budget);
+        Chain chain =
+                chains.start(terms, Extras.NONE, code -> Arguments.bind(request, code, Limits.DEFAULTS, 0), () -> {});
+        chain.advance();
+        String outcome =
+                chain.failure() != null ? chain.failure().code().label() : new String(chain.toJson(_ -> {}), UTF_8);
+        chain.close();
+        return outcome;
+    }
+}
