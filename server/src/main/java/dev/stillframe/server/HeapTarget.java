@@ -21,6 +21,12 @@ final class HeapTarget {
      */
     private static final int ROOM_PER_SNAPSHOT_BYTE = 10;
 
+    /**
+     * How much of that room is added each second. The threads that run updates pay for the first touch of each page, and that
+     * would double a hot leader's work for as long as all of its garbage went to new ones.
+     */
+    private static final long ROOM_STEP_BYTES = 128 << 20;
+
     private static final long LEAST_BYTES = 128 << 20;
 
     /** The heap is looked at once a second, and may grow meanwhile. */
@@ -34,6 +40,7 @@ final class HeapTarget {
 
     private long cycles = -1;
     private long liveBytes;
+    private long roomBytes;
     private volatile long targetBytes = mostBytes;
 
     HeapTarget(int lanes) {
@@ -54,7 +61,8 @@ final class HeapTarget {
             cycles = majorCycles.getFirst().getCollectionCount();
             liveBytes = ProcessUsage.liveHeapBytes();
         }
-        long roomBytes = ROOM_PER_SNAPSHOT_BYTE * snapshotBytes / GROWTH_BYTES * GROWTH_BYTES;
+        long wantedBytes = ROOM_PER_SNAPSHOT_BYTE * snapshotBytes / GROWTH_BYTES * GROWTH_BYTES;
+        roomBytes = Math.min(wantedBytes, roomBytes + ROOM_STEP_BYTES);
         long suited = Math.min(mostBytes, suitedBytes(liveBytes) + roomBytes);
         if (suited != targetBytes) {
             targetBytes = suited;

@@ -60,7 +60,11 @@ final class Dispatcher {
             return;
         }
         switch (tag) {
-            case BULLETIN -> protocols.horizon.merge(in);
+            case BULLETIN -> {
+                if (!protocols.horizon.merge(in) && onlyAwaitsTick()) {
+                    return;
+                }
+            }
             case CONFIRMATION -> protocols.frames.receive(from, Confirmation.read(in));
             case RAISE -> protocols.horizon.register().receive(from, Raise.read(in));
             case RAISED -> protocols.horizon.register().receive(from, Raised.read(in));
@@ -102,6 +106,10 @@ final class Dispatcher {
             lull.end();
         }
         node.timers().wakeAt(node.now());
+    }
+
+    private boolean onlyAwaitsTick() {
+        return protocols.voter != null && protocols.voter.replication.awaitsTick() && !protocols.frames.isInDemand();
     }
 
     private void pass(int from, Via via) {

@@ -1,6 +1,7 @@
 package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.core.runtime.host.Host;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,7 +35,11 @@ public final class HostedReplica {
     /** Recovers what the host's disk holds. */
     void start(Host host) throws IOException {
         seatHost = new SeatHost(this, host, owner);
-        replica = Replica.start(settings, seatHost);
+        Replica started = Replica.start(settings, seatHost);
+        if (held) {
+            started.shareThreadWith(owner.load());
+        }
+        replica = started;
     }
 
     public int seat() {
@@ -75,7 +80,7 @@ public final class HostedReplica {
     void written(Runnable done) {
         take(running -> {
             done.run();
-            running.ranJob(0);
+            running.logWritten();
         });
     }
 
@@ -123,7 +128,7 @@ public final class HostedReplica {
         }
         try {
             event.accept(running);
-        } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+        } catch (RuntimeException | AssertionError | StackOverflowError | DamagedPage failure) {
             if (!held || failure instanceof UncheckedIOException) {
                 throw failure;
             }

@@ -9,6 +9,7 @@ import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.link.Bundles;
 import dev.stillframe.core.runtime.time.ClusterClock;
+import dev.stillframe.core.runtime.time.Load;
 import dev.stillframe.core.runtime.time.Timers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -280,6 +281,10 @@ public final class NodeReplicas {
             awake = true;
             timers.refresh();
         }
+    }
+
+    Load load() {
+        return timers.load();
     }
 
     long now() {

@@ -35,6 +35,7 @@ import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.metrics.Counters;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.survey.Survey;
+import dev.stillframe.core.runtime.time.Load;
 import dev.stillframe.core.updates.block.Block;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Deployer;
@@ -349,15 +350,27 @@ public final class Replica {
         return node.outbox().hasOwn() ? turn() : node.timers().untilNextTurn();
     }
 
+    /** Gives a held replica the load of its node's thread. */
+    void shareThreadWith(Load whole) {
+        node.load().shareThreadWith(whole);
+    }
+
     /** Whether its thread has so much time to spare that it may as well run a worker's quick job itself. */
     public boolean isAtEase() {
         return node.load().isAtEase();
     }
 
-    /** Hears that this thread has spent so long on a worker's job, whose end calls for a turn. */
+    /** Hears that this thread has spent so long on a worker's job. */
     public void ranJob(long micros) {
         node.load().workedUnseen(micros);
-        node.timers().wakeIn(0);
+    }
+
+    /** Hears that a write of its log has ended. */
+    void logWritten() {
+        node.timers().refresh();
+        if (voter == null || voter.replication.takeWrite()) {
+            node.timers().wakeIn(0);
+        }
     }
 
     /** Hears that a turn took this much longer than the clock showed, as only a simulated one can. */
@@ -507,7 +520,7 @@ public final class Replica {
     }
 
     /** For what callers ask only of a node that {@link #hasGroup}. */
-    private Voter voter() {
+    Voter voter() {
         return Objects.requireNonNull(voter, "this node has no vote");
     }
 

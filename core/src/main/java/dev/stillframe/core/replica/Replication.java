@@ -28,6 +28,7 @@ import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.updates.lead.Replies;
 import dev.stillframe.core.updates.propose.Proposer;
+import dev.stillframe.core.updates.propose.Strain;
 import dev.stillframe.core.updates.reproduce.Reproducer;
 import dev.stillframe.core.updates.submit.Forward;
 import dev.stillframe.core.updates.submit.Submissions;
@@ -61,6 +62,7 @@ final class Replication implements Raft.Events {
     private final Conversion conversion;
     private @Nullable Certifier certifier;
     private @Nullable Proposer proposer;
+    private @Nullable Strain strain;
     private Replies replies;
     private long ledTerm;
     private boolean draining;
@@ -142,6 +144,15 @@ final class Replication implements Raft.Events {
         return certifier != null
                 && (certifier.receive(node.topology().replicaOf(from), report)
                         || raft.commitIndex() > ledger.certified().height());
+    }
+
+    /** Returns whether the end of a write calls for a turn. A leader's own seldom commits anything, since it comes before its followers'. */
+    boolean takeWrite() {
+        if (proposer == null || !horizon.isCrowded()) {
+            return true;
+        }
+        node.timers().wakeIn(raft.turn());
+        return proposer == null || raft.commitIndex() > ledger.certified().height();
     }
 
     /** Whether work for the next block can wait: in a crowd, this tick has had its block, and the next will have a turn. */
@@ -253,6 +264,9 @@ final class Replication implements Raft.Events {
         if (ledger.tip().height() < raft.lastIndex() && raft.isLeader()) {
             applier.catchUp();
         }
+        if (certifier != null && strain != null && strain.wantsSample(node.now())) {
+            strain.sample(node.now(), certifier.busiestPercent());
+        }
         if (proposer != null) {
             proposer.settle();
         }
@@ -297,6 +311,7 @@ final class Replication implements Raft.Events {
         if (certifier == null && raft.isLeader()) {
             ledTerm = raft.term();
             certifier = new Certifier(node, ledger, horizon, ledTerm);
+            strain = new Strain(horizon::crowd, horizon::announce);
             node.counters().increment(Counter.ELECTIONS_WON);
             LOG.info("{} leads term {}", node.topology().nodeName(node.self()), ledTerm);
         }

@@ -46,6 +46,11 @@ public final class Certifier {
         return pulses.eager();
     }
 
+    /** How busy the thread of the group's busiest shared node is, or 0 if it has none. */
+    public int busiestPercent() {
+        return Math.max(node.load().sharedPercent(), pulses.busiestPercent());
+    }
+
     /** Whether its last pulse took long to be echoed by a majority. */
     public boolean isSlow() {
         return pulses.tripMicros() > RoundTrips.SLOW_MICROS;

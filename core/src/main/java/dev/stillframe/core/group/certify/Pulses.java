@@ -18,6 +18,8 @@ final class Pulses {
     /** How long the followers that were asked for an echo have, before all are asked. */
     private static final long ECHO_MICROS = 6_000;
 
+    private static final long RECENT_MICROS = 1_000_000;
+
     private static final class Follower {
         @Nullable
         Report report;
@@ -80,6 +82,18 @@ final class Pulses {
             eager |= followers[replica].isEager() ? 1 << replica : 0;
         }
         return eager;
+    }
+
+    /** How busy the busiest follower's shared node has lately said that it is. */
+    int busiestPercent() {
+        int most = 0;
+        for (int replica = 0; replica < node.topology().replicas(); replica++) {
+            Report report = followers[replica].report;
+            if (report != null && node.now() - followers[replica].reportedAt < RECENT_MICROS) {
+                most = Math.max(most, report.busyPercent());
+            }
+        }
+        return most;
     }
 
     /** Returns whether the report completes a majority's echo, or its sender has begun to want certificates. */

@@ -13,11 +13,14 @@ import dev.stillframe.core.runtime.link.Tag;
  * @param echo the leader's monotonic clock in its newest {@link Pulse}, or 0
  * @param heldMicros how long ago that pulse arrived
  * @param eager whether it wants each certificate at once
+ * @param busyPercent how busy its shared node is, or 0
  */
-public record Report(long term, Mark tip, long start, long askedAt, long echo, long heldMicros, boolean eager)
+public record Report(
+        long term, Mark tip, long start, long askedAt, long echo, long heldMicros, boolean eager, int busyPercent)
         implements LinkMessage {
     public static Report read(Decoder in) {
-        return new Report(in.varint(), Mark.read(in), in.i64(), in.varint(), in.varint(), in.varint(), in.bool());
+        return new Report(
+                in.varint(), Mark.read(in), in.i64(), in.varint(), in.varint(), in.varint(), in.bool(), in.u8());
     }
 
     @Override
@@ -28,6 +31,11 @@ public record Report(long term, Mark tip, long start, long askedAt, long echo, l
     @Override
     public void write(Encoder out) {
         tip.write(out.varint(term));
-        out.i64(start).varint(askedAt).varint(echo).varint(heldMicros).bool(eager);
+        out.i64(start)
+                .varint(askedAt)
+                .varint(echo)
+                .varint(heldMicros)
+                .bool(eager)
+                .u8(busyPercent);
     }
 }

@@ -109,6 +109,7 @@ public final class Reporter {
                         node.now(),
                         echo,
                         echo == 0 ? 0 : node.now() - newestAt,
-                        reportedEager));
+                        reportedEager,
+                        node.load().sharedPercent()));
     }
 }

@@ -13,7 +13,10 @@ public enum Crowd {
     /** Blocks also come at half the crowded interval. */
     MEDIUM,
     /** They come at the whole of it. */
-    DENSE;
+    DENSE,
+
+    /** They come at twice that, since some node's thread could not keep up with more. */
+    JAMMED;
 
     /** A crowd is announced for less than this at a time. */
     private static final long STEP_MICROS = 700_000;
@@ -21,12 +24,20 @@ public enum Crowd {
     private static final Crowd[] ALL = values();
 
     static Crowd withMicrosLeft(long micros) {
-        return micros <= 0 ? NONE : ALL[(int) Math.min(1 + micros / STEP_MICROS, DENSE.ordinal())];
+        return micros <= 0 ? NONE : ALL[(int) Math.min(1 + micros / STEP_MICROS, JAMMED.ordinal())];
     }
 
     /** What is left as it gives way to the next thinner. */
     long leastMicrosLeft() {
         return (ordinal() - 1) * STEP_MICROS;
+    }
+
+    public Crowd denser() {
+        return ALL[Math.min(ordinal() + 1, ALL.length - 1)];
+    }
+
+    public Crowd thinner() {
+        return ALL[Math.max(ordinal() - 1, 0)];
     }
 
     public boolean isDenserThan(Crowd other) {

@@ -47,9 +47,19 @@ public final class Horizon {
         return register;
     }
 
-    /** Takes in another node's {@link Bulletin}. */
-    public void merge(Decoder bulletin) {
+    /**
+     * Takes in another node's {@link Bulletin}. Returns false if its leader has no use for that before its next block: no sealed block waits
+     * to be stored, no leader or era is new, and nobody gets the news from here.
+     */
+    public boolean merge(Decoder bulletin) {
+        boolean awaited = hub == Topology.NO_NODE
+                || hub == node.self()
+                || listenedTo
+                || eras.stored() < table.sealed(node.group());
+        long era = eras.inUse().id();
+        long known = leaders.version();
         table.merge(bulletin);
+        return awaited || era != eras.inUse().id() || known != leaders.version();
     }
 
     /** Passes a request on to this replica's leader, with whatever came along with it. */
@@ -109,6 +119,7 @@ public final class Horizon {
                     case NONE, THIN -> 0;
                     case MEDIUM -> crowded / 2;
                     case DENSE -> crowded;
+                    case JAMMED -> 2 * crowded;
                 });
     }
 

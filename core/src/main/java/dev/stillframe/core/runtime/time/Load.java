@@ -1,5 +1,7 @@
 package dev.stillframe.core.runtime.time;
 
+import org.jspecify.annotations.Nullable;
+
 /** How busy a node's replica thread is. */
 public final class Load {
     private static final long WINDOW_MICROS = 100_000;
@@ -9,7 +11,10 @@ public final class Load {
 
     private long windowStart;
     private long workedMicros;
+    private long unseenMicros;
     private int busyPercent;
+    private int turnsPercent;
+    private @Nullable Load shared;
     private long crowdedUntil;
     private long now;
 
@@ -23,6 +28,7 @@ public final class Load {
     /** Notes work that the clock did not show, as in a simulated turn. */
     public void workedUnseen(long micros) {
         workedMicros += micros;
+        unseenMicros += micros;
     }
 
     /** Notes a stretch of work, from the first event after one turn to the end of the next. */
@@ -32,6 +38,8 @@ public final class Load {
         long windowMicros = now - windowStart;
         if (windowMicros >= WINDOW_MICROS) {
             busyPercent = (int) (busyPercent + 100 * workedMicros / windowMicros) / 2;
+            turnsPercent = (int) (turnsPercent + 100 * (workedMicros - unseenMicros) / windowMicros) / 2;
+            unseenMicros = 0;
             windowStart = now;
             workedMicros = 0;
         }
@@ -45,6 +53,18 @@ public final class Load {
     /** The share of recent time that the replica's thread has worked, or waited for a core to work on. */
     public int busyPercent() {
         return busyPercent;
+    }
+
+    /**
+     * For a held replica, how busy all of its node's seats keep their thread, and for any other 0. Workers' jobs do not count,
+     * since the thread takes those only while it has time for them.
+     */
+    public int sharedPercent() {
+        return shared == null ? 0 : Math.min(100, shared.turnsPercent);
+    }
+
+    public void shareThreadWith(Load node) {
+        shared = node;
     }
 
     public boolean isAtEase() {

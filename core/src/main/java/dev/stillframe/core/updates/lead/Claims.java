@@ -51,10 +51,15 @@ final class Claims {
     }
 
     /** On the replica's thread, notes what a try's reads wait for. */
-    void watch(Try attempt, List<Integer> groups, IntPredicate isSilent) {
+    void watch(Try attempt, IntPredicate isSilent) {
         awaitsSilentGroup = attempt.mayAwait(isSilent);
-        for (int group : groups) {
-            awaited.set(group, attempt.mayAwait(other -> other == group));
+        if (!awaitsSilentGroup) {
+            // No group matches, so this is asked about each that is awaited.
+            awaited.clear();
+            var _ = attempt.mayAwait(group -> {
+                awaited.set(group);
+                return false;
+            });
         }
     }
 

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Rerouting {
     private static final Failure NOT_FOUND = new Failure(Code.NOT_FOUND, "a deployment may have changed its shard");
+    private static final Search NEEDLESS = new Search(NOT_FOUND);
 
     /** {@code code} is null unless it is loaded. To load it could displace the release that is being deployed. */
     private record Rival(
@@ -39,6 +40,10 @@ public final class Rerouting {
     /** The search for one call's receipt, under one release. */
     public static final class Search {
         private volatile @Nullable Response outcome;
+
+        private Search(@Nullable Response outcome) {
+            this.outcome = outcome;
+        }
 
         public boolean isOver() {
             return outcome != null;
@@ -92,11 +97,14 @@ public final class Rerouting {
     /** Begins one for a call that has found its shard. It is over at once if all releases agree. Null if the call must wait. */
     @Nullable
     public Search search(BlockBuilder cut, Ticket ticket, Request request, long mostBytes) throws Refusal {
-        var search = new Search();
         Shard shard = cut.run().catalog().shard(request.service());
+        List<Rival> differing = rivalsOn(shard, request);
+        if (differing.isEmpty()) {
+            return NEEDLESS;
+        }
         Request byKey = request.to(shard.service().name());
         SortedSet<Integer> groups = new TreeSet<>();
-        for (Rival rival : rivalsOn(shard, request)) {
+        for (Rival rival : differing) {
             Subject subject = Parsed.subjectOf(request);
             if (!cut.admits(subject)) {
                 return null;
@@ -105,9 +113,9 @@ public final class Rerouting {
                     .forEach(other -> groups.add(other.group()));
         }
         if (groups.isEmpty()) {
-            search.outcome = NOT_FOUND;
-            return search;
+            return NEEDLESS;
         }
+        var search = new Search(null);
         var command = new Command.Recall(
                 byKey.asTryOf(byKey.callId()), Recall.layoutOf(cut.run().catalog(), byKey.service()));
         cut.afterRun(() -> new Recall(

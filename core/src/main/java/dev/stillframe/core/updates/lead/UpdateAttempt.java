@@ -212,7 +212,7 @@ public final class UpdateAttempt {
      */
     public void carryClaim(BlockBuilder cut) {
         Try attempt = Objects.requireNonNull(current);
-        claims.watch(attempt, node.topology().groupNumbers(), leading.seals()::isSilent);
+        claims.watch(attempt, leading.seals()::isSilent);
         if (waiting) {
             claims.lay(cut, attempt, reads, true, true);
         }

@@ -11,7 +11,8 @@ import dev.stillframe.core.runtime.node.Node;
  * themselves away by arriving more slowly at once, and are then left alone for a while.
  *
  * <p>A dense crowd gets half the longest interval while its blocks are certified within that time. Otherwise the machines are busy or
- * far apart, and the longest one saves much for a small part of the wait.
+ * far apart, and the longest one saves much for a small part of the wait. Shared nodes send and sync once for all their groups, so they
+ * get half as much in either case, for as long as {@link Strain} allows.
  */
 final class Crowding {
     private static final long WINDOW_MICROS = 500_000;
@@ -32,6 +33,9 @@ final class Crowding {
     private static final long HOPELESS_MICROS = 100_000;
 
     private static final int LEAST_TIMED_BLOCKS = 10;
+
+    /** Among many groups, one always has a slow moment. */
+    private static final int LEAST_SLOW_WINDOWS = 2;
 
     private final Node node;
     private final Horizon horizon;
@@ -58,6 +62,7 @@ final class Crowding {
         /** How many more of this window's blocks were slow to be sealed than quick. */
         private int slowSeals;
 
+        private int slowWindows;
         private long slowUntil;
 
         void count(boolean wasSlow) {
@@ -66,7 +71,8 @@ final class Crowding {
         }
 
         void endWindow(long now) {
-            slowUntil = blocks >= LEAST_TIMED_BLOCKS && slowSeals > 0 ? now + LEFT_ALONE_MICROS : slowUntil;
+            slowWindows = blocks >= LEAST_TIMED_BLOCKS && slowSeals > 0 ? slowWindows + 1 : 0;
+            slowUntil = slowWindows >= LEAST_SLOW_WINDOWS ? now + LEFT_ALONE_MICROS : slowUntil;
             blocks = 0;
             slowSeals = 0;
         }
@@ -139,7 +145,13 @@ final class Crowding {
         // In a larger cluster each round costs more, and this group has a smaller share of the updates.
         double size = Math.max(1, groups / USUAL_GROUPS);
         double density = perSecond * size * size / (DENSE_MULTIPLE * threshold);
-        boolean costly = density >= 1 && (groups > MOST_ALIKE || beyondHalf.lasts(node.now()));
-        return costly || beyondWhole.lasts(node.now()) ? Crowd.DENSE : density >= 0.5 ? Crowd.MEDIUM : Crowd.THIN;
+        if (beyondWhole.lasts(node.now()) || (density >= 1 && groups > MOST_ALIKE)) {
+            return Crowd.DENSE;
+        }
+        boolean slow = beyondHalf.lasts(node.now());
+        if (node.topology().isHeld(node.self()) && groups <= MOST_ALIKE) {
+            return density >= 0.5 && slow ? Crowd.MEDIUM : Crowd.THIN;
+        }
+        return density >= 1 && slow ? Crowd.DENSE : density >= 0.5 ? Crowd.MEDIUM : Crowd.THIN;
     }
 }

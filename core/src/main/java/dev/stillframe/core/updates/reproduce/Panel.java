@@ -183,6 +183,12 @@ public final class Panel {
             hearing.reproduced = true;
             usual = hearing.rounds > 0 || (isReader(usual) && !isReader(replica)) ? replica : usual;
             usualMicros += (Math.min(node.now() - hearing.openedAt, SLOWEST_USUAL_MICROS) - usualMicros) / 8;
+            // A follower that works through a queue is not silent, and every other would have the same queue.
+            for (Hearing later : open) {
+                if (hearing.rounds == 0 && later.rounds == 0 && later.against.isEmpty()) {
+                    later.askAgainAt = node.now() + patienceMicros(later.proposal);
+                }
+            }
         } else if (hearing.against.putIfAbsent(replica, finding) == null && hearing.against.size() == 1) {
             node.counters().increment(Counter.DISPUTES);
             hearing.disputedAt = node.now();

@@ -12,6 +12,7 @@ import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.frame.Tokens;
 import dev.stillframe.core.runtime.link.Route;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.runtime.time.Ration;
 import dev.stillframe.core.updates.block.Identity;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,16 +36,19 @@ public final class Submissions {
     }
 
     private static final long RESEND_MICROS = 100_000;
-    private static final long REVIEW_MICROS_EACH = 2;
+    private static final long REVIEW_MICROS_EACH = 5;
     private static final long STALL_MICROS = 500_000;
     private static final long PROBE_MICROS = 25_000;
     private static final long SHUN_MICROS = 200_000;
 
-    /** In a crowd, a leader gets each node's updates together, a quarter of an interval before the tick. A shorter interval gathers too few. */
+    /** In a crowd, a leader gets each node's updates together, a quarter of an interval before the tick. A shorter interval gathers too few, but for a shared node. */
     private static final long LEAST_GATHERING_MICROS = 10_000;
 
     /** So many are worth a batch at any time, and would keep a leader busy past its tick. */
     private static final int BATCH = 128;
+
+    /** How often a group that has a queue of this node's commands gets a second copy of one that is not known to be lost. */
+    private static final long COPY_MICROS = 2_000;
 
     private static final class Submission {
         final long number;
@@ -56,6 +60,7 @@ public final class Submissions {
         Identity.@Nullable Attempt attempt;
         long term;
         int sends;
+        long sentAt;
         long retryAt;
         boolean excused;
         boolean redirected;
@@ -115,15 +120,20 @@ public final class Submissions {
     /** By group, since when some command has been open. */
     private final long[] openSince;
 
+    /** By group, when the youngest command that one copy has settled was sent. Links keep their order, so earlier ones may be lost. */
+    private final long[] passedUpTo;
+
+    private final Ration copies = new Ration(RESEND_MICROS);
     private final long[] shunnedUntil;
     private final long[] probeAt;
 
     /** Until then, no command needs anything unless a leader changes. */
     private long reviewAt = Long.MAX_VALUE;
 
-    /** Some command has no leader to wait for, and is looked at in every turn. */
-    private boolean adrift;
+    /** Some command waits for the cluster clock to be set. */
+    private boolean awaitsClock;
 
+    private long restUntil;
     private long reviewedEpoch;
     private long reviewedLeaders;
     private long sendAt;
@@ -139,6 +149,7 @@ public final class Submissions {
         this.nextNumber = node.host().random().nextLong();
         this.counts = new int[node.settings().groupRoom()];
         this.settledAt = new long[counts.length];
+        this.passedUpTo = new long[counts.length];
         this.openSince = new long[counts.length];
         this.shunnedUntil = new long[node.settings().nodeRoom()];
         this.probeAt = new long[node.settings().groupRoom()];
@@ -157,7 +168,11 @@ public final class Submissions {
         open.put(submission.number, submission);
         countIn(group);
 
-        long waitMicros = command instanceof Command.Call ? microsToGather(deadlineAt) : 0;
+        long waitMicros = command instanceof Command.Call ? microsToGather(group, deadlineAt) : 0;
+        enqueue(submission, waitMicros);
+    }
+
+    private void enqueue(Submission submission, long waitMicros) {
         sendAt = unsent.isEmpty() ? node.now() + waitMicros : Math.min(sendAt, node.now() + waitMicros);
         unsent.add(submission);
     }
@@ -198,6 +213,9 @@ public final class Submissions {
         Submission submission = open.get(settled.attempt().number());
         if (submission != null && submission.isEndedBy(settled)) {
             settledAt[submission.group] = node.now();
+            if (submission.sends == 1 && settled.stamp() > 0) {
+                passedUpTo[submission.group] = Math.max(passedUpTo[submission.group], submission.sentAt);
+            }
 
             if (node.topology().hasGroup(settled.movedTo())) {
                 sendOn(settled.attempt().number(), submission, settled.movedTo());
@@ -226,7 +244,7 @@ public final class Submissions {
         open.put(next.number, next);
         counts[old.group]--;
         countIn(group);
-        adrift = true;
+        enqueue(next, 0);
     }
 
     public void receive(Redirect redirect) {
@@ -234,7 +252,7 @@ public final class Submissions {
         Submission submission = open.get(redirect.attempt().number());
         if (submission != null && redirect.term() > 0 && redirect.term() == submission.term) {
             submission.redirected = true;
-            adrift = true;
+            enqueue(submission, 0);
             submission.inDoubt &= !redirect.neverProposed();
         }
     }
@@ -264,36 +282,42 @@ public final class Submissions {
             flush(unsent);
         }
         if (!open.isEmpty()
-                && (adrift
+                && ((awaitsClock && node.clock().isSet())
                         || leaders.version() != reviewedLeaders
                         || node.topology().epoch() != reviewedEpoch
-                        || node.timers().isDue(reviewAt))) {
+                        || node.timers().isDue(Math.max(reviewAt, restUntil)))) {
             reviewedLeaders = leaders.version();
             reviewedEpoch = node.topology().epoch();
             reviewAt = Long.MAX_VALUE;
-            adrift = false;
+            awaitsClock = false;
             unsent.clear();
             List.copyOf(open.values()).forEach(this::review);
             // A review of thousands must not be all that an overloaded node does.
-            reviewAt = Math.max(reviewAt, node.now() + REVIEW_MICROS_EACH * open.size());
-            node.timers().wakeAt(reviewAt);
+            restUntil = node.now() + REVIEW_MICROS_EACH * open.size();
+            node.timers().wakeAt(Math.max(reviewAt, restUntil));
         }
     }
 
     private void flush(List<Submission> waiting) {
         List<Submission> due = List.copyOf(waiting);
         waiting.clear();
-        due.forEach(this::review);
+        for (Submission submission : due) {
+            if (open.containsKey(submission.number)) {
+                review(submission);
+            }
+        }
     }
 
-    private long microsToGather(long deadlineAt) {
+    private long microsToGather(int group, long deadlineAt) {
         long interval = horizon.blockIntervalMicros();
         boolean gathers = horizon.isCrowded() && deadlineAt - node.now() > 4 * interval;
         long untilTick = interval - node.clock().now() % interval;
         // Those that just missed the first batch go in a second. Any later would likely miss the tick too.
         long first = interval / 4;
         long lead = untilTick >= first ? first : untilTick >= first / 2 ? first / 2 : first - interval;
-        return gathers && interval >= LEAST_GATHERING_MICROS ? untilTick - lead : 0;
+        boolean pays = interval >= LEAST_GATHERING_MICROS
+                || (node.topology().hasGroup(group) && node.topology().isHeld(leaders.node(group)));
+        return gathers && pays ? untilTick - lead : 0;
     }
 
     private void review(Submission submission) {
@@ -304,12 +328,9 @@ public final class Submissions {
             end(submission.number, timedOut(submission), 0);
             return;
         }
-        if (node.clock().isSet() && pursue(submission)) {
-            reviewAt = Math.min(reviewAt, Math.min(submission.retryAt, submission.deadlineAt));
-        } else {
-            adrift = true;
-        }
-        node.timers().wakeAt(submission.deadlineAt);
+        awaitsClock |= !node.clock().isSet();
+        long dueAt = node.clock().isSet() && pursue(submission) ? submission.retryAt : node.now() + PROBE_MICROS;
+        reviewAt = Math.min(reviewAt, Math.min(dueAt, submission.deadlineAt));
     }
 
     /** Returns whether the command is now with the leader of the newest term. */
@@ -339,8 +360,21 @@ public final class Submissions {
         return true;
     }
 
-    /** A busy leader that is settling other commands is slow, not gone, and second copies would only make it slower. */
+    /**
+     * A busy leader is slow, not gone, and second copies would only make it slower. It shows that by settling other commands, or by
+     * having many from here, of which it has passed over none.
+     */
     private boolean excuse(Submission submission) {
+        if (horizon.isCrowded()
+                && counts[submission.group] > BATCH
+                && submission.sentAt >= passedUpTo[submission.group]) {
+            if (copies.hasRoom(node.now())) {
+                copies.spend(COPY_MICROS, node.now());
+            } else {
+                submission.retryAt = node.now() + RESEND_MICROS;
+                return true;
+            }
+        }
         if (submission.excused || !horizon.isCrowded() || node.now() - settledAt[submission.group] >= RESEND_MICROS) {
             return false;
         }
@@ -366,6 +400,7 @@ public final class Submissions {
                                 allowed,
                                 wayBack(route),
                                 submission.command));
+        submission.sentAt = node.now();
         submission.retryAt =
                 node.now() + (RESEND_MICROS << Math.min(submission.sends++, 2)) + submission.command.bytes() / 8;
         node.timers().wakeAt(submission.retryAt);

@@ -1,0 +1,117 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.runtime.link.Tag;
+import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.Observer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that is short of time is given less to do, and never more. */
+class StrainTest {
+    private static final byte[] JAR = TestJars.service("""
+            static final Table<Integer, Integer> MARKS = Table.of("marks", Integer.class, Integer.class);
+            @Exposed public static void mark(Update cx, int key) { cx.put(MARKS, key, 0); }
+            """);
+
+    private final List<Stage.Reply> updates = new ArrayList<>();
+    private int forwards;
+
+    @ParameterizedTest(name = "node {0}")
+    @ValueSource(ints = {0, 1})
+    void theIntervalFollowsTheBusiestSharedNode(int busy) {
+        Stage stage = stageOf(new Topology(2, 3).onSharedNodes(3));
+        play(stage, 4, 2_000);
+        assertThat(blocksInASecond(stage)).isBetween(190L, 210L);
+
+        stage.cluster.machine(busy).holder().processor().slowTo(6_000, 0);
+        play(stage, 4, 6_000);
+        assertThat(blocksInASecond(stage)).isBetween(20L, 27L);
+
+        stage.cluster.machine(busy).holder().processor().slowTo(0, 0);
+        play(stage, 4, 2_000);
+        assertThat(blocksInASecond(stage)).isGreaterThanOrEqualTo(47L);
+        assertThat(updates).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
+    @Test
+    void aLeaderThatStallsGetsFewSecondCopiesOfWhatWaitsForIt() {
+        Stage stage = stageOf(new Topology(1, 3));
+        countForwards(stage);
+        play(stage, 1, 1_500);
+
+        stage.cluster.group(0).forEach(replica -> replica.drive().slowBy(450_000));
+        burst(stage);
+        play(stage, 1, 500);
+        stage.cluster.group(0).forEach(replica -> replica.drive().repair());
+
+        assertThat(updates).map(reply -> stage.await(reply).code()).containsOnly("ok");
+        assertThat(forwards - updates.size()).isLessThan(500);
+    }
+
+    @Test
+    void whatALinkHasLostIsSentAgainOnceLaterUpdatesAreSettled() {
+        Stage stage = stageOf(new Topology(1, 3));
+        play(stage, 1, 1_500);
+
+        stage.cluster.network().add(LinkFault.cutOneWay(Set.of(door(stage)), Set.of(0, 1, 2)));
+        burst(stage);
+        play(stage, 1, 20);
+        stage.cluster.network().heal();
+        play(stage, 1, 600);
+
+        assertThat(updates).map(reply -> stage.await(reply).code()).containsOnly("ok");
+        assertThat(updates).allMatch(reply -> reply.tookMicros() < 500_000);
+    }
+
+    private static Stage stageOf(Topology voters) {
+        return new Stage(JAR, voters.withReadersApart(1), Limits.DEFAULTS, 256 << 20, 1);
+    }
+
+    private static int door(Stage stage) {
+        return stage.cluster.topology().readers().getFirst();
+    }
+
+    private long blocksInASecond(Stage stage) {
+        long before = stage.cluster.awaitLeader(0).replica().status().height();
+        play(stage, 4, 1_000);
+        return stage.cluster.awaitLeader(0).replica().status().height() - before;
+    }
+
+    private void play(Stage stage, int everyMillis, int forMillis) {
+        for (int passed = 0; passed < forMillis; passed += everyMillis) {
+            updates.add(stage.startUpdate(door(stage), "shop.mark", passed, null));
+            stage.runFor(everyMillis);
+        }
+    }
+
+    private void burst(Stage stage) {
+        for (int key = 0; key < 1_500; key++) {
+            updates.add(stage.startUpdate(door(stage), "shop.mark", key, null));
+        }
+    }
+
+    private void countForwards(Stage stage) {
+        stage.cluster.observe(new Observer() {
+            @Override
+            public void sent(Machine machine, int to, byte[] batch) {
+                Decoder in = new Decoder(batch, Long.BYTES, batch.length - Long.BYTES);
+                while (machine.node() == door(stage) && in.remaining() > 0) {
+                    Tag tag = in.oneOf(Tag.values());
+                    forwards += tag == Tag.FORWARD || tag == Tag.VIA ? 1 : 0;
+                    in.bytes();
+                }
+            }
+        });
+    }
+}
