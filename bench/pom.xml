@@ -14,6 +14,10 @@
     </dependency>
     <dependency>
       <groupId>dev.stillframe</groupId>
+      <artifactId>stillframe-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.stillframe</groupId>
       <artifactId>stillframe-cluster</artifactId>
     </dependency>
     <dependency>

@@ -2,7 +2,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { CallError, type Code } from "./error.js";
 import type { Node, Nodes } from "./nodes.js";
 import type { Pace } from "./pace.js";
-import type { Answered, Attempt, Token } from "./transport.js";
+import { THROTTLED_REASON } from "./throttle.js";
+import type { Answered, Attempt, Refused, Token } from "./transport.js";
 
 export const DEFAULT_DEADLINE_MS = 10_000;
 /** Half the time for which a cluster keeps idempotency keys by default. A later retry could run an update twice. */
@@ -23,6 +24,16 @@ const FIRST_PAUSE_MS = 4;
 const MAX_PAUSE_MS = 500;
 
 const WORTH_RETRYING: readonly Code[] = ["unavailable", "overloaded", "outcome_unknown", "deadline", "conflict"];
+
+/** The client's own refusal of a read. */
+const HELD_BACK: Refused = {
+  kind: "refused",
+  code: "overloaded",
+  message: "the reader is too busy, so the read was not sent",
+  token: undefined,
+  status: undefined,
+  proxied: false,
+};
 
 /** The client's side of a call. */
 export interface Sender {
@@ -81,8 +92,13 @@ export async function call(sender: Sender, isUpdate: boolean, deadlineMs: number
     const waitMs = Math.max(1, Math.min(Math.floor(end - performance.now()), patienceMs));
     // A table's answer cannot end inside a block, so it may take however long the link needs.
     const mostMs = sender.patient ? Number.POSITIVE_INFINITY : end - performance.now();
+    // A retry has been rationed already.
+    const isNewRead = !isUpdate && !sender.patient && tried === undefined;
     tried = sender.nodes.pickAfter(tried, stalledOn);
-    const { node, attempt } = await ask(sender, tried, waitMs, mostMs, !isUpdate);
+    const { node, attempt }: Ended =
+      isNewRead && !sender.nodes.admitsRead(tried)
+        ? { node: tried, attempt: HELD_BACK }
+        : await ask(sender, tried, waitMs, mostMs, !isUpdate);
     const stalled = performance.now() - began >= STALL_MS;
     judge(sender.nodes, node, attempt, stalled);
     if (stalled) {
@@ -154,6 +170,9 @@ function ask(sender: Sender, node: Node, waitMs: number, mostMs: number, isRead:
 function judge(nodes: Nodes, node: Node, attempt: Attempt, stalled: boolean): void {
   const code = attempt.kind === "refused" ? attempt.code : undefined;
   const unable = code === "unavailable" || code === "outcome_unknown";
+  if (attempt.kind === "refused" && attempt.reason === THROTTLED_REASON) {
+    nodes.refusedRead(node);
+  }
   if (attempt.kind === "lost" || (unable && stalled)) {
     nodes.silent(node);
   } else if (code === "overloaded") {

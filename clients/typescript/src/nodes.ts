@@ -1,3 +1,5 @@
+import { Throttle } from "./throttle.js";
+
 const FIRST_PENALTY_MS = 1_000;
 const MAX_PENALTY_MS = 16_000;
 const MOST_WEIGHT = 256;
@@ -10,6 +12,7 @@ export interface Node {
   /** Zero while the node is in good standing. */
   penaltyMs: number;
   avoidedUntil: number;
+  readonly throttle: Throttle;
 }
 
 /** A node as the cluster lists it. */
@@ -52,7 +55,9 @@ export class Nodes {
     for (const { url, reader, weight = 1 } of listed) {
       weights.set(url, reader ? Math.max(1, weight) : 0);
     }
-    const all = [...weights.keys()].map((url) => this.#known.get(url) ?? { url, penaltyMs: 0, avoidedUntil: 0 });
+    const all = [...weights.keys()].map(
+      (url) => this.#known.get(url) ?? { url, penaltyMs: 0, avoidedUntil: 0, throttle: new Throttle() },
+    );
     this.#known = new Map(all.map((node) => [node.url, node]));
     this.#others = all.filter((node) => weights.get(node.url) === 0);
     this.#readers = Array.from({ length: MOST_WEIGHT }, (_, round) =>
@@ -114,6 +119,15 @@ export class Nodes {
     } else {
       this.refused(node);
     }
+  }
+
+  /** A voter passes on the readers' refusals, which say nothing of the reads that stay inside its group. */
+  admitsRead(node: Node): boolean {
+    return node.throttle.admits(this.#clockMs()) || !this.#readers.includes(node);
+  }
+
+  refusedRead(node: Node): void {
+    node.throttle.refused(this.#clockMs());
   }
 
   silent(node: Node): void {

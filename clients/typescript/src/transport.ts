@@ -45,6 +45,8 @@ export interface Refused {
   readonly status: number | undefined;
   /** Whether it may have come through a proxy, which may have sent the request more than once. */
   readonly proxied: boolean;
+  /** Which limit an overloaded node has met. */
+  readonly reason?: string | undefined;
 }
 
 /** A group's word that no try of an update has run, and that none can. */
@@ -219,8 +221,8 @@ function interpret(direct: boolean, { statusCode, headers }: http.IncomingMessag
     return NOT_RUN;
   }
   if (VERDICT in headers && typeof body.error?.code === "string") {
-    const { code, message = "" } = body.error;
-    return { kind: "refused", code, message, token, status: statusCode, proxied: !direct };
+    const { code, reason, message = "" } = body.error;
+    return { kind: "refused", code, reason, message, token, status: statusCode, proxied: !direct };
   }
   // Such as a gateway's error, which says nothing of what the node did.
   return {
@@ -231,7 +233,9 @@ function interpret(direct: boolean, { statusCode, headers }: http.IncomingMessag
   };
 }
 
-function tryParse(json: string): Partial<AnswerBody> & { ran?: unknown; error?: { code?: Code; message?: string } } {
+function tryParse(
+  json: string,
+): Partial<AnswerBody> & { ran?: unknown; error?: { code?: Code; reason?: string; message?: string } } {
   try {
     return parse(json) ?? {};
   } catch {

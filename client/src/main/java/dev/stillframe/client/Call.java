@@ -1,5 +1,6 @@
 package dev.stillframe.client;
 
+import dev.stillframe.client.throttle.Throttle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -137,7 +138,12 @@ final class Call {
     /** Asks one node. A read that it keeps for unusually long goes to a second too, and the first answer stands. */
     private Ended attempt() {
         Nodes.Node node = nodes.pickAfter(lastTried, stalledOn);
+        // A retry has been rationed already.
+        boolean newRead = idempotencyKey == null && !patient && lastTried == null;
         lastTried = node;
+        if (newRead && !nodes.admitsRead(node)) {
+            return new Ended(node, Attempt.Refused.HELD_BACK);
+        }
         Flight first = sender.send(node.address, Math.clamp(remainingMs(), 1, patienceMs));
         if (idempotencyKey != null) {
             return new Ended(node, await(first));
@@ -177,6 +183,9 @@ final class Call {
             }
             default -> nodes.served(node);
         }
+        if (refused.reason().equals(Throttle.REASON)) {
+            nodes.refusedRead(node);
+        }
         inDoubt |= refused.code() == Code.OUTCOME_UNKNOWN;
         unsettled |= refused.proxied() && idempotencyKey != null;
         if (refused.token() != null) {
@@ -195,7 +204,8 @@ final class Call {
                 node.address.url() + ": " + lost.message(),
                 null,
                 0,
-                false);
+                false,
+                "");
     }
 
     private long minRetryMsAfter(Attempt last) {

@@ -105,7 +105,8 @@ final class Flight {
                         error.path("message").asText(),
                         token,
                         response.status(),
-                        !response.direct());
+                        !response.direct(),
+                        error.path("reason").asText());
             }
             return foreign(response);
         } catch (JsonProcessingException | NumberFormatException e) {

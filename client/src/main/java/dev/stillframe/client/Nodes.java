@@ -1,5 +1,6 @@
 package dev.stillframe.client;
 
+import dev.stillframe.client.throttle.Throttle;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,13 +32,15 @@ final class Nodes {
 
     static final class Node {
         final Address address;
+        private final Throttle throttle;
 
         /** Zero while the node is in good standing. */
         private long penaltyNanos;
 
         private long avoidedUntil;
 
-        private Node(URI url) {
+        private Node(URI url, long nowNanos) {
+            this.throttle = new Throttle(nowNanos);
             this.address = new Address(url);
         }
     }
@@ -76,7 +79,8 @@ final class Nodes {
         for (int round = 0; round < MOST_WEIGHT; round++) {
             for (Map.Entry<URI, Integer> each : weights.entrySet()) {
                 if (round == 0 || round < each.getValue()) {
-                    Node node = known.computeIfAbsent(each.getKey(), url -> before.getOrDefault(url, new Node(url)));
+                    Node node = known.computeIfAbsent(
+                            each.getKey(), url -> before.getOrDefault(url, new Node(url, nanoClock.getAsLong())));
                     (each.getValue() > 0 ? readers : others).add(node);
                 }
             }
@@ -142,6 +146,15 @@ final class Nodes {
         } else {
             refused(node);
         }
+    }
+
+    /** A voter passes on the readers' refusals, which say nothing of the reads that stay inside its group. */
+    synchronized boolean admitsRead(Node node) {
+        return node.throttle.admits(nanoClock.getAsLong()) || !readers.contains(node);
+    }
+
+    void refusedRead(Node node) {
+        node.throttle.refused(nanoClock.getAsLong());
     }
 
     synchronized void silent(Node node) {

@@ -2,6 +2,7 @@ package dev.stillframe.bench.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.stillframe.client.throttle.Throttle;
 import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionPool {
     private static final int MAX_WAITING = 4096;
     private static final int FIRST_CONNECTIONS = 4;
+    private static final String FULL_LANES = "\"reason\":\"" + Throttle.REASON + "\"";
     private static final long LATELY_NANOS = 250_000_000;
     /**
      * The clients open as many connections as they have calls, so none waits behind another. Here a queue this old lets the newest go
@@ -26,6 +28,7 @@ final class ConnectionPool {
     private final InetSocketAddress address;
     private final byte[] commonHeaders;
     private final Standing standing;
+    private final Throttle throttle = new Throttle(System.nanoTime());
     private final Set<Connection> busy = new HashSet<>();
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
@@ -54,6 +57,10 @@ final class ConnectionPool {
     }
 
     void send(Exchange exchange, long now) {
+        if (exchange.isQuick() && !throttle.admits(now) && fleet.prefers(this)) {
+            exchange.heldBack(now);
+            return;
+        }
         if (waiting.size() == MAX_WAITING) {
             exchange.lost(now);
             return;
@@ -115,6 +122,9 @@ final class ConnectionPool {
         int length = body.readableBytes();
         boolean served = exchange.answered(status, fleet.copy(body), length, now);
         standing.answered(exchange, served, now - sentAt, now);
+        if (status == 429 && body.toString(US_ASCII).contains(FULL_LANES)) {
+            throttle.refused(now);
+        }
         if (status == 200 && exchange.isQuick()) {
             succeededAt = now;
             standing.succeeded(fleet::shunsTooMany, now);

@@ -2,7 +2,7 @@ package dev.stillframe.bench.http;
 
 import io.netty.buffer.ByteBuf;
 
-/** One request. Exactly one of {@link #answered} and {@link #lost} ends it. Times are {@link System#nanoTime}. */
+/** One request. Exactly one of {@link #answered}, {@link #heldBack} and {@link #lost} ends it. Times are {@link System#nanoTime}. */
 public interface Exchange {
     /** One that could not be sent for this long is given up, so that no backlog outlasts a run. */
     long UNSENT_NANOS = 1_000_000_000L;
@@ -28,6 +28,11 @@ public interface Exchange {
      * @return false if the node turned away a call that another might have served, for another reason than load
      */
     boolean answered(int status, byte[] body, int length, long now);
+
+    /** It is quick, and was not sent because its reader is full. */
+    default void heldBack(long now) {
+        lost(now);
+    }
 
     /** No response came: the connection failed, or the client gave up. */
     void lost(long now);

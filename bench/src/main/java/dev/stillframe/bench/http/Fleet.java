@@ -171,9 +171,12 @@ public final class Fleet {
                 + (node.hasIdleConnection() ? 0 : 1);
     }
 
+    boolean prefers(ConnectionPool node) {
+        return preferred.contains(node);
+    }
+
     int connectionsTo(ConnectionPool node) {
-        return Math.max(
-                LEAST_CONNECTIONS_PER_NODE, connections / (preferred.contains(node) ? preferred : nodes).size());
+        return Math.max(LEAST_CONNECTIONS_PER_NODE, connections / (prefers(node) ? preferred : nodes).size());
     }
 
     /** The more servers a thread has, the more threads each server has too. */

@@ -17,6 +17,8 @@ final class Request implements Exchange {
 
     private static final long UPDATE_PATIENCE_NANOS = 6_000_000_000L;
 
+    private static final Reply HELD_BACK = new Reply.Failure("overloaded", "");
+
     private final Lane lane;
     private final Call call;
     private final int session;
@@ -98,6 +100,11 @@ final class Request implements Exchange {
         end(reply, now);
         // A node that is overloaded is best left to shed its excess, since the others are no better off.
         return status == 200 || status == 429;
+    }
+
+    @Override
+    public void heldBack(long now) {
+        end(HELD_BACK, now);
     }
 
     @Override

@@ -25,6 +25,10 @@ public final class Intake {
     public static final Failure TOO_BUSY =
             Overload.READ_QUEUE.failure("this node is too busy: the read would have waited too long");
 
+    /** Clients hold back all their reads at {@link #TOO_BUSY}, and the repeats of one bad call must not cause that. */
+    private static final Failure TOO_MANY_HELD =
+            Overload.LONG_CALLS.failure("this node has too many reads that wait behind a call that has stalled");
+
     static final int MOST_READS = 4096;
 
     /** On the slow lane. Each may take tens of milliseconds, so more could only miss their deadlines. */
@@ -160,7 +164,7 @@ public final class Intake {
         }
         if (reads.stalls.holds(read.work, slow)) {
             read.state = State.HELD;
-            setAside(read, aside.size() < MOST_HELD ? reads.stalls.refusalOf(read, slow, now) : TOO_BUSY);
+            setAside(read, aside.size() < MOST_HELD ? reads.stalls.refusalOf(read, slow, now) : TOO_MANY_HELD);
             return null;
         }
         read.state = State.BEGUN;

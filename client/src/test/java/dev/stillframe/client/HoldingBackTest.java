@@ -1,0 +1,57 @@
+package dev.stillframe.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HoldingBackTest {
+    private static final URI NODE = URI.create("a");
+
+    private long nowMs;
+    private int sent;
+
+    /** One call a millisecond, with no time for a retry, to a node that refuses them all. */
+    @ParameterizedTest
+    @CsvSource({
+        "true, read_queue, false, 250, 300",
+        "true, long_calls, false, 1000, 1000",
+        "false, read_queue, false, 1000, 1000",
+        "true, read_queue, true, 1000, 1000"
+    })
+    void onlyReadsAreHeldBackAndOnlyFromAReaderWhoseLanesAreFull(
+            boolean reader, String reason, boolean update, int least, int most) {
+        var nodes = new Nodes(List.of(NODE), 0, () -> nowMs * 1_000_000);
+        nodes.learn(List.of(new Nodes.Listed(NODE, reader, 1)));
+        var pace = new Pace(System::nanoTime);
+        for (; nowMs < 1_000; nowMs++) {
+            var call = new Call(nodes, pace, refusing(reason), update ? "key" : null, Duration.ofMillis(10));
+            assertThat(((Attempt.Refused) call.end()).code()).isEqualTo(Code.OVERLOADED);
+        }
+        assertThat(sent).isBetween(least, most);
+    }
+
+    private Call.Sender refusing(String reason) {
+        return new Call.Sender() {
+            @Override
+            public Flight send(Address node, long waitMs) {
+                sent++;
+                var exchange = new Exchange();
+                String body = "{\"error\":{\"code\":\"overloaded\",\"reason\":\"" + reason + "\"}}";
+                exchange.reply().complete(new Connection.Reply(429, body, true, true));
+                return new Flight(exchange, waitMs, () -> {});
+            }
+
+            @Override
+            public int requestBytes() {
+                return 0;
+            }
+
+            @Override
+            public void heard(Address node, Token token) {}
+        };
+    }
+}
