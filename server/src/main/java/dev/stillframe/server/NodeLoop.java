@@ -1,5 +1,6 @@
 package dev.stillframe.server;
 
+import dev.stillframe.core.sandbox.LargeRuns;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.DataFolder;
@@ -78,6 +79,7 @@ final class NodeLoop {
     private final Standby standby = new Standby(this::takeTurns);
     private final InlineWorker log = new InlineWorker(new ThreadWorker("log", loop), loop, standby, this::isAtEase);
     private final CountDownLatch stopped = new CountDownLatch(1);
+    private final LargeRuns largeRuns;
     private final RealSeats seats;
     private final RosterFile rosterFile;
     private final Settings settings;
@@ -129,12 +131,13 @@ final class NodeLoop {
         conversion.finish();
         ClusterConfig config = rosterFile.load();
         newest = config;
-        seats = new RealSeats(
-                NodeSettings.of(folder, config, options),
+Settings whole = NodeSettings.of(folder, config, options);
+largeRuns = NodeSettings.largeRunsOf(whole);
+        seats = new RealSeats(whole,
                 data,
                 new RealSeats.Parts(
                         seat -> folder.replica(newest, seat),
-                        () -> new ServiceRunner(loop, stalls, standby, this::isAtEase),
+                        () -> new ServiceRunner(loop, stalls, standby, this::isAtEase, largeRuns),
                         (disk, service) -> newHost(folder.data(), disk, service),
                         this::started,
                         life -> held.values().remove(life)));
@@ -243,8 +246,7 @@ final class NodeLoop {
     }
 
     private void started(HostedReplica life) {
-        SideLane.openAll(
-                life, task -> loop.execute(() -> Halt.onFailure(task)), thread -> stalls.add(thread, turnNanos));
+        SideLane.openAll(life, largeRuns, task -> loop.execute(() -> Halt.onFailure(task)), thread -> stalls.add(thread, turnNanos));
         held.put(life.name(), life);
     }
 

@@ -1,5 +1,7 @@
 package dev.stillframe.server;
 
+import dev.stillframe.core.sandbox.Balance;
+import dev.stillframe.core.sandbox.LargeRuns;
 import com.sun.management.OperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
@@ -21,6 +23,9 @@ final class NodeSettings {
 
     /** From this size on, the default heap leaves enough for the rest. A heap that does not is the operator's own choice. */
     private static final long LEAST_MACHINE_BYTES = 448 << 20;
+
+    /** Even a small budget has room for this on each of a replica's four threads. */
+    private static final long SMALL_RUN_BYTES = 2 << 20;
 
     private NodeSettings() {}
 
@@ -66,6 +71,18 @@ final class NodeSettings {
                 whole.signingKey(),
                 heapBytes,
                 own ? ownStoreBytes : MemoryLedger.budgetBytes(whole.storeBytes() - ownStoreBytes, replicas));
+    }
+
+    /**
+     * For the threads of a shared node's replicas, each of which may be in a run that allocates all that one call may. Together the
+     * large runs get the quarter of the heap that one run gets on a separate node.
+     */
+    static LargeRuns largeRunsOf(Settings whole) {
+        if (!whole.topology().isShared(whole.self())) {
+            return LargeRuns.UNBOUNDED;
+        }
+        long mostBytes = Math.max(whole.limits().get(Limit.ALLOCATION_BYTES), Balance.LEAST_BUILT_BYTES);
+        return new LargeRuns(SMALL_RUN_BYTES, Math.clamp(whole.heapBytes() / 4 / mostBytes, 1, Integer.MAX_VALUE));
     }
 
     /** Otherwise the kernel would end the node at some later time, under load and with no word of why. */

@@ -60,7 +60,7 @@ final class RealHost implements Host {
 
     @Override
     public Worker serviceWorker() {
-        return serviceWorker.worker;
+        return serviceWorker::submitGoverned;
     }
 
     @Override
@@ -72,6 +72,11 @@ final class RealHost implements Host {
     public long serviceCpuMicros() {
         return serviceWorker.cpuMicros();
     }
+
+    @Override
+    public long serviceAllocatedBytes() {
+return serviceWorker.allocatedBytes();
+}
 
     @Override
     public void abandonServiceWorker() {

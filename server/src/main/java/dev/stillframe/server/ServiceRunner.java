@@ -1,5 +1,6 @@
 package dev.stillframe.server;
 
+import dev.stillframe.core.sandbox.LargeRuns;
 import dev.stillframe.core.runtime.host.Worker.Job;
 import dev.stillframe.core.sandbox.ServiceThread;
 import dev.stillframe.server.lane.ThreadClock;
@@ -16,12 +17,28 @@ final class ServiceRunner {
 
     private final Executor loop;
     private final Stalls stalls;
+    private final LargeRuns largeRuns;
     private @Nullable Runner runner;
 
-    ServiceRunner(Executor loop, Stalls stalls, Standby standby, BooleanSupplier atEase) {
+    ServiceRunner(Executor loop, Stalls stalls, Standby standby, BooleanSupplier atEase, LargeRuns largeRuns) {
+this.largeRuns = largeRuns;
         this.loop = loop;
         this.stalls = stalls;
         this.worker = new InlineWorker(this::submit, loop, standby, atEase);
+    }
+
+    /** The node's own thread may wait for a large run's place only inside a job, where a standby relieves it. */
+    <T> void submitGoverned(Job<T> job, Consumer<T> done) {
+        worker.submit(
+                () -> {
+                    largeRuns.governThisThread();
+                    try {
+                        return job.run();
+                    } finally {
+                        LargeRuns.UNBOUNDED.governThisThread();
+                    }
+                },
+                done);
     }
 
     private <T> void submit(Job<T> job, Consumer<T> done) {
@@ -36,6 +53,12 @@ final class ServiceRunner {
     long cpuMicros() {
         ServiceThread thread = thread();
         return thread == null ? 0 : ThreadClock.cpuNanos(thread) / 1000;
+    }
+
+    /** What that thread has really allocated. */
+    long allocatedBytes() {
+        ServiceThread thread = thread();
+        return thread == null ? 0 : ThreadClock.allocatedBytes(thread);
     }
 
     /** Drops the running job, which will never be heard of again. */

@@ -1,5 +1,6 @@
 package dev.stillframe.server;
 
+import dev.stillframe.core.sandbox.LargeRuns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.BlockingQueue;
@@ -23,7 +24,7 @@ class InlineWorkerTest {
     private final Semaphore gate = new Semaphore(0);
     private volatile boolean atEase = true;
     private final Stalls stalls = new Stalls(_ -> {});
-    private final ServiceRunner runner = new ServiceRunner(tasks::add, stalls, standby, () -> atEase);
+    private final ServiceRunner runner = new ServiceRunner(tasks::add, stalls, standby, () -> atEase, LargeRuns.UNBOUNDED);
     private final InlineWorker worker = runner.worker;
     private volatile boolean stopped;
 

@@ -56,6 +56,11 @@ public final class Meter {
     // Between runs nothing is limited, so that tests and tools can print and compare an application's values.
     private long steps = Long.MAX_VALUE;
     private long bytes = Long.MAX_VALUE;
+
+    /** What the run may allocate beyond {@link #bytes}, once it has a place among the {@link LargeRuns}. */
+    private long withheldBytes;
+
+    volatile LargeRuns.Ticket ticket = LargeRuns.UNBOUNDED.new Ticket();
     private boolean running;
     private int skips;
     private @Nullable Resource exceeded;
@@ -89,6 +94,7 @@ public final class Meter {
             Balance balance) {
         long outerSteps = steps;
         long outerBytes = bytes;
+long outerWithheldBytes = withheldBytes;
         int outerFrames = frames;
         int outerSkips = skips;
         boolean outerHalted = halted;
@@ -97,7 +103,8 @@ public final class Meter {
         Resource outerExceeded = exceeded;
         HeapAccount outerAccount = HeapAccount.enter(balance.built);
         steps = Math.max(0, balance.steps);
-        bytes = Math.max(0, balance.bytes);
+bytes = Math.clamp(balance.bytes, 0, ticket.smallBytes);
+withheldBytes = Math.max(0, balance.bytes) - bytes;
         frames = MAX_FRAMES;
         skips = 0;
         halted = false;
@@ -117,10 +124,11 @@ public final class Meter {
             throw thrown;
         } finally {
             balance.steps = Math.max(0, steps);
-            balance.bytes = Math.max(0, bytes);
+            balance.bytes = Math.max(0, bytes());
             balance.exceeded = exceeded;
             steps = outerSteps;
             bytes = outerBytes;
+withheldBytes = outerWithheldBytes;
             frames = outerFrames;
             skips = outerSkips;
             halted = outerHalted;
@@ -128,6 +136,9 @@ public final class Meter {
             olderRules = outerOlderRules;
             exceeded = outerExceeded;
             HeapAccount.enter(outerAccount);
+if (!outerRunning) {
+ticket.leave();
+}
         }
     }
 
@@ -137,7 +148,7 @@ public final class Meter {
     }
 
     public long bytes() {
-        return bytes;
+return bytes + withheldBytes;
     }
 
     /** Whether the run has so many steps left. Its course may then depend on steps that it never takes. */
@@ -149,7 +160,7 @@ public final class Meter {
     /** Gives back what the platform's own work has taken since the run had this much left. */
     public void restore(long stepsLeft, long bytesLeft) {
         steps = stepsLeft;
-        bytes = bytesLeft;
+        bytes = bytesLeft - withheldBytes;
     }
 
     /** Gives a callee that shares its caller's run a whole stack. Returns the {@link #frames} to put back afterwards. */
@@ -173,6 +184,14 @@ public final class Meter {
 
     void abandon() {
         abandoned = -1;
+        ticket.leave();
+    }
+
+    /** Hears how much heap the values take that the run has been given. */
+    void wasGiven(long builtBytes) {
+        if (running && builtBytes > ticket.smallBytes) {
+            ticket.awaitPlace();
+        }
     }
 
     boolean isAbandoned() {
@@ -277,12 +296,17 @@ public final class Meter {
         steps = stepsLeft;
         bytes = bytesLeft;
         if (halted || (stepsLeft | bytesLeft | (framesLeft | abandoned)) < 0) {
-            throw stop();
+            growOrStop(framesLeft);
         }
     }
 
-    private Error stop() {
-        return exceed(frames < 0 ? Resource.STACK : bytes < 0 ? Resource.ALLOCATION : Resource.STEPS);
+    private void growOrStop(int framesLeft) {
+        bytes += withheldBytes;
+        withheldBytes = 0;
+        if (halted || (steps | bytes | (framesLeft | abandoned)) < 0) {
+            throw exceed(frames < 0 ? Resource.STACK : bytes < 0 ? Resource.ALLOCATION : Resource.STEPS);
+        }
+        ticket.awaitPlace();
     }
 
     private boolean wasStopped() {

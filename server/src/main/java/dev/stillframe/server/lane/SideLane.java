@@ -1,5 +1,7 @@
 package dev.stillframe.server.lane;
 
+import dev.stillframe.core.sandbox.LargeRuns;
+import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.core.reads.read.Lane;
 import dev.stillframe.core.reads.read.LaneThread;
 import dev.stillframe.core.replica.HostedReplica;
@@ -21,15 +23,16 @@ public final class SideLane implements LaneThread {
     private final boolean inheritsReads;
 
     private SideLane(
-            Lane lane, HostedReplica life, Executor nodeThread, Consumer<Thread> stuck, boolean inheritsReads) {
+            Lane lane, HostedReplica life, LargeRuns largeRuns, Executor nodeThread, Consumer<Thread> stuck, boolean inheritsReads) {
         this.inheritsReads = inheritsReads;
         this.stuck = stuck;
         this.thread = new ServiceThread("side-lane", () -> {
+largeRuns.governThisThread();
             try {
                 while (life.isRunning() && !lane.isClosed()) {
                     LockSupport.parkNanos(lane.turn() * 1000);
                 }
-            } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+            } catch (RuntimeException | AssertionError | StackOverflowError | DamagedPage failure) {
                 nodeThread.execute(() -> life.run(_ -> {
                     throw failure;
                 }));
@@ -38,13 +41,13 @@ public final class SideLane implements LaneThread {
     }
 
     /** Gives a replica its lane and its two slow ones. {@code stuck} is given each thread that it gives up on. */
-    public static void openAll(HostedReplica life, Executor nodeThread, Consumer<Thread> stuck) {
+    public static void openAll(HostedReplica life, LargeRuns largeRuns, Executor nodeThread, Consumer<Thread> stuck) {
         for (boolean slow : List.of(false, true, true)) {
             var replacing = new AtomicBoolean();
             var _ = life.replica()
                     .openIntake(
                             slow,
-                            lane -> new SideLane(lane, life, nodeThread, stuck, replacing.getAndSet(true)),
+                            lane -> new SideLane(lane, life, largeRuns, nodeThread, stuck, replacing.getAndSet(true)),
                             () -> nodeThread.execute(() -> life.run(_ -> {})));
         }
     }

@@ -1,11 +1,11 @@
 package dev.stillframe.server.lane;
 
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
+import com.sun.management.ThreadMXBean;
 
 /** Service code cannot block, so its thread's processor time tells a stall from a machine that is paused or busy. */
 public final class ThreadClock {
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private ThreadClock() {}
 
@@ -13,4 +13,8 @@ public final class ThreadClock {
     public static long cpuNanos(Thread thread) {
         return Math.max(0, THREADS.getThreadCpuTime(thread.threadId()));
     }
+
+    public static long allocatedBytes(Thread thread) {
+return Math.max(0, THREADS.getThreadAllocatedBytes(thread.threadId()));
+}
 }

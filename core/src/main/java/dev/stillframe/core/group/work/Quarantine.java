@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.work;
 
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.runtime.call.Code;
@@ -34,7 +35,7 @@ public final class Quarantine {
 
     /** The death of a second shared node could cost every group on the two its majority, so there one is enough. */
     private static final String OUTLIVED_SHARED =
-            "had been running for long on a shared node when that fell silent, so for a minute it is not run with this argument";
+            "had been running for long on a shared node when that fell silent, so for a minute it is not run with this argument, nor with any if it was filling the heap";
 
     /** Of a sentence that only holds messages back, on another node's word. */
     private static final String HEARSAY = "hearsay";
@@ -67,8 +68,7 @@ public final class Quarantine {
      * @throws Refusal if it must not run
      */
     public boolean check(Subject subject, Catalog catalog) throws Refusal {
-        Map<Long, Sentence> known = sentences;
-        Sentence sentence = known.isEmpty() ? null : known.get(subject.fingerprint(catalog));
+        Sentence sentence = sentenceOf(subject, catalog);
         if (sentence == null) {
             return true;
         }
@@ -86,8 +86,7 @@ public final class Quarantine {
      * so that is no reason to fail it.
      */
     public @Nullable Failure holdOf(Subject message, Catalog catalog) {
-        Map<Long, Sentence> known = sentences;
-        Sentence sentence = known.isEmpty() ? null : known.get(message.fingerprint(catalog));
+        Sentence sentence = sentenceOf(message, catalog);
         if (sentence != null && sentence.isForDeathsAt(node.host().monotonicMicros())) {
             return new Failure(Code.UNAVAILABLE, message.path() + " " + sentence.reason());
         }
@@ -95,6 +94,15 @@ public final class Quarantine {
                         && (sentence.isForTwoDeaths() || sentence.reason().equals(HEARSAY))
                 ? new Failure(Code.UNAVAILABLE, message.path() + " " + OUTLIVED_TWO)
                 : null;
+    }
+
+    private @Nullable Sentence sentenceOf(Subject subject, Catalog catalog) {
+        Map<Long, Sentence> known = sentences;
+        if (known.isEmpty()) {
+            return null;
+        }
+        Sentence ofMethod = known.get(subject.methodFingerprint(catalog));
+        return ofMethod != null ? ofMethod : known.get(subject.fingerprint(catalog));
     }
 
     public int size() {
@@ -177,6 +185,15 @@ public final class Quarantine {
                 }
             }
         }
+    }
+
+    /** Tells every replica on the other nodes of its group, whichever group that belongs to. */
+    void announceToNeighbours(long fingerprint, Suspicion.Stage stage) {
+        Topology topology = node.topology();
+        topology.nodesOf(node.group()).stream()
+                .filter(sibling -> sibling != node.self())
+                .flatMap(sibling -> topology.replicasOn(topology.holderOf(sibling)).stream())
+                .forEach(neighbour -> node.send(neighbour, new Suspicion(fingerprint, stage)));
     }
 
     /** Nodes die for many reasons, so one death says nothing about the call that happened to be running. */

@@ -18,6 +18,15 @@ public final class ServiceJobs {
     /** From here on a run is a suspect. Filling even a small heap takes longer. */
     private static final long SUSPECT_MICROS = 150_000;
 
+    /**
+     * A shared node looks this often, and suspects a run that it has seen four times. That is by the clock, since one vast allocation
+     * uses no processor time. The JVM gives up only after a whole collection, which takes longer.
+     */
+    private static final long SHARED_WATCH_MICROS = 10_000;
+
+    /** More than a run is allowed by default, and far less than fills a shared node's heap. */
+    private static final long SWOLLEN_BYTES = 96 << 20;
+
     /** A job, and what the replica's thread does after it. Exactly one of {@link #done} and {@link #stalled} is called. */
     public interface Job<T> {
         /** Runs on the worker. */
@@ -47,7 +56,11 @@ public final class ServiceJobs {
     private long lookAt;
     private Guard.@Nullable Stretch watched;
     private long watchedSinceCpuMicros;
+    private long watchedSince;
+    private long watchedSinceBytes;
+    private long announceAt;
     private long suspect;
+    private long suspectMethod;
 
     public ServiceJobs(Node node) {
         this.node = node;
@@ -69,7 +82,7 @@ public final class ServiceJobs {
     public void turn() {
         quarantine.turn();
         if (!jobs.isEmpty() && node.timers().isDue(lookAt)) {
-            lookAt = node.now() + WATCH_MICROS;
+            lookAt = node.now() + (isShared() ? SHARED_WATCH_MICROS : WATCH_MICROS);
             node.timers().wakeAt(lookAt);
             look();
         }
@@ -78,7 +91,7 @@ public final class ServiceJobs {
     private <T> void start(Job<T> job) {
         var own = new Guard();
         guard = own;
-        lookAt = node.now() + WATCH_MICROS;
+        lookAt = node.now() + (isShared() ? SHARED_WATCH_MICROS : WATCH_MICROS);
         node.timers().wakeAt(lookAt);
         node.host()
                 .serviceWorker()
@@ -115,15 +128,34 @@ public final class ServiceJobs {
             acquit();
             watched = stretch;
             watchedSinceCpuMicros = node.host().serviceCpuMicros();
+watchedSinceBytes = node.host().serviceAllocatedBytes();
+watchedSince = node.now();
             return;
         }
         long usedMicros = node.host().serviceCpuMicros() - watchedSinceCpuMicros;
         if (usedMicros >= jobs.element().patience() * node.limits().micros(Limit.UPDATE_CPU_MS)) {
             giveUp(stretch);
-        } else if (usedMicros >= SUSPECT_MICROS) {
-            suspect = suspect != 0 ? suspect : stretch.subject.fingerprint(stretch.catalog);
-            quarantine.announce(suspect, Suspicion.Stage.RUNNING);
+        } else if (isShared() ? node.now() - watchedSince >= 3 * SHARED_WATCH_MICROS : usedMicros >= SUSPECT_MICROS) {
+            accuse(stretch);
         }
+    }
+
+    /** A run that takes so much of the heap may have found a gap in the budget, so its method is a suspect with any argument. */
+    private void accuse(Guard.Stretch stretch) {
+        boolean swells = suspectMethod == 0 && isShared() && node.host().serviceAllocatedBytes() - watchedSinceBytes > SWOLLEN_BYTES;
+        suspectMethod = swells ? stretch.subject.methodFingerprint(stretch.catalog) : suspectMethod;
+        if (suspect == 0 || swells || node.now() >= announceAt) {
+            suspect = suspect != 0 ? suspect : stretch.subject.fingerprint(stretch.catalog);
+            announceAt = node.now() + WATCH_MICROS;
+            quarantine.announce(suspect, Suspicion.Stage.RUNNING);
+if (suspectMethod != 0) {
+quarantine.announceToNeighbours(suspectMethod, Suspicion.Stage.RUNNING);
+}
+        }
+    }
+
+    private boolean isShared() {
+        return node.topology().isHeld(node.self());
     }
 
     private void giveUp(Guard.Stretch stretch) {
@@ -137,6 +169,7 @@ public final class ServiceJobs {
         node.counters().increment(Counter.RUNS_GIVEN_UP);
         node.host().abandonServiceWorker();
         suspect = 0;
+acquit();
         quarantine.stalled(stretch.subject.fingerprint(stretch.catalog));
         endThen(jobs.element()::stalled);
     }
@@ -146,5 +179,9 @@ public final class ServiceJobs {
             quarantine.announce(suspect, Suspicion.Stage.ENDED);
             suspect = 0;
         }
+if (suspectMethod != 0) {
+quarantine.announceToNeighbours(suspectMethod, Suspicion.Stage.ENDED);
+suspectMethod = 0;
+}
     }
 }

@@ -14,6 +14,11 @@ public record Subject(String shard, String method, byte[] argument) {
         return new Decoder(Sha256.of(out.toBytes())).i64();
     }
 
+    /** The same for every call of its method, in whichever shard. */
+    long methodFingerprint(Catalog catalog) {
+        return new Subject("", catalog.serviceNameOf(shard) + "." + method, new byte[0]).fingerprint(catalog);
+    }
+
     public String path() {
         return shard + "." + method;
     }

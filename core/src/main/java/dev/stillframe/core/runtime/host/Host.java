@@ -75,6 +75,11 @@ public interface Host {
         return 0;
     }
 
+    /** The heap that the same thread has really allocated, whatever its runs were charged. */
+    default long serviceAllocatedBytes() {
+return 0;
+}
+
     /** Gives up the service worker's job, whose callback is then never called. The next job gets a new thread. */
     default void abandonServiceWorker() {
         throw new UnsupportedOperationException("no job takes any time here");
