@@ -1,5 +1,6 @@
 package dev.stillframe.drill;
 
+import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.Block;
 import dev.stillframe.history.History;
 import dev.stillframe.history.Json;
@@ -65,12 +66,16 @@ public record Report(
         out.accept(passed() ? "every promise held" : "FAILED");
     }
 
-    /** Writes each call with its reply, and then each block, as JSON lines. */
+    /** Writes each call with its reply, then each spell in which answers were owed, and then each block, as JSON lines. */
     public void save(Path file) throws IOException {
         try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file))) {
             for (Operation operation : history.operations()) {
                 out.write(
                         Json.write(Map.of("method", operation.call().argument().method(), "operation", operation)));
+                out.write('\n');
+            }
+            for (Circumstance.Calm calm : history.circumstances(Circumstance.Calm.class)) {
+                out.write(Json.write(Map.of("calm", calm)));
                 out.write('\n');
             }
             for (Block block : history.blocks().stream()
