@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.mail;
 
+import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Deliver;
 import dev.stillframe.core.across.message.FailedMessage;
@@ -89,7 +90,7 @@ final class InboxJob implements Job {
     private long stuckSince;
     private long gaveWayAt;
 
-    InboxJob(LeaderContext leading, Channel channel, InboxRoom room, Overdraft.Claim claim) {
+    InboxJob(LeaderContext leading, Channel channel, MemoryPool room, Overdraft.Claim claim) {
         this.claim = claim;
         this.queued = new Inbox(room);
         this.leading = leading;

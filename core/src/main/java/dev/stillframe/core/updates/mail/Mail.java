@@ -1,5 +1,7 @@
 package dev.stillframe.core.updates.mail;
 
+import dev.stillframe.core.base.cluster.MemoryPool;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Deliver;
 import dev.stillframe.core.across.message.Delivered;
@@ -53,7 +55,7 @@ public final class Mail {
     private final Leaders leaders;
     private final Consumer<Job> starter;
     private final Map<Channel, InboxJob> inboxes = new HashMap<>();
-    private final InboxRoom room;
+    private final MemoryPool room;
     private final Overdraft overdraft = new Overdraft();
     private long jamLookAt;
 
@@ -80,7 +82,7 @@ public final class Mail {
         this.starter = starter;
         this.timerJob = new TimerJob(node);
         this.expirer = new Expirer(leading, starter);
-        this.room = new InboxRoom(node.settings());
+        this.room = node.memory().pool(Memory.Holder.INBOXES);
     }
 
     public void receive(int fromGroup, Deliver deliver) {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.mail;
 
+import dev.stillframe.core.base.cluster.Memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.across.message.Channel;
@@ -27,7 +28,7 @@ class InboxTest {
 
     private static long keptOfAHundred(Letter letter) {
         var settings = new Settings(new Topology(1, 1), 0, Limits.DEFAULTS, new byte[1], new byte[1], 256 << 20);
-        var inbox = new Inbox(new InboxRoom(settings));
+        var inbox = new Inbox(new Memory(settings).pool(Memory.Holder.INBOXES));
         for (int sequence = 1; sequence <= 100; sequence++) {
             inbox.offer(
                     new Message(
