@@ -157,7 +157,8 @@ final class DrillCommand implements Callable<Integer> {
 
     /** A drill starts a node every few seconds, and each one's optimising compiler would take a core for the next twenty. */
     private static List<String> jvmFlags(ClusterFolder folder) {
-        boolean roomy = Runtime.getRuntime().availableProcessors() >= 2 * folder.config().processes().size();
+        boolean roomy = Runtime.getRuntime().availableProcessors()
+                >= 2 * folder.config().processes().size();
         return roomy ? List.of() : List.of("-XX:TieredStopAtLevel=1");
     }
 

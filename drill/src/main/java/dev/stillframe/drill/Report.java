@@ -1,7 +1,7 @@
 package dev.stillframe.drill;
 
-import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.Block;
+import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.History;
 import dev.stillframe.history.Json;
 import dev.stillframe.history.Operation;

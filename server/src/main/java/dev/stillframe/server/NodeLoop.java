@@ -1,6 +1,5 @@
 package dev.stillframe.server;
 
-import dev.stillframe.core.sandbox.LargeRuns;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.DataFolder;
@@ -21,6 +20,7 @@ import dev.stillframe.core.replica.NodeReplicas;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.survey.Vitals;
+import dev.stillframe.core.sandbox.LargeRuns;
 import dev.stillframe.server.conversion.Adoption;
 import dev.stillframe.server.conversion.Conversion;
 import dev.stillframe.server.http.HttpBudget;
@@ -131,9 +131,10 @@ final class NodeLoop {
         conversion.finish();
         ClusterConfig config = rosterFile.load();
         newest = config;
-Settings whole = NodeSettings.of(folder, config, options);
-largeRuns = NodeSettings.largeRunsOf(whole);
-        seats = new RealSeats(whole,
+        Settings whole = NodeSettings.of(folder, config, options);
+        largeRuns = NodeSettings.largeRunsOf(whole);
+        seats = new RealSeats(
+                whole,
                 data,
                 new RealSeats.Parts(
                         seat -> folder.replica(newest, seat),
@@ -246,7 +247,11 @@ largeRuns = NodeSettings.largeRunsOf(whole);
     }
 
     private void started(HostedReplica life) {
-        SideLane.openAll(life, largeRuns, task -> loop.execute(() -> Halt.onFailure(task)), thread -> stalls.add(thread, turnNanos));
+        SideLane.openAll(
+                life,
+                largeRuns,
+                task -> loop.execute(() -> Halt.onFailure(task)),
+                thread -> stalls.add(thread, turnNanos));
         held.put(life.name(), life);
     }
 

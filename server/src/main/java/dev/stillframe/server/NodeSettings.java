@@ -1,7 +1,5 @@
 package dev.stillframe.server;
 
-import dev.stillframe.core.sandbox.Balance;
-import dev.stillframe.core.sandbox.LargeRuns;
 import com.sun.management.OperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
@@ -13,6 +11,8 @@ import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.MemoryLedger;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.sandbox.Balance;
+import dev.stillframe.core.sandbox.LargeRuns;
 import java.lang.management.ManagementFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

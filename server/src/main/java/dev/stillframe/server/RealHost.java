@@ -75,8 +75,8 @@ final class RealHost implements Host {
 
     @Override
     public long serviceAllocatedBytes() {
-return serviceWorker.allocatedBytes();
-}
+        return serviceWorker.allocatedBytes();
+    }
 
     @Override
     public void abandonServiceWorker() {

@@ -7,6 +7,7 @@ import dev.stillframe.cluster.Identity;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.replica.HostedReplica;
 import dev.stillframe.core.replica.NodeHost;
 import dev.stillframe.core.runtime.host.Disk;
@@ -22,9 +23,13 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The folder, the workers and the budget of each seat in this process. For the node's thread. */
 final class RealSeats implements NodeHost {
+    private static final Logger LOG = LoggerFactory.getLogger(RealSeats.class);
+
     /** One seat's. Each has workers of its own, so that no group waits behind another's jobs. */
     record Seat(int number, DataFolder data, FaultyDisk disk, ServiceRunner service, RealHost host) {}
 
@@ -44,6 +49,7 @@ final class RealSeats implements NodeHost {
     private final DataFolder ownData;
     private final Parts parts;
     private final Map<Integer, Seat> seats = new LinkedHashMap<>();
+    private long malformedBatches;
 
     /** {@code whole} has all of the process's memory. */
     RealSeats(Settings whole, DataFolder ownData, Parts parts) {
@@ -103,6 +109,18 @@ final class RealSeats implements NodeHost {
     @Override
     public void ending(HostedReplica replica, @Nullable Throwable failure) {
         parts.ending().accept(replica);
+    }
+
+    @Override
+    public void dropped(int sender, MalformedException cause) {
+        if (Long.bitCount(++malformedBatches) == 1) {
+            LOG.error("dropped a batch from node number {}, which makes {} so far", sender, malformedBatches, cause);
+        }
+    }
+
+    @Override
+    public void closeFiles(int number) {
+        Objects.requireNonNull(seats.get(number)).disk().closeFiles();
     }
 
     @Override

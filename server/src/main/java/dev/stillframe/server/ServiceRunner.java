@@ -1,7 +1,7 @@
 package dev.stillframe.server;
 
-import dev.stillframe.core.sandbox.LargeRuns;
 import dev.stillframe.core.runtime.host.Worker.Job;
+import dev.stillframe.core.sandbox.LargeRuns;
 import dev.stillframe.core.sandbox.ServiceThread;
 import dev.stillframe.server.lane.ThreadClock;
 import java.util.concurrent.BlockingQueue;
@@ -21,7 +21,7 @@ final class ServiceRunner {
     private @Nullable Runner runner;
 
     ServiceRunner(Executor loop, Stalls stalls, Standby standby, BooleanSupplier atEase, LargeRuns largeRuns) {
-this.largeRuns = largeRuns;
+        this.largeRuns = largeRuns;
         this.loop = loop;
         this.stalls = stalls;
         this.worker = new InlineWorker(this::submit, loop, standby, atEase);

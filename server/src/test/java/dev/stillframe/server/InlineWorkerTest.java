@@ -1,8 +1,8 @@
 package dev.stillframe.server;
 
-import dev.stillframe.core.sandbox.LargeRuns;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.sandbox.LargeRuns;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -24,7 +24,8 @@ class InlineWorkerTest {
     private final Semaphore gate = new Semaphore(0);
     private volatile boolean atEase = true;
     private final Stalls stalls = new Stalls(_ -> {});
-    private final ServiceRunner runner = new ServiceRunner(tasks::add, stalls, standby, () -> atEase, LargeRuns.UNBOUNDED);
+    private final ServiceRunner runner =
+            new ServiceRunner(tasks::add, stalls, standby, () -> atEase, LargeRuns.UNBOUNDED);
     private final InlineWorker worker = runner.worker;
     private volatile boolean stopped;
 

@@ -3,6 +3,8 @@ package dev.stillframe.simulator;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.thread.Owner;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.core.replica.HostedReplica;
 import dev.stillframe.core.replica.NodeHost;
 import dev.stillframe.core.replica.NodeReplicas;
@@ -11,13 +13,16 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.Host;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -37,6 +42,7 @@ final class ReplicaProcess implements NodeHost {
     private final byte @Nullable [] wrongJar;
     private final SplittableRandom random;
     private final Map<Integer, Host> hosts = new HashMap<>();
+    private final Set<Integer> failedFolders = new HashSet<>();
     private final NodeReplicas replicas;
     /** That of its own seat. */
     private final Replica replica;
@@ -92,13 +98,32 @@ final class ReplicaProcess implements NodeHost {
     @Override
     public void ending(HostedReplica life, @Nullable Throwable failure) {
         Machine held = machine.housemate(life.seat());
-        if (failure != null && !(failure instanceof Machine.BrokenInvariant)) {
+        if (failure instanceof Drive.Fault
+                || (failure instanceof UncheckedIOException e && e.getCause() instanceof Drive.Fault)) {
+            failedFolders.add(life.seat());
+        } else if (failure != null
+                && !(failure instanceof Machine.BrokenInvariant
+                        || (failure instanceof DamagedPage
+                                && held.settings().topology().voting() > 1))) {
             throw new IllegalStateException(held.name() + " threw " + failure, failure);
         }
         held.ends(failure == null ? "leaves its node" : "fails");
         List.copyOf(clients.values()).stream()
                 .filter(client -> client.seat() == life.seat())
                 .forEach(client -> client.reply().accept(Machine.LOST));
+    }
+
+    @Override
+    public void dropped(int sender, MalformedException cause) {
+        throw cause;
+    }
+
+    /** After a failed write or sync, the kernel may drop any page that was waiting to be written. */
+    @Override
+    public void closeFiles(int seat) {
+        if (failedFolders.remove(seat)) {
+            machine.housemate(seat).drive().disk().crash(random);
+        }
     }
 
     @Override
@@ -236,7 +261,7 @@ final class ReplicaProcess implements NodeHost {
             }
         });
         long eventsMicros = costMicros + machine.processor().takeWork();
-        if (eventsMicros == 0) {
+        if (eventsMicros == 0 && !ended) {
             endTurn(startMicros);
         } else {
             after(eventsMicros, () -> endTurn(startMicros));
@@ -247,6 +272,10 @@ final class ReplicaProcess implements NodeHost {
         try {
             work.run();
         } catch (RuntimeException | AssertionError e) {
+            if (e instanceof UncheckedIOException && e.getCause() instanceof Drive.Fault fault) {
+                machine.diskFailed(fault);
+                return;
+            }
             throw new IllegalStateException(machine.name() + " threw " + e, e);
         }
     }
@@ -264,6 +293,9 @@ final class ReplicaProcess implements NodeHost {
             nextTurnMicros = Long.MAX_VALUE;
             turnBy(nowMicros + Math.max(machine.clocks().trueMicros(sleepMicros), TURN_MICROS));
         });
+        if (ended) {
+            return;
+        }
         if (!inbox.isEmpty()) {
             turnBy(earliestTurnMicros);
         }

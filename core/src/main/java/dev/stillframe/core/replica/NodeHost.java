@@ -2,6 +2,7 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.runtime.host.Host;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,12 @@ public interface NodeHost {
 
     /** Hears that a held replica is about to end, with the failure that ends it unless it has been removed. */
     void ending(HostedReplica replica, @Nullable Throwable failure);
+
+    /** Hears that the rest of a seat's batch could not be read. */
+    void dropped(int sender, MalformedException cause);
+
+    /** Closes all that a failed replica had open. None of its jobs is running, and its log has been synced. */
+    void closeFiles(int seat);
 
     /** Hears that a seat has left the node, and that no job of its is running. */
     void release(int seat);

@@ -5,6 +5,7 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.MemoryLedger;
 import dev.stillframe.core.group.ledger.DiskLedger;
 import dev.stillframe.core.group.log.LogWriter;
+import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
@@ -170,6 +171,11 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
     }
 
     @Override
+    public long serviceAllocatedBytes() {
+        return host.serviceAllocatedBytes();
+    }
+
+    @Override
     public void abandonServiceWorker() {
         if (hasServiceJob) {
             hasServiceJob = false;
@@ -213,6 +219,14 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
                 return () -> {
                     throw failure;
                 };
+            } catch (IOException | DamagedPage failure) {
+                if (life.equals(node.own())) {
+                    throw failure;
+                }
+                if (failure instanceof DamagedPage page) {
+                    var _ = page.prepareRepair();
+                }
+                return () -> node.failed(life, failure);
             }
         }
     }

@@ -36,7 +36,7 @@ public final class Balance {
             if (!room.test(builtBytes)) {
                 throw Meter.current().exceed(Resource.HEAP);
             }
-Meter.current().wasGiven(builtBytes);
+            Meter.current().wasGiven(builtBytes);
         });
         this.steps = steps;
         this.bytes = bytes;

@@ -94,7 +94,7 @@ public final class Meter {
             Balance balance) {
         long outerSteps = steps;
         long outerBytes = bytes;
-long outerWithheldBytes = withheldBytes;
+        long outerWithheldBytes = withheldBytes;
         int outerFrames = frames;
         int outerSkips = skips;
         boolean outerHalted = halted;
@@ -103,8 +103,8 @@ long outerWithheldBytes = withheldBytes;
         Resource outerExceeded = exceeded;
         HeapAccount outerAccount = HeapAccount.enter(balance.built);
         steps = Math.max(0, balance.steps);
-bytes = Math.clamp(balance.bytes, 0, ticket.smallBytes);
-withheldBytes = Math.max(0, balance.bytes) - bytes;
+        bytes = Math.clamp(balance.bytes, 0, ticket.smallBytes);
+        withheldBytes = Math.max(0, balance.bytes) - bytes;
         frames = MAX_FRAMES;
         skips = 0;
         halted = false;
@@ -128,7 +128,7 @@ withheldBytes = Math.max(0, balance.bytes) - bytes;
             balance.exceeded = exceeded;
             steps = outerSteps;
             bytes = outerBytes;
-withheldBytes = outerWithheldBytes;
+            withheldBytes = outerWithheldBytes;
             frames = outerFrames;
             skips = outerSkips;
             halted = outerHalted;
@@ -136,9 +136,9 @@ withheldBytes = outerWithheldBytes;
             olderRules = outerOlderRules;
             exceeded = outerExceeded;
             HeapAccount.enter(outerAccount);
-if (!outerRunning) {
-ticket.leave();
-}
+            if (!outerRunning) {
+                ticket.leave();
+            }
         }
     }
 
@@ -148,7 +148,7 @@ ticket.leave();
     }
 
     public long bytes() {
-return bytes + withheldBytes;
+        return bytes + withheldBytes;
     }
 
     /** Whether the run has so many steps left. Its course may then depend on steps that it never takes. */

@@ -87,9 +87,9 @@ class LargeRunsTest {
             }
         };
         var thread = new ServiceThread("run", () -> {
-onePlace.governThisThread();
-Meter.current().run(entry, null, null, null, balance);
-});
+            onePlace.governThisThread();
+            Meter.current().run(entry, null, null, null, balance);
+        });
         thread.start();
         while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
             thread.join(1);

@@ -1,10 +1,10 @@
 package dev.stillframe.server.lane;
 
-import dev.stillframe.core.sandbox.LargeRuns;
 import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.core.reads.read.Lane;
 import dev.stillframe.core.reads.read.LaneThread;
 import dev.stillframe.core.replica.HostedReplica;
+import dev.stillframe.core.sandbox.LargeRuns;
 import dev.stillframe.core.sandbox.ServiceThread;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -23,11 +23,16 @@ public final class SideLane implements LaneThread {
     private final boolean inheritsReads;
 
     private SideLane(
-            Lane lane, HostedReplica life, LargeRuns largeRuns, Executor nodeThread, Consumer<Thread> stuck, boolean inheritsReads) {
+            Lane lane,
+            HostedReplica life,
+            LargeRuns largeRuns,
+            Executor nodeThread,
+            Consumer<Thread> stuck,
+            boolean inheritsReads) {
         this.inheritsReads = inheritsReads;
         this.stuck = stuck;
         this.thread = new ServiceThread("side-lane", () -> {
-largeRuns.governThisThread();
+            largeRuns.governThisThread();
             try {
                 while (life.isRunning() && !lane.isClosed()) {
                     LockSupport.parkNanos(lane.turn() * 1000);

@@ -1,7 +1,7 @@
 package dev.stillframe.server.lane;
 
-import java.lang.management.ManagementFactory;
 import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 
 /** Service code cannot block, so its thread's processor time tells a stall from a machine that is paused or busy. */
 public final class ThreadClock {
@@ -15,6 +15,6 @@ public final class ThreadClock {
     }
 
     public static long allocatedBytes(Thread thread) {
-return Math.max(0, THREADS.getThreadAllocatedBytes(thread.threadId()));
-}
+        return Math.max(0, THREADS.getThreadAllocatedBytes(thread.threadId()));
+    }
 }

@@ -5,16 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.replica.Replica;
+import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -110,6 +115,69 @@ class SharedNodesTest {
         assertThat(stage.update(FIRST_NODE, "b.add", 0).outcome()).isEqualTo("2");
         stage.awaitOutcome(FIRST_NODE, "a.sum", 0, "1");
         assertThat(cluster.awaitLeader(1).replica().status().term()).isEqualTo(term);
+    }
+
+    @Test
+    void aDamagedPageEndsOnlyItsReplicaWhichIsThenRepaired() throws IOException {
+        var small = new Stage(
+                JAR,
+                TOPOLOGY,
+                Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 8 << 10).with(Limit.PAGE_CACHE_KIB, 8),
+                64 << 20,
+                1);
+        IntStream.range(0, 400)
+                .forEach(key -> small.update(FIRST_NODE, "a.add", key).result());
+        Machine damaged = small.cluster.awaitLeader(0);
+        Replica neighbour = small.cluster.group(1).getFirst().replica();
+        MemoryDisk disk = damaged.drive().disk();
+        for (String name : disk.list()) {
+            if (name.startsWith("pages-")) {
+                int size = (int) disk.open(name).size();
+                disk.open(name).write(0, new byte[size], 0, size);
+            }
+        }
+
+        IntStream.range(0, 400)
+                .forEach(
+                        key -> assertThat(small.update(FIRST_NODE, "a.add", key).outcome())
+                                .isEqualTo("2"));
+
+        small.cluster.await(
+                "its repair", () -> damaged.isUp() && damaged.replica().isReady());
+        assertThat(damaged.replica().status().gauges()).containsEntry("page_repairs", 1L);
+        assertThat(small.cluster.group(1).getFirst().replica()).isSameAs(neighbour);
+    }
+
+    @Test
+    void leadsReturnToANodeOneAtATime() {
+        Machine first = cluster.machine(FIRST_NODE);
+        first.kill();
+        stage.runFor(1_000);
+        first.start();
+        LongSupplier led = () -> first.housemates().stream()
+                .filter(each -> each.replica().isLeader())
+                .count();
+
+        cluster.await("a lead to return", () -> led.getAsLong() > 0);
+        stage.runFor(600);
+        assertThat(led.getAsLong()).isLessThan(3);
+        cluster.await("all to return", () -> led.getAsLong() == 3);
+    }
+
+    @Test
+    void aNodeThatGainsAGroupShrinksTheBudgetsOfItsRunningReplicas() {
+        Machine old = cluster.group(0).getFirst();
+        Memory memory = old.replica().memory();
+        long before = memory.roomForCode();
+        old.setHeap(48 << 20);
+
+        cluster.foundGroupsFrom(cluster.awaitLeader(0));
+        cluster.begin(NextEpoch.addGroups(TOPOLOGY, 1));
+        cluster.machine(FIRST_NODE).hear(cluster.topology());
+        cluster.awaitLeader(3);
+
+        assertThat(old.replica().memory()).isSameAs(memory);
+        assertThat(memory.roomForCode()).isLessThan(before * 4 / 5);
     }
 
     @Test

@@ -148,7 +148,7 @@ final class Campaign implements Role {
             boolean young = preVote && member.nowMicros() - startedMicros < Timing.DOUBT_MICROS;
             askMicros = member.nowMicros()
                     + (young ? Timing.ASK_SOON_MICROS : Timing.ASK_AGAIN_MICROS)
-                    + member.allowanceMicros() / 4;
+                    + member.shortAllowanceMicros();
             VoteRequest request = new VoteRequest(
                     member.term(),
                     nonce,

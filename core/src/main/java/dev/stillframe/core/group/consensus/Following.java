@@ -75,7 +75,7 @@ final class Following implements Role {
         int ahead = leader != RaftMember.NOBODY && member.rank(leader) < rank ? rank - 1 : rank;
         expiresMicros = Math.max(
                 expiresMicros,
-                member.nowMicros() + waitMicros + ahead * (Timing.STAGGER_MICROS + member.allowanceMicros() / 4));
+                member.nowMicros() + waitMicros + ahead * (Timing.STAGGER_MICROS + member.shortAllowanceMicros()));
     }
 
     /** The link to the leader broke. If the leader lives, the other followers stay loyal and nothing comes of this. */

@@ -148,6 +148,11 @@ final class RaftMember {
         return Math.max(0, graceMicros() - Timing.CALM_GRACE_MICROS);
     }
 
+    /** What is added to the short waits of an election. It is bounded, since the leader may really be dead. */
+    long shortAllowanceMicros() {
+        return Math.min(allowanceMicros() / 4, Timing.CAMPAIGN_MICROS);
+    }
+
     void notePeerWasLate(long micros) {
         peersLateness.note(micros, nowMicros);
     }

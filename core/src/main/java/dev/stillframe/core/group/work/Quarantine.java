@@ -1,7 +1,7 @@
 package dev.stillframe.core.group.work;
 
-import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;

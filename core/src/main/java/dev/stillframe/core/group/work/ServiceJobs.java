@@ -128,8 +128,8 @@ public final class ServiceJobs {
             acquit();
             watched = stretch;
             watchedSinceCpuMicros = node.host().serviceCpuMicros();
-watchedSinceBytes = node.host().serviceAllocatedBytes();
-watchedSince = node.now();
+            watchedSinceBytes = node.host().serviceAllocatedBytes();
+            watchedSince = node.now();
             return;
         }
         long usedMicros = node.host().serviceCpuMicros() - watchedSinceCpuMicros;
@@ -142,15 +142,17 @@ watchedSince = node.now();
 
     /** A run that takes so much of the heap may have found a gap in the budget, so its method is a suspect with any argument. */
     private void accuse(Guard.Stretch stretch) {
-        boolean swells = suspectMethod == 0 && isShared() && node.host().serviceAllocatedBytes() - watchedSinceBytes > SWOLLEN_BYTES;
+        boolean swells = suspectMethod == 0
+                && isShared()
+                && node.host().serviceAllocatedBytes() - watchedSinceBytes > SWOLLEN_BYTES;
         suspectMethod = swells ? stretch.subject.methodFingerprint(stretch.catalog) : suspectMethod;
         if (suspect == 0 || swells || node.now() >= announceAt) {
             suspect = suspect != 0 ? suspect : stretch.subject.fingerprint(stretch.catalog);
             announceAt = node.now() + WATCH_MICROS;
             quarantine.announce(suspect, Suspicion.Stage.RUNNING);
-if (suspectMethod != 0) {
-quarantine.announceToNeighbours(suspectMethod, Suspicion.Stage.RUNNING);
-}
+            if (suspectMethod != 0) {
+                quarantine.announceToNeighbours(suspectMethod, Suspicion.Stage.RUNNING);
+            }
         }
     }
 
@@ -169,7 +171,7 @@ quarantine.announceToNeighbours(suspectMethod, Suspicion.Stage.RUNNING);
         node.counters().increment(Counter.RUNS_GIVEN_UP);
         node.host().abandonServiceWorker();
         suspect = 0;
-acquit();
+        acquit();
         quarantine.stalled(stretch.subject.fingerprint(stretch.catalog));
         endThen(jobs.element()::stalled);
     }
@@ -179,9 +181,9 @@ acquit();
             quarantine.announce(suspect, Suspicion.Stage.ENDED);
             suspect = 0;
         }
-if (suspectMethod != 0) {
-quarantine.announceToNeighbours(suspectMethod, Suspicion.Stage.ENDED);
-suspectMethod = 0;
-}
+        if (suspectMethod != 0) {
+            quarantine.announceToNeighbours(suspectMethod, Suspicion.Stage.ENDED);
+            suspectMethod = 0;
+        }
     }
 }

@@ -1,10 +1,15 @@
 package dev.stillframe.core.runtime.host;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 
 /** Passes every call on to another disk, and lets a subclass delay or fail those that change something. */
 public abstract class FallibleDisk implements Disk {
+    private final Set<DiskFile> files = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
     protected abstract Disk disk();
 
     /** Runs before each write, truncation, rename and deletion. */
@@ -24,7 +29,20 @@ public abstract class FallibleDisk implements Disk {
 
     @Override
     public final DiskFile open(String name) throws IOException {
-        return new OpenFile(disk().open(name));
+        var file = new OpenFile(disk().open(name));
+        files.add(file);
+        return file;
+    }
+
+    /** Closes every file that it has given out, as the end of the process would. */
+    public final void closeFiles() {
+        for (DiskFile file : files.toArray(DiskFile[]::new)) {
+            try {
+                file.close();
+            } catch (IOException _) {
+                // The descriptor is gone all the same, and nothing relies on what was not synced.
+            }
+        }
     }
 
     @Override

@@ -77,8 +77,8 @@ public interface Host {
 
     /** The heap that the same thread has really allocated, whatever its runs were charged. */
     default long serviceAllocatedBytes() {
-return 0;
-}
+        return 0;
+    }
 
     /** Gives up the service worker's job, whose callback is then never called. The next job gets a new thread. */
     default void abandonServiceWorker() {

@@ -1,7 +1,7 @@
 package dev.stillframe.core.updates.mail;
 
-import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.across.message.Message;
+import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.base.wire.HeapBytes;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

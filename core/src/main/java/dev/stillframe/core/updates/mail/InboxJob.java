@@ -1,6 +1,5 @@
 package dev.stillframe.core.updates.mail;
 
-import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Deliver;
 import dev.stillframe.core.across.message.FailedMessage;
@@ -15,6 +14,7 @@ import dev.stillframe.core.across.message.WaitingQueue;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Catalog;

@@ -1,7 +1,5 @@
 package dev.stillframe.core.updates.mail;
 
-import dev.stillframe.core.base.cluster.MemoryPool;
-import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Deliver;
 import dev.stillframe.core.across.message.Delivered;
@@ -16,6 +14,8 @@ import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.message.WaitingQueue;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Memory;
+import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Deployment;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,9 +50,12 @@ class ElectionTest {
         assertThat(millis.getMax()).isLessThan(180);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {60, 250, 1_000})
-    void starvedMachinesSoonStopElecting(int longestPauseMillis) {
+    @Test
+    void starvedMachinesSoonStopElecting() {
+        IntStream.of(60, 250, 1_000).forEach(ElectionTest::checkStarvation);
+    }
+
+    private static void checkStarvation(int longestPauseMillis) {
         Group group = busy(7, 1);
         starve(group, longestPauseMillis, 5_000);
         long elections = group.referee.elections();

@@ -1,23 +1,23 @@
 package dev.stillframe.core.group.work;
 
-import dev.stillframe.core.group.catalog.Catalog;
-import org.junit.jupiter.api.Test;
-import java.util.function.Consumer;
-import java.io.IOException;
-import dev.stillframe.core.runtime.call.Refusal;
-import dev.stillframe.core.runtime.node.Node;
-import dev.stillframe.core.runtime.host.Worker;
-import dev.stillframe.core.runtime.host.Host;
-import dev.stillframe.core.base.wire.Decoder;
-import dev.stillframe.core.base.cluster.Limits;
-import dev.stillframe.core.base.cluster.Settings;
-import dev.stillframe.core.base.cluster.Topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.Worker;
+import dev.stillframe.core.runtime.node.Node;
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 
 /** What the other shared nodes have heard of a run by the time that its own dies under it. */
 class ServiceJobsTest {
@@ -112,14 +112,17 @@ class ServiceJobsTest {
                 }
             }
         };
-        var host = (Host) Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, (_, method, given) -> switch (method.getName()) {
-            case "monotonicMicros" -> micros;
-            case "serviceAllocatedBytes" -> allocatedBytes;
-            case "serviceCpuMicros" -> 0L;
-            case "serviceWorker" -> atOnce;
-            case "send" -> deliver((int) given[0], (byte[]) given[1], (int) given[2]);
-            default -> throw new UnsupportedOperationException(method.getName());
-        });
+        var host = (Host) Proxy.newProxyInstance(
+                Host.class.getClassLoader(),
+                new Class<?>[] {Host.class},
+                (_, method, given) -> switch (method.getName()) {
+                    case "monotonicMicros" -> micros;
+                    case "serviceAllocatedBytes" -> allocatedBytes;
+                    case "serviceCpuMicros" -> 0L;
+                    case "serviceWorker" -> atOnce;
+                    case "send" -> deliver((int) given[0], (byte[]) given[1], (int) given[2]);
+                    default -> throw new UnsupportedOperationException(method.getName());
+                });
         return Node.of(new Settings(TOPOLOGY, seat, Limits.DEFAULTS, new byte[32], new byte[32], 64 << 20), host);
     }
 }

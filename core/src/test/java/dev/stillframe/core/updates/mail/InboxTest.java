@@ -1,6 +1,5 @@
 package dev.stillframe.core.updates.mail;
 
-import dev.stillframe.core.base.cluster.Memory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.across.message.Channel;
@@ -8,6 +7,7 @@ import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.across.message.MessageName;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Result;
