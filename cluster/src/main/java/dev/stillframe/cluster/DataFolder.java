@@ -35,6 +35,11 @@ public final class DataFolder implements Disk, Closeable {
     private static final long NEARLY_FULL_BYTES = 256 << 20;
     private static final int NEARLY_FULL_PART = 16;
 
+    private static final int NEGLIGIBLE_PART = 1_000;
+    private static final long RECOUNT_NANOS = 10_000_000_000L;
+
+    private record Count(long fileBytes, long unusedBytes, long atNanos) {}
+
     /** Earlier releases, and other machines that mount the folder, heed only this file's lock. */
     private static final String LOCK = "LOCK";
 
@@ -46,6 +51,7 @@ public final class DataFolder implements Disk, Closeable {
     private final List<Closeable> locks = new ArrayList<>();
     private volatile long freeBytes;
     private volatile boolean crowded;
+    private volatile @Nullable Count counted;
 
     private DataFolder(SecureDirectoryStream<Path> folder, FileStore store) {
         this.store = store;
@@ -150,8 +156,21 @@ public final class DataFolder implements Disk, Closeable {
         return crowded;
     }
 
+    /** The files are counted again only after a while, or once the disk's free space has changed by a part that matters. */
     @Override
     public long fileBytes() throws IOException {
+        Count last = counted;
+        long unusedBytes = freeBytes + DeletedFiles.bytes();
+        if (last == null
+                || Math.abs(unusedBytes - last.unusedBytes()) > unusedBytes / NEGLIGIBLE_PART
+                || System.nanoTime() - last.atNanos() > RECOUNT_NANOS) {
+            last = new Count(countFileBytes(), unusedBytes, System.nanoTime());
+            counted = last;
+        }
+        return last.fileBytes();
+    }
+
+    private long countFileBytes() throws IOException {
         long bytes = 0;
         for (String name : list()) {
             BasicFileAttributes found = attributesOf(name);
