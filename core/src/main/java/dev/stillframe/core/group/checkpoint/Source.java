@@ -96,7 +96,9 @@ final class Source {
             return Long.MAX_VALUE;
         }
         long now = host.monotonicMicros();
-        pins.removeIf(pin -> now - pin.usedMicros >= PIN_MICROS || host.disk().isCrowdedByOldSnapshots() || pin.state.bytes() > mostPinnedBytes.getAsLong());
+        pins.removeIf(pin -> now - pin.usedMicros >= PIN_MICROS
+                || host.disk().isCrowdedByOldSnapshots()
+                || pin.state.bytes() > mostPinnedBytes.getAsLong());
         return pins.stream()
                 .mapToLong(pin -> pin.usedMicros + PIN_MICROS - now)
                 .min()
