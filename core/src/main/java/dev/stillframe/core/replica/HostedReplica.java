@@ -4,7 +4,6 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.core.runtime.host.Host;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +119,7 @@ public final class HostedReplica {
         return replica == null && (seatHost == null || seatHost.isQuiet());
     }
 
-    /** A failed disk is all seats', and so is an exhausted heap. Those end the process. */
+    /** An exhausted heap is all seats', and ends the process. */
     private void guard(Consumer<Replica> event) {
         Replica running = replica;
         if (running == null) {
@@ -129,7 +128,7 @@ public final class HostedReplica {
         try {
             event.accept(running);
         } catch (RuntimeException | AssertionError | StackOverflowError | DamagedPage failure) {
-            if (!held || failure instanceof UncheckedIOException) {
+            if (!held) {
                 throw failure;
             }
             owner.failed(this, failure);

@@ -3,8 +3,10 @@ package dev.stillframe.core.replica;
 import dev.stillframe.core.base.cluster.MemoryLedger;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.ledger.DiskLedger;
 import dev.stillframe.core.group.log.LogWriter;
+import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.link.Bundles;
@@ -53,6 +55,7 @@ public final class NodeReplicas {
     private final Timers timers;
     private final HostedReplica own;
     private final Relaunches relaunches = new Relaunches();
+    private final LeadShedding shedding = new LeadShedding();
     /** By seat, its latest life. */
     private final @Nullable HostedReplica[] bySeat;
     /** By process. */
@@ -146,11 +149,28 @@ public final class NodeReplicas {
         }
     }
 
+    /** An empty batch says that its sender has failed, as a closed link does of a process. A malformed one is not its receiver's fault. */
     private void deliver(int from, int to, byte[] batch, int offset, int length) {
         HostedReplica life = running(to);
-        if (life != null) {
-            life.take(replica -> replica.receive(from, batch, offset, length));
+        if (life != null && length == 0) {
+            life.run(replica -> replica.linkDown(from));
+        } else if (life != null) {
+            life.take(replica -> {
+                try {
+                    replica.receive(from, batch, offset, length);
+                } catch (MalformedException e) {
+                    dropMalformed(from, e);
+                }
+            });
         }
+    }
+
+    /** A separate node closes the link. On a shared one, that would cost every group an election. */
+    private void dropMalformed(int from, MalformedException e) {
+        if (!settings.topology().isShared(settings.self())) {
+            throw e;
+        }
+        nodeHost.dropped(from, e);
     }
 
     /** Hears that a frame from a process is taking long. Every group's heartbeats wait behind it. */
@@ -207,6 +227,7 @@ public final class NodeReplicas {
         if (unsettled) {
             settleOrHalt();
         }
+        shedding.turn(timers.load(), now(), held);
         long dueAt = pass();
         for (int passes = 1; bundles.deliverLocal(); passes++) {
             dueAt = passes < MOST_PASSES ? pass() : 0;
@@ -292,6 +313,9 @@ public final class NodeReplicas {
     }
 
     void failed(HostedReplica life, Throwable failure) {
+        if (failure instanceof DamagedPage page) {
+            var _ = page.prepareRepair();
+        }
         long pauseMicros = relaunches.failed(life.seat(), life.startedAt(), now());
         LOG.error(
                 "{} has failed, and starts again from its disk in {} s",
@@ -299,6 +323,9 @@ public final class NodeReplicas {
                 pauseMicros / 1_000_000,
                 failure);
         end(life, failure);
+        settings.topology()
+                .nodesOf(life.settings().group())
+                .forEach(sibling -> bundles.send(life.seat(), sibling, new byte[0], 0));
     }
 
     private void end(HostedReplica life, @Nullable Throwable failure) {
@@ -329,7 +356,10 @@ public final class NodeReplicas {
             }
             Disk folder = nodeHost.hostOf(life.seat()).disk();
             if (holds(life.seat())) {
-                logs.release(folder, () -> bySeat[life.seat()] = null);
+                logs.release(folder, () -> {
+                    nodeHost.closeFiles(life.seat());
+                    bySeat[life.seat()] = null;
+                });
             } else {
                 bySeat[life.seat()] = null;
                 disk.forget(life.seat());
@@ -353,9 +383,7 @@ public final class NodeReplicas {
         try {
             life.start(nodeHost.hostOf(seat));
             nodeHost.started(life);
-        } catch (UncheckedIOException e) {
-            throw e;
-        } catch (RuntimeException | AssertionError failure) {
+        } catch (IOException | RuntimeException | AssertionError | DamagedPage failure) {
             failed(life, failure);
         }
         return life;

@@ -223,9 +223,7 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
                 if (life.equals(node.own())) {
                     throw failure;
                 }
-                if (failure instanceof DamagedPage page) {
-                    var _ = page.prepareRepair();
-                }
+
                 return () -> node.failed(life, failure);
             }
         }

@@ -8,6 +8,13 @@ final class SharedNodeBugs {
 
     static final List<ScriptedBug> ALL = List.of(
             bug(
+                    "a failed replica's followers wait for its silence",
+                    "replica/NodeReplicas",
+                    "life.run(replica -> replica.linkDown(from));",
+                    "",
+                    SCENARIO,
+                    "theFollowersOfAFailedReplicaHearOfItAtOnce"),
+            bug(
                     "leads stay scattered",
                     "group/consensus/Handover",
                     "(member.isHeld() &&",
@@ -45,8 +52,8 @@ final class SharedNodeBugs {
             bug(
                     "a failed replica ends its node",
                     "replica/HostedReplica",
-                    "if (!held || failure",
-                    "if (held || failure",
+                    "if (!held) {",
+                    "if (held) {",
                     SCENARIO,
                     "aGroupWhoseEveryReplicaFailsStopsNoNeighbourAndComesBackWhole"),
             bug(
@@ -77,6 +84,20 @@ final class SharedNodeBugs {
                     "+ 100_000",
                     "dev.stillframe.core.group.consensus.ElectionTest",
                     "starvedMachinesSoonStopElecting"),
+            bug(
+                    "a busy link hides a leader",
+                    "replica/NodeReplicas",
+                    "length >= Bundles.FULL_BYTES",
+                    "length < 0",
+                    SCENARIO,
+                    "otherGroupsBytesStandInForHeartbeatsButNotForEver"),
+            bug(
+                    "a saturated node keeps its leads",
+                    "replica/LeadShedding",
+                    "i > 0 &&",
+                    "i < 0 &&",
+                    SCENARIO,
+                    "aSaturatedNodeShedsAllLeadsButOneAndDoesNotTakeThemBack"),
             bug(
                     "two lives share a disk",
                     "replica/SeatHost",

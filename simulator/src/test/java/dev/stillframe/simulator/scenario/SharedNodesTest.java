@@ -10,13 +10,18 @@ import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.replica.HostedReplica;
+import dev.stillframe.core.replica.NodeReplicas;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.core.runtime.link.Bundles;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -118,6 +123,18 @@ class SharedNodesTest {
     }
 
     @Test
+    void theFollowersOfAFailedReplicaHearOfItAtOnce() {
+        stage.runFor(5_000);
+        Machine failing = cluster.awaitLeader(0);
+
+        failing.breakInvariant();
+        stage.runFor(60);
+
+        assertThat(cluster.group(0))
+                .anyMatch(each -> each.isUp() && each.replica().isLeader());
+    }
+
+    @Test
     void aDamagedPageEndsOnlyItsReplicaWhichIsThenRepaired() throws IOException {
         var small = new Stage(
                 JAR,
@@ -146,6 +163,55 @@ class SharedNodesTest {
                 "its repair", () -> damaged.isUp() && damaged.replica().isReady());
         assertThat(damaged.replica().status().gauges()).containsEntry("page_repairs", 1L);
         assertThat(small.cluster.group(1).getFirst().replica()).isSameAs(neighbour);
+    }
+
+    @Test
+    void otherGroupsBytesStandInForHeartbeatsButNotForEver() throws ReflectiveOperationException {
+        stage.runFor(5_000);
+        Machine follower = cluster.group(0).get(1);
+        long term = follower.replica().status().term();
+        // It is from no seat, so nobody reads it.
+        byte[] full = new Encoder()
+                .varint(99)
+                .varint(0)
+                .bytes(new byte[Bundles.FULL_BYTES])
+                .toBytes();
+        cluster.machine(FIRST_NODE).pause();
+
+        for (int tenth = 0; tenth < 120; tenth++) {
+            replicasOf(FIRST_NODE + 1).receive(FIRST_NODE, full, full.length);
+            replicasOf(FIRST_NODE + 2).receive(FIRST_NODE, full, full.length);
+            stage.runFor(100);
+            if (tenth == 40) {
+                assertThat(follower.replica().status().term()).isEqualTo(term);
+            }
+        }
+
+        assertThat(follower.replica().status().term()).isGreaterThan(term);
+    }
+
+    @Test
+    void aSaturatedNodeShedsAllLeadsButOneAndDoesNotTakeThemBack() throws ReflectiveOperationException {
+        stage.runFor(5_000);
+
+        for (int step = 0; step < 140; step++) {
+            replicasOf(FIRST_NODE).ranJob(FIRST_NODE, 80_000);
+            stage.update(FIRST_NODE, "c.add", 0).result();
+            stage.runFor(40);
+        }
+        stage.runFor(40_000);
+
+        assertThat(TOPOLOGY.groupNumbers())
+                .extracting(group -> cluster.awaitLeader(group).holder().node())
+                .containsExactly(FIRST_NODE, FIRST_NODE + 1, FIRST_NODE + 1);
+    }
+
+    private NodeReplicas replicasOf(int node) throws ReflectiveOperationException {
+        Field life = Machine.class.getDeclaredField("life");
+        Field owner = HostedReplica.class.getDeclaredField("owner");
+        life.setAccessible(true);
+        owner.setAccessible(true);
+        return (NodeReplicas) owner.get(life.get(cluster.machine(node)));
     }
 
     @Test

@@ -1,0 +1,43 @@
+package dev.stillframe.core.replica;
+
+import dev.stillframe.core.group.consensus.Raft;
+import dev.stillframe.core.runtime.time.Load;
+import java.util.List;
+
+/**
+ * Spreads the leads of a shared node whose thread is saturated, one at a time. Only a node with time to spare takes one, so where all
+ * are busy none moves. A replica that led on a saturated node is not handed the lead back for ten minutes.
+ */
+final class LeadShedding {
+    /** Longer than a burst, or than it takes to compile a leader's code. */
+    private static final long PATIENCE_MICROS = 3_000_000;
+
+    /** Long enough for the load to show what the last one has saved. */
+    private static final long GAP_MICROS = 1_000_000;
+
+    private long shedAt;
+
+    void turn(Load load, long now, List<HostedReplica> held) {
+        if (!load.isSaturated() || shedAt == 0) {
+            shedAt = now + PATIENCE_MICROS;
+        } else if (now >= shedAt) {
+            shedAt = now + GAP_MICROS;
+            held.forEach(life -> life.run(replica -> raftOf(replica).decline()));
+            shedOne(held.stream()
+                    .filter(life -> life.isRunning() && life.replica().isLeader())
+                    .toList());
+        }
+    }
+
+    /** The last lead stays, since it would saturate the next node too. */
+    private static void shedOne(List<HostedReplica> leaders) {
+        boolean[] begun = {false};
+        for (int i = leaders.size() - 1; i > 0 && !begun[0]; i--) {
+            leaders.get(i).run(replica -> begun[0] = raftOf(replica).shedLead());
+        }
+    }
+
+    private static Raft raftOf(Replica replica) {
+        return replica.voter().replication.raft;
+    }
+}
