@@ -121,7 +121,9 @@ With huge pages, a killed reader with 3.2 GB refused connections after 53 to 97 
 
 ## What to keep when a quarter fits
 
-`ShareBenchmark 1000000 20000` plays product and search pages over a store with room for a quarter of the rows. Other
+A reader now keeps the rest [on its disk](rows-on-a-readers-disk.md). What follows still decides what other nodes hold, and a reader with no room on disk.
+
+`ShareBenchmark 1000000 20000`, which is still in 0.3.0, plays product and search pages over a store with room for a quarter of the rows. Other
 products become popular every 20,000 pages, as they do every 20 s at the peak. The choices are all in a0ecf42, "Count fetches
 under each choice of what to keep, and assert that versions get older". These are counts, and repeat exactly at that commit.
 
@@ -163,7 +165,7 @@ the last two columns also insert up to three times as many rows. So eviction sta
   replay they fell to 1 MiB again and again, in stalls of up to 126 ms. They now stop short of the slabs' limit and reuse one another's cells:
   4.3 fetches became 3.9, and the longest stall 9 ms (400ea9a5).
 - **Narrow leaves** spend 2 bytes on a row, and not 5. The small tables shrank from 127 to 107 MiB (061759eb).
-- A table with fewer reads for each byte than one that has no room is no longer held whole, unless it is scanned.
+- A table with fewer reads for each byte than one that has no room was not held whole, unless it was scanned. That rule went when readers got their disks.
 - Hash indexes keep 3% of a full store, which is what the tables that every page reads need. By the figures above that costs about 0.15 fetches a page, and saves
   some 30 lookups half of their time. It was not timed by itself.
 

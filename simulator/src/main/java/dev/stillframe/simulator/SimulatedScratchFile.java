@@ -1,6 +1,7 @@
 package dev.stillframe.simulator;
 
 import dev.stillframe.core.runtime.host.ScratchFile;
+import dev.stillframe.simulator.ScratchQuirks.Fault;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -12,15 +13,6 @@ import java.util.function.Consumer;
 final class SimulatedScratchFile implements ScratchFile {
     private static final long USUAL_MICROS = 2_000;
     private static final long HUNG_MICROS = 3_000_000;
-
-    private enum Fault {
-        NONE,
-        ERROR,
-        /** Nothing is transferred, and nothing says so. */
-        LOSS,
-        FLIPPED_BIT,
-        HANG
-    }
 
     private final SimulatedCluster cluster;
     private final ReplicaProcess process;
@@ -63,12 +55,13 @@ final class SimulatedScratchFile implements ScratchFile {
     }
 
     private void transfer(List<Extent> extents, boolean writes, Consumer<Boolean> done) {
+        List<Fault> faults = cluster.scratchQuirks().faults();
         Fault fault = random.nextDouble() < cluster.scratchQuirks().faultChance()
-                ? Fault.values()[random.nextInt(1, Fault.values().length)]
-                : Fault.NONE;
+                ? faults.get(random.nextInt(faults.size()))
+                : null;
         process.after(
                 random.nextLong(fault == Fault.HANG ? HUNG_MICROS : USUAL_MICROS + drive.slownessMicros()), () -> {
-                    if (fault != Fault.ERROR && fault != Fault.LOSS) {
+                    if (fault != Fault.ERROR && !(writes && fault == Fault.LOSS)) {
                         extents.forEach(extent -> copy(extent, writes, fault == Fault.FLIPPED_BIT));
                     }
                     process.post(_ -> done.accept(fault != Fault.ERROR));

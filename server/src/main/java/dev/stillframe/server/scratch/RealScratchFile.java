@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.stillframe.core.runtime.host.ScratchFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -90,8 +91,10 @@ public final class RealScratchFile implements ScratchFile {
     /** It leaves as much free as it takes, since replicas on the same disk cannot do without theirs. */
     private void measure() {
         try {
-            roomBytes =
-                    Math.max(fileBytes, (fileBytes + Files.getFileStore(folder).getUsableSpace()) / 2);
+            FileStore disk = Files.getFileStore(folder);
+            // A file in tmpfs would take the very memory that is lacking.
+            long freeBytes = disk.type().equals("tmpfs") ? 0 : disk.getUsableSpace();
+            roomBytes = Math.max(fileBytes, (fileBytes + freeBytes) / 2);
         } catch (IOException _) {
             roomBytes = fileBytes;
         }

@@ -50,7 +50,7 @@ class RealScratchFileTest {
     }
 
     @Test
-    void itHoldsWhatWasWrittenAndLeavesNothingForALaterProcess() {
+    void itHoldsWhatWasWrittenAndLeavesNothingForALaterProcess() throws IOException {
         var file = new RealScratchFile(folder, Runnable::run, Runnable::run);
         List<Extent> written = extents(1);
         Extent read = blank(written.getFirst());
@@ -58,7 +58,8 @@ class RealScratchFileTest {
         file.write(written, _ -> file.read(List.of(read), () -> {}));
 
         assertThat(read.bytes()).isEqualTo(written.getFirst().bytes());
-        assertThat(file.roomBytes()).isPositive();
+        assertThat(file.roomBytes() == 0)
+                .isEqualTo(Files.getFileStore(folder).type().equals("tmpfs"));
         assertThat(folder).isEmptyDirectory();
     }
 

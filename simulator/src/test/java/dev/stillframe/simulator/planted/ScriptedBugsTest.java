@@ -36,6 +36,7 @@ class ScriptedBugsTest {
                     OrderBugs.ALL,
                     PageBugs.ALL,
                     ReadBugs.ALL,
+                    ReaderDiskBugs.ALL,
                     RowBugs.ALL,
                     SettlementBugs.ALL,
                     ShardBugs.ALL,

@@ -48,6 +48,7 @@ public final class Chain {
     private final CallTree tree;
     private final TouchedGroups groups;
     private final Opening opening;
+    private final DiskRounds disk;
     private @Nullable Call root;
     private @Nullable ReadRun rootRun;
     private boolean triedCompiled;
@@ -58,6 +59,7 @@ public final class Chain {
         this.tree = new CallTree(host, state);
         this.groups = tree.groups;
         this.opening = opening;
+        this.disk = new DiskRounds(host.source, state);
     }
 
     /** Runs service code for as long as it can. */
@@ -65,7 +67,10 @@ public final class Chain {
         while (state.beginPass()) {
             pass();
             state.endPass();
-            if (!state.isTooLong() && groups.areConfirmed() && (state.refusal() != null || tree.isFinished())) {
+            if (!state.isTooLong()
+                    && !disk.isUnderWay()
+                    && groups.areConfirmed()
+                    && (state.refusal() != null || tree.isFinished())) {
                 state.end();
             }
         }
@@ -219,7 +224,7 @@ public final class Chain {
         }
     }
 
-    /** Gives compiled code its one chance. Returns false if it has run nothing. If it falls back, the chain opens again. */
+    /** Gives compiled code its chance. Returns false if it has run nothing. If it falls back, the chain opens again. */
     private boolean runCompiled(Call first) {
         triedCompiled = true;
         if (!host.compiled.isPossible()) {
@@ -234,18 +239,35 @@ public final class Chain {
             host.counters.increment(obstacle.counter);
             return false;
         }
-        Fallback fallback = host.compiled.run(tree, first, code);
+        Fallback fallback;
+        disk.beforeRun();
+        try {
+            fallback = host.compiled.run(tree, first, code);
+        } finally {
+            disk.afterRun();
+        }
         if (fallback != null) {
-            host.counters.increment(fallback.counter);
-            experience.fellBack();
             tree.startOver(first);
             root = null;
-            open();
+            fallBack(fallback, experience);
         } else if (first.isFinished()) {
             host.counters.increment(Counter.READS_COMPILED);
             experience.succeeded();
         }
         return true;
+    }
+
+    /** Rows on this node's disk say nothing against the method, and once they have come, compiled code runs again. */
+    private void fallBack(Fallback why, Experience experience) {
+        if (why != Fallback.MISSING_ROWS || !disk.areLacking()) {
+            experience.fellBack();
+        } else if (disk.await()) {
+            triedCompiled = false;
+            return;
+        }
+        host.counters.increment(why.counter);
+        disk.release();
+        open();
     }
 
     /** Whether it begins at a client or at an update, and wants nothing but its result. */

@@ -21,6 +21,7 @@ import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.reads.prefetch.Lesson;
+import dev.stillframe.core.reads.prefetch.Plan;
 import dev.stillframe.core.reads.reuse.Dependencies;
 import dev.stillframe.core.reads.reuse.Prices;
 import dev.stillframe.core.reads.reuse.Reuse;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CompiledRun {
     private static final FirstCall[] NO_CALLS = {};
+    private static final int MOST_CALLS_AHEAD = 256;
 
     final Spending spending;
     final long mostValueBytes;
@@ -315,14 +317,14 @@ final class CompiledRun {
             Callee[] callees = code.calleesOf(stride[0].method());
             Reusable reusable = callees[0].reusable;
             if (reuser != null && reusable != null && isLikelyKept(callees[0])) {
-                boolean sought = seek(callees[0], reuser.withoutResults(callees, reusable, stride));
+                boolean sought = seek(callees[0], reuser.withoutResults(callees, reusable, stride), calls, done);
                 for (Invocation call : stride) {
                     soughtWithOthers = sought;
                     results.add(callees[0].compiled.call(callees[call.shard().index()], call.argument(), false));
                 }
                 soughtWithOthers = false;
             } else {
-                boolean sought = seek(callees[0], stride);
+                boolean sought = seek(callees[0], stride, calls, done);
                 for (Invocation call : stride) {
                     results.add(watch(callees[call.shard().index()], call, sought, false));
                 }
@@ -331,8 +333,21 @@ final class CompiledRun {
         return results;
     }
 
-    private boolean seek(Callee callee, Invocation... calls) {
-        return host.prefetcher.seek(callee.experience.compiledHabit.plan(), calls, tree().lookups);
+    private boolean seek(Callee callee, Invocation call) {
+        return seek(callee, new Invocation[] {call}, List.of(), 0);
+    }
+
+    /** Seeks the rows of the stride that follows so many calls. If some rows must come from disk, those of the later calls come in the same round. */
+    private boolean seek(Callee callee, Invocation[] stride, List<Invocation> calls, int done) {
+        Plan plan = callee.experience.compiledHabit.plan();
+        boolean sought = host.prefetcher.seek(plan, stride, tree().lookups);
+        if (cursor == null || !cursor.lacksPages()) {
+            return sought;
+        }
+        List<Invocation> later = calls.subList(Math.min(done + Prefetcher.STRIDE, calls.size()), calls.size());
+        var _ = host.prefetcher.seek(
+                plan, later.stream().limit(MOST_CALLS_AHEAD).toArray(Invocation[]::new), tree().lookups);
+        throw giveUp(Fallback.MISSING_ROWS);
     }
 
     /** Makes a call at the head of a plan, and has it watched while that plan is being learnt. */

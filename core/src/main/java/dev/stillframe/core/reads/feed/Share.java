@@ -17,12 +17,6 @@ final class Share {
     /** It also stays until it is over the room by this part of it, since the room and the sizes waver. */
     private static final int HELD_SLACK = 16;
 
-    /** A table that is held stays while it has this much of the reads for each byte of one that has no room. */
-    private static final double HELD_PART = 0.75;
-
-    /** A table that takes less than this part of the room is not worth many hot rows. */
-    private static final int SMALL_PART = 64;
-
     /** A table that takes less than this part of the memory is not worth dropping. */
     private static final int TINY_PART = 1024;
 
@@ -50,7 +44,6 @@ final class Share {
         List<Holding> chosen = new ArrayList<>();
         long left = roomBytes;
         boolean takesUnread = reader;
-        double bar = 0;
         for (Holding table : ranked) {
             boolean read = table.recentReads() >= 1;
             boolean pays = table.isBegun() || table.recentReads() * BYTES_PER_FETCH >= table.bytes();
@@ -65,20 +58,9 @@ final class Share {
                 chosen.add(table);
             } else if (read) {
                 takesUnread = false;
-                bar = table.table.isScanned() || table.isResting(now) ? bar : Math.max(bar, readsPerByte(table));
             }
         }
-        double hotReadsPerByte = bar;
-        chosen.removeIf(table -> yieldsToHotRows(table, hotReadsPerByte, roomBytes));
         return chosen;
-    }
-
-    /** The hot rows of a table that has no room are read at least as often as its others, and so put the bytes to more use. */
-    private static boolean yieldsToHotRows(Holding table, double hotReadsPerByte, long roomBytes) {
-        return !table.table.isScanned()
-                && table.bytes() > Math.max(roomBytes / SMALL_PART, Table.EMPTY_BYTES)
-                && !table.table.isOfPlatform()
-                && readsPerByte(table) < hotReadsPerByte * (table.isBegun() ? HELD_PART : 1);
     }
 
     private static double worth(Holding table) {

@@ -2,6 +2,8 @@ package dev.stillframe.core.reads.read;
 
 import dev.stillframe.core.reads.store.PageRead;
 import dev.stillframe.core.reads.store.PageSet;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Counters;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +50,7 @@ final class DiskReads {
     }
 
     private final Lane lane;
+    private final Counters counters;
     private final long roomBytes;
     private final ArrayDeque<Round> rounds = new ArrayDeque<>();
     private final AtomicBoolean reportUnderWay = new AtomicBoolean();
@@ -61,6 +64,7 @@ final class DiskReads {
 
     DiskReads(Lane lane) {
         this.lane = lane;
+        this.counters = lane.reads.node.counters();
         this.roomBytes = Math.min(MOST_BYTES, lane.reads.node.settings().heapBytes() / HEAP_PART);
     }
 
@@ -68,11 +72,13 @@ final class DiskReads {
     boolean begin(PageSet pages, Claim first, Consumer<Boolean> done) {
         Claim claim = pages.rounds() == 0 ? first : Claim.LATER_ROUND;
         if (overdue > 0 || heldBytes >= roomBytes / claim.part) {
+            counters.increment(Counter.STORE_DISK_BYPASSES);
             return false;
         }
         Round round = new Round(pages, lane.clock() + PATIENCE_MICROS, done);
         rounds.add(round);
         heldBytes += round.bytes;
+        counters.add(Counter.STORE_DISK_READS, pages.lacking());
         pages.beginRound(() -> lane.post(() -> ended(round)));
         return true;
     }
@@ -84,6 +90,7 @@ final class DiskReads {
             if (!round.over) {
                 round.over = true;
                 overdue++;
+                counters.increment(Counter.STORE_DISK_BYPASSES);
                 round.done.accept(false);
             }
         }

@@ -2,6 +2,7 @@ package dev.stillframe.core.reads.store;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Empties the slabs that have fewest leaves, by moving those into the gaps of others. Rows go to disk in the order of their keys, and
@@ -27,19 +28,29 @@ final class Compactor {
 
     private int branchPlace;
     private long reviews;
+    private boolean hurried;
 
     Compactor(Cells cells, Pager pager) {
         this.cells = cells;
         this.pager = pager;
     }
 
-    void beginIfWorthwhile(List<WholeTable> tables) {
-        if (reviews++ % REVIEWS_PER_LAP == 0
-                && left.isEmpty()
-                && !tables.isEmpty()
-                && cells.closeSparsest(cells.capacityBytes() / WASTE_PART)) {
-            left.addAll(tables);
+    void review(List<WholeTable> tables) {
+        hurried = false;
+        if (reviews++ % REVIEWS_PER_LAP == 0) {
+            beginIfWorthwhile(tables);
         }
+    }
+
+    /** Takes a step, of a lap that may begin out of turn once between two reviews. Returns whether there was one to take. */
+    boolean hurry(Supplier<List<WholeTable>> tables) {
+        if (!hurried) {
+            hurried = true;
+            beginIfWorthwhile(tables.get());
+        }
+        boolean underWay = !left.isEmpty();
+        var _ = step();
+        return underWay;
     }
 
     /** Returns whether there is more to do. Branches may shift between steps, and a leaf that is missed waits for another lap. */
@@ -67,5 +78,11 @@ final class Compactor {
             cells.reopen();
         }
         return !left.isEmpty();
+    }
+
+    private void beginIfWorthwhile(List<WholeTable> tables) {
+        if (left.isEmpty() && !tables.isEmpty() && cells.closeSparsest(cells.capacityBytes() / WASTE_PART)) {
+            left.addAll(tables);
+        }
     }
 }

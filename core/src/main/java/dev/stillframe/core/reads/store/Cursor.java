@@ -338,7 +338,6 @@ public final class Cursor {
         } else if ((!skipped && table.sampledReads < SAMPLE) || --untilSample < 0) {
             int times = untilSample < 0 ? SAMPLE : 1;
             table.sampledReads += scans ? times * READS_PER_SCAN : times;
-            table.scanned |= scans;
             table.sampledLookups += scans ? 0 : times;
             if (untilSample < 0) {
                 discount(SAMPLE);

@@ -1,6 +1,8 @@
 package dev.stillframe.core.reads.store;
 
 import dev.stillframe.core.runtime.host.ScratchFile;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Counters;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -48,6 +50,10 @@ public final class DiskTier {
     /** About 2 ms of work. */
     private static final int STEPS_PER_TURN = 16;
 
+    /** In rows that are kept, of which so many take about a millisecond. The feed needs this thread too. */
+    private static final int WORK_PER_HEARING = 400;
+
+    private static final int WORK_PER_PAGE = 12;
     private static final int RUNS_PER_STEP = 64;
     private static final int STEP_BYTES = 32 << 10;
     private static final int MOST_REWRITES = 256;
@@ -58,6 +64,7 @@ public final class DiskTier {
 
     private final Store store;
     private final PageFile pages;
+    private final Counters counters;
     private final Pager pager;
     private final Compactor compactor;
     private final long mostUnwrittenBytes;
@@ -71,7 +78,8 @@ public final class DiskTier {
     private final Set<Integer> rewriting = new HashSet<>();
     private long draws;
 
-    DiskTier(Store store, long heapBytes) {
+    DiskTier(Store store, Counters counters, long heapBytes) {
+        this.counters = counters;
         this.store = store;
         this.pages = store.pages;
         this.pager = new Pager(store);
@@ -127,25 +135,31 @@ public final class DiskTier {
             held.index().disk.returns = held.worthInMemory() > bar * RETURN_FACTOR;
         }
         if (usedBytes() > 0) {
-            compactor.beginIfWorthwhile(tables);
+            compactor.review(tables);
         }
     }
 
     /** Hears of pages that a lane has read, and keeps what is read often. */
     public void hear(List<PageRead> reads) {
+        int work = 0;
         for (PageRead read : reads) {
             WholeTable held = heldAt(read);
             if (held != null && !read.isSound()) {
                 dropIfDamaged(held, read);
-            } else if (held != null && !store.isNearlyFull()) {
-                admit(held, read);
+            } else if (held != null && work < WORK_PER_HEARING && !store.isNearlyFull()) {
+                work += admit(held, read);
             }
         }
         pager.flush();
     }
 
+    /** For a store that is full. Gaps come first, since nearly all rows would have to go before a slab with some was empty. */
+    boolean makeRoom() {
+        return (usedBytes() > 0 && compactor.hurry(this::tables)) || step();
+    }
+
     /** Frees some memory, or goes on looking for some. Returns false if it can do neither. */
-    boolean step() {
+    private boolean step() {
         WholeTable held =
                 pages.file == ScratchFile.NONE || !trouble.allowsWrites() || isAtLimit() ? null : coldest(tables());
         if (held == null) {
@@ -191,21 +205,22 @@ public final class DiskTier {
                         || store.cells.usedBytes() * marginPercent / MARGIN_PERCENT > pages.file.mostBytesInMemory());
     }
 
-    /** What is read only once does not push out the rest. */
-    private void admit(WholeTable held, PageRead read) {
+    /** What is read only once does not push out the rest. Returns the work that it did. */
+    private int admit(WholeTable held, PageRead read) {
         boolean whole = held.index().disk.returns || !isShortBy(AMPLE_MARGIN_PERCENT);
         if (!whole
                 && !(store.recent.isFetchedAgain(read.key) && isOneIn(read.scans ? SCANS_PER_KEPT : ROWS_PER_KEPT))) {
-            return;
+            return 0;
         }
         if (!whole && !read.scans) {
             pager.keep(held.group(), held.index(), read);
-            return;
+            return 1;
         }
         LeafRun run = runOf(held, read);
         if (run != null) {
             pager.restore(run, read.extent.bytes());
         }
+        return WORK_PER_PAGE;
     }
 
     private boolean isOneIn(int count) {
@@ -238,6 +253,7 @@ public final class DiskTier {
         List<Long> names = pages.takeUnsent();
         if (!names.isEmpty()) {
             List<WholeTable> owners = List.copyOf(writing);
+            counters.add(Counter.STORE_DISK_WRITES, names.size());
             pages.file.write(
                     names.stream().map(pages::toWrite).toList(),
                     written -> ended.add(() -> writeEnded(names, owners, written)));
@@ -261,6 +277,7 @@ public final class DiskTier {
         if (!unsentRewrites.isEmpty()) {
             List<Rewrite> sent = List.copyOf(unsentRewrites);
             unsentRewrites.clear();
+            counters.add(Counter.STORE_DISK_READS, sent.size());
             pages.file.read(
                     sent.stream().map(rewrite -> rewrite.read().extent).toList(),
                     () -> ended.add(() -> sent.forEach(this::rewrite)));
@@ -295,6 +312,7 @@ public final class DiskTier {
 
     private void drop(WholeTable held) {
         if (!held.index().isDropped()) {
+            counters.increment(Counter.STORE_DISK_FAILURES);
             pager.flush();
             held.group().dropWhole(held.table());
         }

@@ -99,7 +99,7 @@ public final class Store {
         this.recent = new RecentKeys(bytes);
         this.mostValueBytes = cells.mostCellBytes() - KEYS_BYTES;
         this.mostHeapBytes = heapBytes;
-        this.disk = new DiskTier(this, heapBytes);
+        this.disk = new DiskTier(this, counters, heapBytes);
         this.stamps = new ChangeStamps(bytes, heapBytes);
         this.results = new ResultRing(bytes);
     }
@@ -110,7 +110,7 @@ public final class Store {
         return new Store(
                 settings.storeBytes(),
                 settings.heapBytes() / 100 * (settings.hasGroup() ? Settings.STORE_HEAP_PERCENT : 50),
-                ScratchFile.NONE,
+                settings.isReader() ? node.host().newScratchFile() : ScratchFile.NONE,
                 node.counters());
     }
 
@@ -247,7 +247,7 @@ public final class Store {
             freed = (areSlabsFull() && hashIndexes.dropOneBelow(Double.MAX_VALUE))
                     || (hasManyVersions() && shortenWindows())
                     || evict()
-                    || disk.step()
+                    || disk.makeRoom()
                     || (!disk.isMakingRoom() && (shortenWindows() || dropLargest()));
         }
         results.limit(Math.min(capacityBytes() - usedBytes(), usedBytes() / 100 * RESULTS_PERCENT + FREE_RESULT_BYTES));

@@ -39,9 +39,6 @@ public final class Table {
     long changes;
     double recentLookups;
 
-    /** Set by lanes. */
-    boolean scanned;
-
     /** The key at which the next hot rows are evicted. */
     byte[] hand;
 
@@ -111,11 +108,6 @@ public final class Table {
         long reads = sampledReads;
         sampledReads = 0;
         return reads;
-    }
-
-    /** Whether a scan of it was ever among the reads that were sampled. */
-    public boolean isScanned() {
-        return scanned;
     }
 
     /** The index that may know of a key. */

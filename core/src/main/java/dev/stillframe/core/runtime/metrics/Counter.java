@@ -36,6 +36,10 @@ public enum Counter {
     ROWS_READIED("rows that were sought in the store all at once, ahead of the calls that were likely to read them"),
     ROWS_COPIED("rows that came as part of a whole table"),
     ROWS_SERVED("rows and ranges sent to other nodes"),
+    STORE_DISK_READS("pages of rows that this reader read from its disk"),
+    STORE_DISK_WRITES("pages of rows that this reader wrote to its disk"),
+    STORE_DISK_BYPASSES("times that a read went without this reader's disk, because that was too busy or too slow"),
+    STORE_DISK_FAILURES("tables that this reader dropped because its disk had lost or damaged their rows"),
 
     FETCHES_RETRIED("fetches sent again to another replica"),
     FETCHES_SHED("other nodes' fetches that were turned away, or dropped at their deadline, for want of time"),

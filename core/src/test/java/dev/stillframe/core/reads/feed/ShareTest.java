@@ -17,17 +17,16 @@ class ShareTest {
     private long lastId = Long.MIN_VALUE;
 
     @Test
-    void aTableThatIsSeldomReadLeavesItsRoomToTheHotRowsOfOneThatDoesNotFit() {
-        Holding busy = table(500_000, 50_000, false);
-        Holding large = table(5_000_000, 50_000, false);
-        Holding seldom = table(200_000, 1_000, false);
-        Holding scanned = table(200_000, 200, true);
-        Holding small = table(10_000, 1, false);
+    void tablesAreHeldByTheirReadsForEachByteAndUnreadOnesOnlyIfNoOtherLacksRoom() {
+        Holding busy = table(500_000, 5_000, false);
+        Holding seldom = table(300_000, 500, false);
+        Holding scanned = table(300_000, 300, true);
+        Holding unread = table(10_000, 0, false);
 
-        assertThat(Share.choose(List.of(busy, large, seldom, scanned, small), ROOM_BYTES, true, 0))
-                .containsExactlyInAnyOrder(busy, scanned, small);
-        assertThat(Share.choose(List.of(busy, seldom, scanned, small), ROOM_BYTES, true, 0))
-                .contains(seldom);
+        assertThat(Share.choose(List.of(unread, seldom, scanned, busy), ROOM_BYTES, true, 0))
+                .containsExactly(busy, scanned);
+        assertThat(Share.choose(List.of(unread, seldom, busy), ROOM_BYTES, true, 0))
+                .containsExactly(busy, seldom, unread);
     }
 
     private Holding table(long bytes, int reads, boolean scans) {
