@@ -109,7 +109,10 @@ final class Dispatcher {
     }
 
     private boolean onlyAwaitsTick() {
-        return protocols.voter != null && protocols.voter.replication.awaitsTick() && !protocols.frames.isInDemand();
+        return protocols.voter != null
+                && protocols.voter.replication.awaitsTick()
+                && !node.settings().isReader()
+                && protocols.frames.count() == 0;
     }
 
     private void pass(int from, Via via) {

@@ -157,12 +157,8 @@ final class Replication implements Raft.Events {
 
     /** Whether work for the next block can wait: in a crowd, this tick has had its block, and the next will have a turn. */
     boolean awaitsTick() {
-        long interval = horizon.blockIntervalMicros();
-        long sinceTick = node.clock().now() % interval;
-        return proposer != null
-                && horizon.isCrowded()
-                && ledger.tip().stamp() >= node.clock().now() - sinceTick
-                && node.timers().wakesWithin(interval - sinceTick);
+        long restMicros = proposer == null ? 0 : proposer.restMicros();
+        return restMicros > 0 && node.timers().wakesWithin(restMicros);
     }
 
     void receive(int from, Ask ask) {

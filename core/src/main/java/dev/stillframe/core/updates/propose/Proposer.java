@@ -343,7 +343,11 @@ public final class Proposer {
         if (turnstile.isLent()) {
             return;
         }
-        if (!rejoiner.isApart()) {
+        // A crowd's leader has many turns between two cuts, and what these find is only for the next.
+        long restMicros = restMicros();
+        if (restMicros > 0) {
+            node.timers().wakeIn(restMicros);
+        } else if (!rejoiner.isApart()) {
             if (!isStopped()) {
                 mail.turn();
             }
@@ -424,6 +428,11 @@ public final class Proposer {
                 || leading.replies().heldCount() > 0;
         long period = busy ? intervalMicros() : Seals.IDLE_MICROS;
         node.timers().wakeIn(period - node.clock().now() % period);
+    }
+
+    /** In a crowd, how long it is until the next tick, if this one has had its block. Otherwise 0. */
+    public long restMicros() {
+        return horizon.isCrowded() ? microsUntilCut() : 0;
     }
 
     /** The followers that must have each block at once, to reproduce the next. A bit stands for each. */

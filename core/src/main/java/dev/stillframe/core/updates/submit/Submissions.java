@@ -41,7 +41,7 @@ public final class Submissions {
     private static final long PROBE_MICROS = 25_000;
     private static final long SHUN_MICROS = 200_000;
 
-    /** In a crowd, a leader gets each node's updates together, a quarter of an interval before the tick. A shorter interval gathers too few, but for a shared node. */
+    /** In a crowd, a leader gets each node's updates together, a quarter of an interval before the tick. A shorter interval gathers too few. */
     private static final long LEAST_GATHERING_MICROS = 10_000;
 
     /** So many are worth a batch at any time, and would keep a leader busy past its tick. */
@@ -164,11 +164,12 @@ public final class Submissions {
             return;
         }
         hold(command.bytes());
+        restUntil = Math.min(restUntil, deadlineAt);
         var submission = new Submission(nextNumber++, group, command, after, deadlineAt, done);
         open.put(submission.number, submission);
         countIn(group);
 
-        long waitMicros = command instanceof Command.Call ? microsToGather(group, deadlineAt) : 0;
+        long waitMicros = command instanceof Command.Call ? microsToGather(deadlineAt) : 0;
         enqueue(submission, waitMicros);
     }
 
@@ -308,16 +309,14 @@ public final class Submissions {
         }
     }
 
-    private long microsToGather(int group, long deadlineAt) {
+    private long microsToGather(long deadlineAt) {
         long interval = horizon.blockIntervalMicros();
         boolean gathers = horizon.isCrowded() && deadlineAt - node.now() > 4 * interval;
         long untilTick = interval - node.clock().now() % interval;
         // Those that just missed the first batch go in a second. Any later would likely miss the tick too.
         long first = interval / 4;
         long lead = untilTick >= first ? first : untilTick >= first / 2 ? first / 2 : first - interval;
-        boolean pays = interval >= LEAST_GATHERING_MICROS
-                || (node.topology().hasGroup(group) && node.topology().isHeld(leaders.node(group)));
-        return gathers && pays ? untilTick - lead : 0;
+        return gathers && interval >= LEAST_GATHERING_MICROS ? untilTick - lead : 0;
     }
 
     private void review(Submission submission) {
