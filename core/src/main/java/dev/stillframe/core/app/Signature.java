@@ -114,8 +114,6 @@ record Signature(Method method, Kind kind) {
             return "is a read, which may always read its own service; remove @ReadsOwnService";
         } else if (kind == Kind.READ && method.isAnnotationPresent(Atomic.class)) {
             return "is a read, which always sees one state of all shards; remove @Atomic";
-        } else if (method.isAnnotationPresent(Atomic.class)) {
-            return "is @Atomic, which this build does not run yet";
         } else if (markedComponents().size() > 1) {
             return "has an argument with more than one @ShardKey; gather them in a record, and mark that";
         }

@@ -34,7 +34,8 @@ final class FollowRun {
         }
         var truth = new NotesTruth();
         cluster.observe(truth);
-        List<TableFollower> followers = Stream.generate(() -> new TableFollower(cluster, truth, coverage, dice.split()))
+        List<TableFollower> followers = Stream.generate(
+                        () -> new TableFollower(cluster, "notes", truth::hasTableFromNow, coverage, dice.split()))
                 .limit(FOLLOWERS)
                 .toList();
         var operator = new NotesOperator(cluster, truth, coverage, dice.split());
@@ -67,7 +68,7 @@ final class FollowRun {
             catchUp(restored, followers, backup.frame());
         }
         return followers.stream()
-                .flatMap(follower -> follower.faults().limit(1))
+                .flatMap(follower -> follower.faults(truth::faultOf).limit(1))
                 .map(fault -> new Violation(Rule.COPY_IS_EXACT, fault))
                 .toList();
     }

@@ -19,6 +19,10 @@ final class JsonCalls {
 
     /** For a cluster whose faults have ended. It asks one node after another until it is answered. */
     static <T> T resultOf(SimulatedCluster cluster, IntSupplier nodes, Request request, Class<T> type) {
+        return resultOf(answerTo(cluster, nodes, request), type);
+    }
+
+    static Answer answerTo(SimulatedCluster cluster, IntSupplier nodes, Request request) {
         Response response = cluster.call(nodes.getAsInt(), request);
         for (int waits = 0; waits < MOST_WAITS && !(response instanceof Answer); waits++) {
             cluster.timeline().runFor(WAIT_MICROS);
@@ -27,7 +31,15 @@ final class JsonCalls {
         if (!(response instanceof Answer answer)) {
             throw new AssertionError(request.service() + "." + request.method() + " still gives " + response);
         }
-        return resultOf(answer, type);
+        return answer;
+    }
+
+    static <T> T parse(String json, Class<T> type) {
+        try {
+            return JSON.readValue(json, type);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     static <T> T resultOf(Answer answer, Class<T> type) {

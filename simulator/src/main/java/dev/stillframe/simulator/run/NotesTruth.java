@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the table of notes held at each frame, by the groups' logs and the operator's word. It knows nothing of shards. */
@@ -87,9 +88,17 @@ final class NotesTruth implements Observer {
         return running.size() == 1 && running.getFirst() != NotesRelease.NONE;
     }
 
+    /** A test of whether the table has been there ever since. */
+    BooleanSupplier hasTableFromNow() {
+        int steps = deploymentSteps();
+        return () -> hasHadTableSince(steps);
+    }
+
     /** How a copy, of JSON by key, differs from the table at a frame. Null if it is exact. */
     @Nullable
-    String faultOf(SortedMap<Integer, String> copy, long frame) {
+    String faultOf(SortedMap<String, String> json, long frame) {
+        SortedMap<Integer, String> copy = new TreeMap<>();
+        json.forEach((key, value) -> copy.put(Integer.valueOf(key), value));
         long droppedAt = Objects.requireNonNullElse(drops.lower(frame), 0L);
         SortedMap<Integer, Integer> rows = new TreeMap<>();
         writes.sort(Comparator.comparingLong(Write::stamp));

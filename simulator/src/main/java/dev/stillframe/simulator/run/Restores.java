@@ -54,10 +54,13 @@ final class Restores {
         backingUp = false;
     }
 
+    List<SimulatedBackup> finished() {
+        return backups.stream().filter(SimulatedBackup::isFinished).toList();
+    }
+
     /** Its calls are no part of the run's history, so this comes after that has been checked. */
     void check() {
-        List<SimulatedBackup> finished =
-                backups.stream().filter(SimulatedBackup::isFinished).toList();
+        List<SimulatedBackup> finished = finished();
         coverage.add("backups", finished.size());
         coverage.add("backups_unfinished", backups.size() - finished.size());
         if (finished.isEmpty()) {

@@ -12,10 +12,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a copy of the notes as docs/following.md says, through any node, and remembers each that it took to be exact. */
+/** Keeps a copy of a table as docs/following.md says, through any node, and remembers each that it took to be exact. */
 final class TableFollower {
     /** The frame at which the later pages are read. */
     private enum Paging {
@@ -25,12 +28,13 @@ final class TableFollower {
         BETWEEN_CHANGES
     }
 
-    private record Belief(long frame, SortedMap<Integer, String> copy) {}
+    private record Belief(long frame, SortedMap<String, String> copy) {}
 
-    private final NotesTruth truth;
+    private final String table;
+    private final Supplier<BooleanSupplier> deployedFromNow;
     private final Coverage coverage;
     private final Dice dice;
-    private final SortedMap<Integer, String> copy = new TreeMap<>();
+    private final SortedMap<String, String> copy = new TreeMap<>();
     private final List<Belief> beliefs = new ArrayList<>();
     private final List<String> wrongRefusals = new ArrayList<>();
     private SimulatedCluster cluster;
@@ -38,17 +42,26 @@ final class TableFollower {
     /** Nothing is written to a restored cluster, so its later frames all have the rows of this one. */
     private long restoredAt = Long.MAX_VALUE;
 
+    private double forgottenShare;
     private long reached;
     private int longestPauseMs;
     private @Nullable String token;
     private @Nullable String page;
     private boolean wantsRows;
+    private boolean stopped;
     private Paging paging = Paging.BETWEEN_CHANGES;
     private long lastPageFrame;
 
-    TableFollower(SimulatedCluster cluster, NotesTruth truth, Coverage coverage, Dice dice) {
+    /** The table has its service's name. {@code deployedFromNow} gives a test of whether it has been deployed ever since that was asked for. */
+    TableFollower(
+            SimulatedCluster cluster,
+            String table,
+            Supplier<BooleanSupplier> deployedFromNow,
+            Coverage coverage,
+            Dice dice) {
         this.cluster = cluster;
-        this.truth = truth;
+        this.table = table;
+        this.deployedFromNow = deployedFromNow;
         this.coverage = coverage;
         this.dice = dice;
         this.longestPauseMs = dice.oneOf(50, 500, 5_000, 10_000);
@@ -58,6 +71,11 @@ final class TableFollower {
     void start() {
         cluster.timeline()
                 .after(dice.duration(10, wantsRows ? Math.min(500, longestPauseMs) : longestPauseMs), this::ask);
+    }
+
+    /** From now on it drops this share of its exact copies, so that it often reads pages. */
+    void forget(double share) {
+        forgottenShare = share;
     }
 
     void hurry() {
@@ -76,31 +94,39 @@ final class TableFollower {
         return reached >= frame;
     }
 
-    Stream<String> faults() {
+    void stop() {
+        stopped = true;
+    }
+
+    /** {@code faultOf} judges a copy, whose keys and values are JSON, at a frame. */
+    Stream<String> faults(BiFunction<SortedMap<String, String>, Long, @Nullable String> faultOf) {
         return Stream.concat(
                 beliefs.stream()
-                        .map(belief -> truth.faultOf(belief.copy(), belief.frame()))
+                        .map(belief -> faultOf.apply(belief.copy(), belief.frame()))
                         .filter(Objects::nonNull),
                 wrongRefusals.stream());
     }
 
     private void ask() {
+        if (stopped) {
+            return;
+        }
         Machine machine = dice.pick(cluster.machines());
-        int steps = truth.deploymentSteps();
+        BooleanSupplier deployed = deployedFromNow.get();
         cluster.submitExport(
                 machine.node(),
                 (exports, done) -> {
                     if (wantsRows) {
-                        exports.rows("notes", "notes", paging == Paging.AT_FRESH_FRAMES ? null : token, page, done);
+                        exports.rows(table, table, paging == Paging.AT_FRESH_FRAMES ? null : token, page, done);
                     } else {
-                        exports.changes("notes", "notes", token, done);
+                        exports.changes(table, table, token, done);
                     }
                 },
                 response -> {
                     cluster.trace().note(() -> "a follower hears from " + machine.name() + ": " + describe(response));
                     switch (response) {
                         case Answer answer -> take(Json.parse(answer.json()));
-                        case Failure failure -> refused(failure, truth.hasHadTableSince(steps));
+                        case Failure failure -> refused(failure, deployed.getAsBoolean());
                     }
                     start();
                 });
@@ -113,9 +139,9 @@ final class TableFollower {
     private void take(JsonNode answer) {
         for (JsonNode row : answer.path(wantsRows ? "rows" : "changes")) {
             if (row.has("deleted")) {
-                copy.remove(row.path("key").asInt());
+                copy.remove(row.path("key").toString());
             } else {
-                copy.put(row.path("key").asInt(), row.path("value").toString());
+                copy.put(row.path("key").toString(), row.path("value").toString());
             }
         }
         long frame = answer.path("frame").asLong();
@@ -132,6 +158,9 @@ final class TableFollower {
             coverage.add("followed_copies_checked", 1);
             reached = frame;
             beliefs.add(new Belief(Math.min(frame, restoredAt), new TreeMap<>(copy)));
+            if (forgottenShare > 0 && dice.chance(forgottenShare)) {
+                beginAgain();
+            }
         }
     }
 

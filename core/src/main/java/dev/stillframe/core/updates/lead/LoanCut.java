@@ -6,6 +6,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Failure;
@@ -74,7 +75,7 @@ public final class LoanCut implements LoanBlock {
     @Override
     public void write(byte[] key, byte @Nullable [] value) {
         state().set(key, value);
-        leading.recentWrites().add(Set.of(key), cut.stamp(), RecentWrites.NO_FRAME);
+        leading.recentWrites().add(Set.of(key), cut.stamp(), RecentWrites.NO_FRAME); leading.quota().noteUncounted(StateKeys.tableOf(key), cut.stamp());
     }
 
     @Override
@@ -83,8 +84,7 @@ public final class LoanCut implements LoanBlock {
     }
 
     @Override
-    public @Nullable Failure whyFull(Shard shard, TableType table) {
-        return null;
+    public @Nullable Failure whyFull(Shard shard, TableType table) { return leading.quota().whyFull(cut, shard, table);
     }
 
     @Override

@@ -18,6 +18,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.AtomicRows;
 import dev.stillframe.core.updates.block.Transaction;
 import dev.stillframe.core.updates.submit.Deployer;
 import java.util.Collection;
@@ -211,18 +212,36 @@ public final class StateQuota {
         if (!rowsFit(cut, transaction.addedBytes(), mostBytes)) {
             long growth = transaction.growth();
             if (growth > 0 && !rowsFit(cut, growth, mostBytes)) {
-                throw noted(Overload.DISK.failure(full()
-                        + ", and takes no update that adds to it: delete rows, move a shard, or give it more room"));
+                throw noted(groupIsFull());
             }
         }
-        Shard shard = cut.run().catalog().shard(shardName);
-        for (TableType table : shard.service().tables()) {
+        AtomicRows atomic = transaction.atomicRows();
+if (atomic == null) { checkTables(cut, cut.run().catalog().shard(shardName), transaction, inTheWay); return; }
+for (Shard shard : atomic.shards()) { if (shard.group() == node.group()) { checkTables(cut, shard, transaction, inTheWay); } }
+}
+
+/** Why another group's updates may add nothing to a table, or null. What they add to rows that are already lent may pass the limit. */
+@Nullable Failure whyFull(BlockBuilder cut, Shard shard, TableType table) {
+if (!rowsFit(cut, 0, room.rowBytes())) { return groupIsFull(); }
+return table.limitBytes() < Long.MAX_VALUE && tables.bytesOf(shard.prefixOf(table)) >= table.limitBytes() ? tableIsFull(shard, table) : null;
+}
+
+/** Hears that the block with a stamp has taken back a lent row of a table. */
+void noteUncounted(long table, long stamp) { tables.noteUncounted(table, stamp); }
+
+private Failure groupIsFull() { return Overload.DISK.failure(full() + ", and takes no update that adds to it: delete rows, move a shard, or give it more room"); }
+
+private static Failure tableIsFull(Shard shard, TableType table) {
+return Overload.TABLE_LIMIT.failure("the table " + table + " is at its limit of " + table.limitBytes() + " bytes in " + shard.name() + ": delete rows, or deploy a version with a higher limitedTo");
+}
+
+private void checkTables(BlockBuilder cut, Shard shard, Transaction transaction, boolean inTheWay) throws Refusal {
+for (TableType table : shard.service().tables()) {
             long limit = table.limitBytes();
             if (limit < Long.MAX_VALUE
                     && !tables.admit(
                             shard.prefixOf(table), transaction, cut.stamp(), inTheWay ? withMargin(limit) : limit)) {
-                throw noted(Overload.TABLE_LIMIT.failure("the table " + table + " is at its limit of " + limit
-                        + " bytes in " + shardName + ": delete rows, or deploy a version with a higher limitedTo"));
+                throw noted(tableIsFull(shard, table));
             }
         }
     }

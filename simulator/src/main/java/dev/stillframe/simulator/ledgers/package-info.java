@@ -1,0 +1,2 @@
+/** The application on which the simulator checks atomic updates. */
+package dev.stillframe.simulator.ledgers;

@@ -1,0 +1,22 @@
+package dev.stillframe.simulator.run;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class AtomicRunTest {
+    /** It stops at the first that fails, so a planted bug may have many. */
+    private static final int SEEDS = System.getProperty("planted") == null ? 2 : 200;
+
+    @Test
+    void manySeedsKeepEveryPromise() {
+        var coverage = new Coverage();
+        for (int seed = 1; seed <= SEEDS; seed++) {
+            Outcome outcome = Run.atomic(seed, null);
+            assertThat(outcome.violations()).as("seed %d", seed).isEmpty();
+            coverage.add(outcome.coverage());
+        }
+        assertThat(List.of("atomic_updates", "loans_recalled", "slots_read", "followed_copies_checked"))
+                .allSatisfy(count -> assertThat(coverage.counts().get(count)).as(count).isPositive());
+    }
+}
