@@ -20,6 +20,7 @@
     <module>examples/documents</module>
     <module>examples/feed</module>
     <module>examples/permissions</module>
+    <module>examples/studio</module>
     <module>cluster</module>
     <module>server</module>
     <module>history</module>
@@ -90,6 +91,11 @@
       <dependency>
         <groupId>dev.stillframe</groupId>
         <artifactId>stillframe-permissions</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.stillframe</groupId>
+        <artifactId>stillframe-studio</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

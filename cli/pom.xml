@@ -72,6 +72,11 @@
       <artifactId>stillframe-permissions</artifactId>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.stillframe</groupId>
+      <artifactId>stillframe-studio</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -88,5 +88,13 @@
       </includes>
       <outputFileNameMapping>permissions.jar</outputFileNameMapping>
     </dependencySet>
+    <dependencySet>
+      <outputDirectory>apps</outputDirectory>
+      <scope>provided</scope>
+      <includes>
+        <include>dev.stillframe:stillframe-studio</include>
+      </includes>
+      <outputFileNameMapping>studio.jar</outputFileNameMapping>
+    </dependencySet>
   </dependencySets>
 </assembly>

@@ -27,8 +27,9 @@ public record Installation(Path home) {
         Path example = home.resolve("apps").resolve(nameOrJar + ".jar");
         Path jar = nameOrJar.matches("[a-z]+") && Files.exists(example) ? example : Path.of(nameOrJar);
         if (!Files.isRegularFile(jar)) {
-            throw new ClusterException(nameOrJar
-                    + " is neither a jar file nor an example (quillmarket, documents, feed, permissions, probe)");
+            throw new ClusterException(
+                    nameOrJar
+                            + " is neither a jar file nor an example (quillmarket, documents, feed, permissions, studio, probe)");
         }
         return jar;
     }

@@ -1,5 +1,7 @@
 package dev.stillframe.verifier;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
@@ -11,7 +13,6 @@ import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LentRowsProofTest {
     private static final byte[] JAR = TestJars.compile("""
@@ -37,12 +38,14 @@ class LentRowsProofTest {
         var cluster = SimulatedCluster.start(new Topology(3, 1).withReadersApart(1), Limits.DEFAULTS, 1);
         cluster.deploy(JAR, 1);
         cluster.submit(0, Request.update("teller", "pay", new byte[] {'1'}, null), _ -> {});
-        cluster.timeline().runUntil(() -> cluster.machine(0).replica().counters().get(Counter.ATOMIC_UPDATES) > 0, 1_000_000);
+        cluster.timeline()
+                .runUntil(() -> cluster.machine(0).replica().counters().get(Counter.ATOMIC_UPDATES) > 0, 1_000_000);
         cluster.network().add(LinkFault.cutOneWay(Set.of(0), Set.of(1)));
         cluster.timeline().runFor(3_000_000);
 
         ObjectNode answer = Shop.tree(cluster.call(3, Shop.request("vault", "look", "1")));
-        Verified verified = new Verifier(Shop.keysOf(cluster), Limits.DEFAULTS, List.of(JAR)).verify(Shop.bytes(answer));
+        Verified verified =
+                new Verifier(Shop.keysOf(cluster), Limits.DEFAULTS, List.of(JAR)).verify(Shop.bytes(answer));
 
         assertThat(answer.get("result").asInt()).isEqualTo(17);
         assertThat(verified.heights()).containsOnlyKeys("g0", "g1");

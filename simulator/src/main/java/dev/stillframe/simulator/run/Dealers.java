@@ -67,12 +67,12 @@ final class Dealers {
     }
 
     /** Any plan with several groups, but no crowd. */
-static Plan drawPlan(Dice dice) {
-Plan drawn = dice.chance(0.2) ? Plan.drawChangingEras(dice) : Plan.draw(dice);
-return drawn.topology().groupCount() > 1 && drawn.rush() == null ? drawn : drawPlan(dice);
-}
+    static Plan drawPlan(Dice dice) {
+        Plan drawn = dice.chance(0.2) ? Plan.drawChangingEras(dice) : Plan.draw(dice);
+        return drawn.topology().groupCount() > 1 && drawn.rush() == null ? drawn : drawPlan(dice);
+    }
 
-void deploy() {
+    void deploy() {
         cluster.deploy(JAR, 1);
     }
 

@@ -43,7 +43,7 @@ public final class Run {
     private static final int PARTITIONED_ONE_SEED_IN = 4;
     private static final int CHANGING_ERAS_ONE_SEED_IN = 16;
     private static final int ATOMIC_ONE_SEED_IN = 8;
-private static final int SHARED_ONE_SEED_IN = 3;
+    private static final int SHARED_ONE_SEED_IN = 3;
     private static final int HALF_FULL_ONE_SEED_IN = 7;
 
     private final Dice dice;
@@ -54,7 +54,7 @@ private static final int SHARED_ONE_SEED_IN = 3;
     private final Reshardings reshardings;
     private final Evolutions evolutions;
     private Optional<Dealers> dealers = Optional.empty();
-private final Coverage coverage = new Coverage();
+    private final Coverage coverage = new Coverage();
     private final List<Violation> violations = new ArrayList<>();
     private final List<Violation> excused = new ArrayList<>();
     private final List<Circumstance> overwork = new ArrayList<>();
@@ -100,7 +100,10 @@ private final Coverage coverage = new Coverage();
         if (seed % PARTITIONED_ONE_SEED_IN == 1) {
             run.include(partitioned(seed, trace));
         } else if (seed % CHANGING_ERAS_ONE_SEED_IN == 3) {
-            run.include(changingEras(seed, trace)); } else if (seed % ATOMIC_ONE_SEED_IN == 6) { run.include(atomic(seed, trace)); }
+            run.include(changingEras(seed, trace));
+        } else if (seed % ATOMIC_ONE_SEED_IN == 6) {
+            run.include(atomic(seed, trace));
+        }
         return run.outcome(seed);
     }
 
@@ -134,15 +137,17 @@ private final Coverage coverage = new Coverage();
     }
 
     /** P12: the second cluster of yet others, which has atomic updates too. */
-static Outcome atomic(long seed, @Nullable Consumer<String> trace) {
-Run run = new Run(-seed, Dealers::drawPlan);
-run.dealers = Optional.of(new Dealers(run.cluster, run.coverage, run.dice.split(), run.violations::add));
-if (trace != null) { trace.accept("A second cluster has atomic updates: " + run.plan); }
-run.judge(trace, List::of);
-return run.outcome(seed);
-}
+    static Outcome atomic(long seed, @Nullable Consumer<String> trace) {
+        Run run = new Run(-seed, Dealers::drawPlan);
+        run.dealers = Optional.of(new Dealers(run.cluster, run.coverage, run.dice.split(), run.violations::add));
+        if (trace != null) {
+            trace.accept("A second cluster has atomic updates: " + run.plan);
+        }
+        run.judge(trace, List::of);
+        return run.outcome(seed);
+    }
 
-private void include(Outcome second) {
+    private void include(Outcome second) {
         violations.addAll(second.violations());
         excused.addAll(second.excused());
         coverage.add(second.coverage());
@@ -175,7 +180,8 @@ private void include(Outcome second) {
         Map<String, Integer> placement = cluster.machine(0).replica().status().services();
         Optional<AlarmClients> alarms = AlarmClients.draw(cluster, coverage, alarmDice);
         evolutions.deploy();
-        reshardings.deploy(); dealers.ifPresent(Dealers::deploy);
+        reshardings.deploy();
+        dealers.ifPresent(Dealers::deploy);
         LogWatch logs = new LogWatch(cluster, violations::add);
         TimeWatch time = new TimeWatch(cluster, violations::add);
         Health health = new Health(cluster);
@@ -189,7 +195,8 @@ private void include(Outcome second) {
         alarms.ifPresent(AlarmClients::start);
         nemesis.start();
         reshardings.start(nemesis.operator());
-        evolutions.start(); dealers.ifPresent(each -> each.start(nemesis.operator()));
+        evolutions.start();
+        dealers.ifPresent(each -> each.start(nemesis.operator()));
         Restores restores = new Restores(cluster, coverage, violations::add, dice.split());
         restores.start();
         runStorm(placement);
@@ -197,13 +204,15 @@ private void include(Outcome second) {
         alarms.ifPresent(AlarmClients::stop);
         nemesis.stop();
         reshardings.stop();
-        evolutions.stop(); dealers.ifPresent(Dealers::stop);
+        evolutions.stop();
+        dealers.ifPresent(Dealers::stop);
         restores.stop();
 
         cluster.await("the last change to finish", nemesis::hasFinished);
         cluster.await("every replica to recover", health::isWhollyCalm);
         cluster.awaitReady();
-        reshardings.audit(); dealers.ifPresent(each -> each.audit(restores.finished()));
+        reshardings.audit();
+        dealers.ifPresent(each -> each.audit(restores.finished()));
         cluster.await(
                 "every move to end",
                 () -> cluster.topology().groupNumbers().stream()

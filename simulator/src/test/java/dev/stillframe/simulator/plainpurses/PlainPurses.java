@@ -10,7 +10,8 @@ import dev.stillframe.api.Table;
 @Application(name = "purses", services = PlainPurses.class)
 @Service(name = "purse", shards = 3)
 public final class PlainPurses {
-    static final Table<Integer, Long> COINS = Table.of("coins", Integer.class, Long.class).shardedByKey();
+    static final Table<Integer, Long> COINS =
+            Table.of("coins", Integer.class, Long.class).shardedByKey();
 
     private PlainPurses() {}
 

@@ -1,8 +1,9 @@
 package dev.stillframe.simulator.run;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class AtomicRunTest {
     /** It stops at the first that fails, so a planted bug may have many. */
@@ -17,6 +18,7 @@ class AtomicRunTest {
             coverage.add(outcome.coverage());
         }
         assertThat(List.of("atomic_updates", "loans_recalled", "slots_read", "followed_copies_checked"))
-                .allSatisfy(count -> assertThat(coverage.counts().get(count)).as(count).isPositive());
+                .allSatisfy(count ->
+                        assertThat(coverage.counts().get(count)).as(count).isPositive());
     }
 }

@@ -1,5 +1,7 @@
 package dev.stillframe.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.base.cluster.Limits;
@@ -21,13 +23,12 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** P12, on three groups. The owners {@code a}, {@code b} and {@code c} lie in the groups 0, 1 and 2. */
 class AtomicUpdateTest {
     private static final byte[] JAR = ApplicationJar.of(Purses.class);
     private static final byte[] PLAIN_JAR = ApplicationJar.of(PlainPurses.class);
-private static final int READER = 9;
+    private static final int READER = 9;
 
     private final Stage stage = upgradedStage();
     private final SimulatedCluster cluster = stage.cluster;
@@ -149,48 +150,52 @@ private static final int READER = 9;
     }
 
     @Test
-void aBorrowerThatLosesItsUpdateWithItsMajorityGivesTheRowBackUnchanged() {
-    cluster.machine(2).kill();
-    stage.runFor(500);
-    payAndLoseTheBorrower();
-    forceElectionOn(2);
+    void aBorrowerThatLosesItsUpdateWithItsMajorityGivesTheRowBackUnchanged() {
+        cluster.machine(2).kill();
+        stage.runFor(500);
+        payAndLoseTheBorrower();
+        forceElectionOn(2);
 
-    awaitNoLoans();
-    assertThat(fresh("both", pair(a, b)).outcome()).isEqualTo("[0,0]");
-    assertThat(update("pay", pair(a, b)).outcome()).isEqualTo("1");
-}
+        awaitNoLoans();
+        assertThat(fresh("both", pair(a, b)).outcome()).isEqualTo("[0,0]");
+        assertThat(update("pay", pair(a, b)).outcome()).isEqualTo("1");
+    }
 
-@Test
-void aLenderThatGoesBackToAnEndedLoanGetsItsRowFree() {
-    payAndLoseTheBorrower();
-    stage.runFor(500);
-    cluster.machine(5).kill();
-    cluster.group(0).forEach(Machine::start);
-    awaitNoLoans();
-    cluster.group(1).stream().filter(Machine::isUp).forEach(Machine::kill);
-    forceElectionOn(5);
+    @Test
+    void aLenderThatGoesBackToAnEndedLoanGetsItsRowFree() {
+        payAndLoseTheBorrower();
+        stage.runFor(500);
+        cluster.machine(5).kill();
+        cluster.group(0).forEach(Machine::start);
+        awaitNoLoans();
+        cluster.group(1).stream().filter(Machine::isUp).forEach(Machine::kill);
+        forceElectionOn(5);
 
-    awaitNoLoans();
-    assertThat(update("pay", pair(c, b)).outcome()).as("the first payment is among what the group lost").isEqualTo("1");
-}
+        awaitNoLoans();
+        assertThat(update("pay", pair(c, b)).outcome())
+                .as("the first payment is among what the group lost")
+                .isEqualTo("1");
+    }
 
-@Test
-void aDeploymentWaitsForLentRows() {
-    payWithNoWayBack();
+    @Test
+    void aDeploymentWaitsForLentRows() {
+        payWithNoWayBack();
 
-    cluster.submitDeployment(READER, PLAIN_JAR, 1, _ -> {});
-    stage.runFor(1_500);
-    assertThat(fresh("coins", b).outcome()).isEqualTo("1");
-    assertThat(versionIn(1)).isEqualTo(Release.versionOf(JAR));
-    cluster.network().heal();
-    cluster.await("the deployment", () -> versionIn(1).equals(Release.versionOf(PLAIN_JAR)));
-    assertThat(fresh("coins", b).outcome()).isEqualTo("1");
-}
+        cluster.submitDeployment(READER, PLAIN_JAR, 1, _ -> {});
+        stage.runFor(1_500);
+        assertThat(fresh("coins", b).outcome()).isEqualTo("1");
+        assertThat(versionIn(1)).isEqualTo(Release.versionOf(JAR));
+        cluster.network().heal();
+        cluster.await("the deployment", () -> versionIn(1).equals(Release.versionOf(PLAIN_JAR)));
+        assertThat(fresh("coins", b).outcome()).isEqualTo("1");
+    }
 
-@Test void aLentRowDoesNotExpire() {
+    @Test
+    void aLentRowDoesNotExpire() {
         update("stamp", b);
         stage.startUpdate(0, "purse.check_stamp", pair(a, b), null);
-        awaitFirst(Counter.LOANS_GRANTED); stage.runFor(1);
+        awaitFirst(Counter.LOANS_GRANTED);
+        stage.runFor(1);
         cluster.group(0).forEach(Machine::kill);
         stage.runFor(4_000);
 
@@ -262,40 +267,51 @@ void aDeploymentWaitsForLentRows() {
     }
 
     private static Stage upgradedStage() {
-Stage stage = new Stage(PLAIN_JAR, new Topology(3, 3).withReadersApart(1), Limits.DEFAULTS, 256 << 20, 1);
-stage.cluster.deploy(JAR, 1);
-return stage;
-}
+        Stage stage = new Stage(PLAIN_JAR, new Topology(3, 3).withReadersApart(1), Limits.DEFAULTS, 256 << 20, 1);
+        stage.cluster.deploy(JAR, 1);
+        return stage;
+    }
 
-/** The payment is acknowledged, and its group dies before the payee's has heard of it. */
-    private void payAndLoseTheBorrower() { payWithNoWayBack(); cluster.group(0).forEach(Machine::kill); cluster.network().heal(); }
+    /** The payment is acknowledged, and its group dies before the payee's has heard of it. */
+    private void payAndLoseTheBorrower() {
+        payWithNoWayBack();
+        cluster.group(0).forEach(Machine::kill);
+        cluster.network().heal();
+    }
 
-private void payWithNoWayBack() {
+    private void payWithNoWayBack() {
         Stage.Reply paid = stage.startUpdate(0, "purse.pay", pair(a, b), null);
         awaitFirst(Counter.ATOMIC_UPDATES);
         cluster.network()
                 .add(LinkFault.cutOneWay(
                         Set.of(cluster.awaitLeader(0).node()),
                         Set.of(cluster.awaitLeader(1).node())));
-        assertThat(stage.await(paid).outcome()).isEqualTo("1"); }
+        assertThat(stage.await(paid).outcome()).isEqualTo("1");
+    }
 
-/** Its group is down, and the other two have lost their disks. */
-private void forceElectionOn(int survivor) {
-    List.of(survivor - 2, survivor - 1).forEach(node -> cluster.machine(node).drive().insert(new MemoryDisk()));
-    List.of(survivor - 1, survivor).forEach(node -> cluster.machine(node).start());
-    stage.runFor(2_000);
-    cluster.machine(survivor).replica().forceElection();
-    stage.runFor(2_000);
-    cluster.machine(survivor - 2).start();
-    cluster.awaitReady();
-    stage.runFor(3_000);
-}
+    /** Its group is down, and the other two have lost their disks. */
+    private void forceElectionOn(int survivor) {
+        List.of(survivor - 2, survivor - 1)
+                .forEach(node -> cluster.machine(node).drive().insert(new MemoryDisk()));
+        List.of(survivor - 1, survivor).forEach(node -> cluster.machine(node).start());
+        stage.runFor(2_000);
+        cluster.machine(survivor).replica().forceElection();
+        stage.runFor(2_000);
+        cluster.machine(survivor - 2).start();
+        cluster.awaitReady();
+        stage.runFor(3_000);
+    }
 
-private String versionIn(int group) { return cluster.awaitLeader(group).replica().status().applications().get("purses"); }
+    private String versionIn(int group) {
+        return cluster.awaitLeader(group).replica().status().applications().get("purses");
+    }
 
-    private void awaitFirst(Counter counter) { assertThat(cluster.timeline().runUntil(() -> stage.count(counter) > 0, 1_000_000)).isTrue(); }
+    private void awaitFirst(Counter counter) {
+        assertThat(cluster.timeline().runUntil(() -> stage.count(counter) > 0, 1_000_000))
+                .isTrue();
+    }
 
-/** Starts an update each millisecond, and returns their replies, which must all be answers. */
+    /** Starts an update each millisecond, and returns their replies, which must all be answers. */
     private List<Stage.Reply> crowd(int count, IntFunction<Stage.Reply> start) {
         List<Stage.Reply> replies = new ArrayList<>();
         for (int i = 0; i < count; i++) {

@@ -1,5 +1,7 @@
 package dev.stillframe.simulator.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Stalled;
 import dev.stillframe.core.across.rejoin.RejoinNote;
@@ -34,7 +36,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Stops a busy cluster, and hands its replicas damaged copies of the messages that they were being sent. So each parser
@@ -70,7 +71,7 @@ class LinkMessageFuzzTest {
 
     private static final Map<Tag, ArrayDeque<Sent>> LOANS = recordLoans();
 
-private record Sent(int from, int to, byte[] body) {}
+    private record Sent(int from, int to, byte[] body) {}
 
     @Test
     void aDamagedMessageIsTakenOrFoundMalformed() {
@@ -120,20 +121,20 @@ private record Sent(int from, int to, byte[] body) {}
     }
 
     /** The messages that only atomic updates cause, between two groups. */
-private static Map<Tag, ArrayDeque<Sent>> recordLoans() {
-Stage stage = new Stage(ApplicationJar.of(Purses.class), 2);
-Map<Tag, ArrayDeque<Sent>> recent = record(stage.cluster);
-for (int step = 0; step < 60; step++) {
-    stage.startUpdate(0, "purse.pay_all", step, null);
-    stage.cluster.submitExport(0, (exports, done) -> exports.rows("purse", "coins", null, null, done), _ -> {});
-    stage.runFor(3);
-}
-recent.keySet().retainAll(Set.of(Tag.LOAN, Tag.ASK_AMENDMENTS, Tag.AMENDED));
-return recent;
-}
+    private static Map<Tag, ArrayDeque<Sent>> recordLoans() {
+        Stage stage = new Stage(ApplicationJar.of(Purses.class), 2);
+        Map<Tag, ArrayDeque<Sent>> recent = record(stage.cluster);
+        for (int step = 0; step < 60; step++) {
+            stage.startUpdate(0, "purse.pay_all", step, null);
+            stage.cluster.submitExport(0, (exports, done) -> exports.rows("purse", "coins", null, null, done), _ -> {});
+            stage.runFor(3);
+        }
+        recent.keySet().retainAll(Set.of(Tag.LOAN, Tag.ASK_AMENDMENTS, Tag.AMENDED));
+        return recent;
+    }
 
-/** Keeps the last few messages of each kind. */
-private static Map<Tag, ArrayDeque<Sent>> record(SimulatedCluster cluster) {
+    /** Keeps the last few messages of each kind. */
+    private static Map<Tag, ArrayDeque<Sent>> record(SimulatedCluster cluster) {
         Map<Tag, ArrayDeque<Sent>> recent = new EnumMap<>(Tag.class);
         cluster.observe(new Observer() {
             @Override
@@ -149,13 +150,13 @@ private static Map<Tag, ArrayDeque<Sent>> record(SimulatedCluster cluster) {
             }
         });
         return recent;
-}
+    }
 
-/** Those of a run with every other kind of work, and some trouble. */
-private static Map<Tag, ArrayDeque<Sent>> recordWhileBusy(Stage stage, SplittableRandom random) {
-SimulatedCluster cluster = stage.cluster;
-Map<Tag, ArrayDeque<Sent>> recent = record(cluster);
-// Code takes no time here, so no run is ever long.
+    /** Those of a run with every other kind of work, and some trouble. */
+    private static Map<Tag, ArrayDeque<Sent>> recordWhileBusy(Stage stage, SplittableRandom random) {
+        SimulatedCluster cluster = stage.cluster;
+        Map<Tag, ArrayDeque<Sent>> recent = record(cluster);
+        // Code takes no time here, so no run is ever long.
         var suspicion = new Encoder();
         new Suspicion(1, Suspicion.Stage.RUNNING).write(suspicion);
         recent.put(Tag.SUSPICION, new ArrayDeque<>(List.of(new Sent(0, 1, suspicion.toBytes()))));
@@ -187,7 +188,7 @@ Map<Tag, ArrayDeque<Sent>> recent = record(cluster);
                 Tag.REJOIN,
                 new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), question.toBytes()))));
         recent.putAll(LOANS);
-cluster.machine(0).replica().survey().poll();
+        cluster.machine(0).replica().survey().poll();
         cluster.export(0, (exports, done) -> exports.rows("back", "rows", null, null, done));
         Machine blank = cluster.machine(3 + (cluster.awaitLeader(1).node() + 1) % 3);
         int trailing = (cluster.awaitLeader(0).node() + 1) % 3;

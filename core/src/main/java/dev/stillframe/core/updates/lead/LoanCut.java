@@ -75,7 +75,8 @@ public final class LoanCut implements LoanBlock {
     @Override
     public void write(byte[] key, byte @Nullable [] value) {
         state().set(key, value);
-        leading.recentWrites().add(Set.of(key), cut.stamp(), RecentWrites.NO_FRAME); leading.quota().noteUncounted(StateKeys.tableOf(key), cut.stamp());
+        leading.recentWrites().add(Set.of(key), cut.stamp(), RecentWrites.NO_FRAME);
+        leading.quota().noteUncounted(StateKeys.tableOf(key), cut.stamp());
     }
 
     @Override
@@ -84,7 +85,8 @@ public final class LoanCut implements LoanBlock {
     }
 
     @Override
-    public @Nullable Failure whyFull(Shard shard, TableType table) { return leading.quota().whyFull(cut, shard, table);
+    public @Nullable Failure whyFull(Shard shard, TableType table) {
+        return leading.quota().whyFull(cut, shard, table);
     }
 
     @Override

@@ -216,27 +216,45 @@ public final class StateQuota {
             }
         }
         AtomicRows atomic = transaction.atomicRows();
-if (atomic == null) { checkTables(cut, cut.run().catalog().shard(shardName), transaction, inTheWay); return; }
-for (Shard shard : atomic.shards()) { if (shard.group() == node.group()) { checkTables(cut, shard, transaction, inTheWay); } }
-}
+        if (atomic == null) {
+            checkTables(cut, cut.run().catalog().shard(shardName), transaction, inTheWay);
+            return;
+        }
+        for (Shard shard : atomic.shards()) {
+            if (shard.group() == node.group()) {
+                checkTables(cut, shard, transaction, inTheWay);
+            }
+        }
+    }
 
-/** Why another group's updates may add nothing to a table, or null. What they add to rows that are already lent may pass the limit. */
-@Nullable Failure whyFull(BlockBuilder cut, Shard shard, TableType table) {
-if (!rowsFit(cut, 0, room.rowBytes())) { return groupIsFull(); }
-return table.limitBytes() < Long.MAX_VALUE && tables.bytesOf(shard.prefixOf(table)) >= table.limitBytes() ? tableIsFull(shard, table) : null;
-}
+    /** Why another group's updates may add nothing to a table, or null. What they add to rows that are already lent may pass the limit. */
+    @Nullable
+    Failure whyFull(BlockBuilder cut, Shard shard, TableType table) {
+        if (!rowsFit(cut, 0, room.rowBytes())) {
+            return groupIsFull();
+        }
+        return table.limitBytes() < Long.MAX_VALUE && tables.bytesOf(shard.prefixOf(table)) >= table.limitBytes()
+                ? tableIsFull(shard, table)
+                : null;
+    }
 
-/** Hears that the block with a stamp has taken back a lent row of a table. */
-void noteUncounted(long table, long stamp) { tables.noteUncounted(table, stamp); }
+    /** Hears that the block with a stamp has taken back a lent row of a table. */
+    void noteUncounted(long table, long stamp) {
+        tables.noteUncounted(table, stamp);
+    }
 
-private Failure groupIsFull() { return Overload.DISK.failure(full() + ", and takes no update that adds to it: delete rows, move a shard, or give it more room"); }
+    private Failure groupIsFull() {
+        return Overload.DISK.failure(
+                full() + ", and takes no update that adds to it: delete rows, move a shard, or give it more room");
+    }
 
-private static Failure tableIsFull(Shard shard, TableType table) {
-return Overload.TABLE_LIMIT.failure("the table " + table + " is at its limit of " + table.limitBytes() + " bytes in " + shard.name() + ": delete rows, or deploy a version with a higher limitedTo");
-}
+    private static Failure tableIsFull(Shard shard, TableType table) {
+        return Overload.TABLE_LIMIT.failure("the table " + table + " is at its limit of " + table.limitBytes()
+                + " bytes in " + shard.name() + ": delete rows, or deploy a version with a higher limitedTo");
+    }
 
-private void checkTables(BlockBuilder cut, Shard shard, Transaction transaction, boolean inTheWay) throws Refusal {
-for (TableType table : shard.service().tables()) {
+    private void checkTables(BlockBuilder cut, Shard shard, Transaction transaction, boolean inTheWay) throws Refusal {
+        for (TableType table : shard.service().tables()) {
             long limit = table.limitBytes();
             if (limit < Long.MAX_VALUE
                     && !tables.admit(

@@ -1,0 +1,10 @@
+package dev.stillframe.examples.studio;
+
+import dev.stillframe.api.Application;
+
+@Application(
+        name = "studio",
+        services = {Members.class, Names.class, Folders.class, Drafts.class})
+public final class Studio {
+    private Studio() {}
+}
