@@ -62,7 +62,8 @@ public enum Fault {
     BROKEN_INVARIANT,
     /** Some timekeepers restart or stand still, or some groups hear them late or not at all. */
     LOST_TIMEKEEPERS,
-    /** A group restarts with a far longer block interval, stutters, and hears other leaders late. Only its rounds keep its stamps in order. */
+    /** The first group restarts with a far longer block interval, and hears all but the timekeepers late, while the clocks
+     * of another gain. Only its rounds keep its stamps in order. */
     COARSE_TICKS;
 
     /** Those that any plan may have. Adding one changes the story of every seed. */

@@ -31,6 +31,7 @@ final class Nemesis implements Observer {
     private final List<Circumstance> suspensions = new ArrayList<>();
     private Consumer<Machine> onWake = _ -> {};
     private boolean outageOnAck;
+    private boolean coarsening;
     private boolean stopped;
     private int deploymentsInDoubt;
 
@@ -188,7 +189,7 @@ final class Nemesis implements Observer {
             case CLOCK_DRIFT -> victim.clocks().drift(dice.between(-MOST_DRIFT_PPM, MOST_DRIFT_PPM));
             case CLOCKS_APART -> runAhead(members);
             case LOST_TIMEKEEPERS -> loseTimekeepers(victim);
-            case COARSE_TICKS -> coarsen(members);
+            case COARSE_TICKS -> coarsen(cluster.group(0));
             case MOVE -> moveCells(victim);
             case READER_CHANGE -> operator.changeReaders();
             case GROUP_CHANGE -> operator.changeGroups();
@@ -281,11 +282,7 @@ final class Nemesis implements Observer {
     }
 
     private void loseTimekeepers(Machine victim) {
-        List<Machine> all = cluster.machines().stream()
-                .filter(machine ->
-                        machine.isUp() && machine.replica().status().gauges().getOrDefault("timekeeper", 0L) == 1)
-                .toList();
-        List<Machine> lost = dice.some(all, dice.between(1, 3)).stream()
+        List<Machine> lost = dice.some(timekeepers(), dice.between(1, 3)).stream()
                 .flatMap(keeper -> keeper.housemates().stream())
                 .filter(cluster.machines()::contains)
                 .toList();
@@ -303,28 +300,42 @@ final class Nemesis implements Observer {
     }
 
     private void coarsen(List<Machine> members) {
-        if (members.getFirst().settings().limits().get(Limit.BLOCK_INTERVAL_MS) != COARSE_MS) {
-            members.forEach(machine -> machine.setLimits(plan.limits().with(Limit.BLOCK_INTERVAL_MS, COARSE_MS)));
-            members.forEach(Machine::kill);
-            members.forEach(Machine::start);
+        if (coarsening) {
+            return;
         }
-        long lengthMicros = dice.duration(2_000, 5_000);
-        impose(LinkFault.lag(nodes(leadersBeside(members)), nodes(members), dice.duration(100, 400)), lengthMicros);
-        // A leader that is on time cuts its block before any other group has passed the tick.
-        for (long at = 0; at < lengthMicros; at += dice.duration(150, 250)) {
-            after(at, () -> {
-                if (!stopped) {
-                    members.forEach(Machine::pause);
-                    after(COARSE_MS * 1_000, () -> members.forEach(Machine::resume));
-                }
-            });
+        coarsening = true;
+        long lengthMicros = dice.duration(3_000, 5_000);
+        after(lengthMicros, () -> coarsening = false);
+        List<Machine> keepers = timekeepers();
+        for (Machine machine : members) {
+            if (!keepers.contains(machine) && machine.settings().limits().get(Limit.BLOCK_INTERVAL_MS) != COARSE_MS) {
+                machine.setLimits(plan.limits().with(Limit.BLOCK_INTERVAL_MS, COARSE_MS));
+                machine.kill();
+                machine.start();
+            }
+        }
+        Set<Integer> late = cluster.nodes(
+                node -> !members.contains(cluster.machine(node)) && !keepers.contains(cluster.machine(node)));
+        impose(LinkFault.lag(late, nodes(members), dice.duration(100, 400)), lengthMicros);
+        for (long at = 0; at < lengthMicros; at += dice.duration(250, 500)) {
+            after(at, () -> overtake(members, cluster.group(groupAfter(0))));
         }
     }
 
-    private List<Machine> leadersBeside(List<Machine> machines) {
-        return cluster.topology().groupNumbers().stream()
-                .flatMap(group -> cluster.leader(group).stream())
-                .filter(leader -> !machines.contains(leader))
+    /** The group that is behind hears of the other's update only by its next round, and then finds itself deep in a tick. */
+    private void overtake(List<Machine> behind, List<Machine> ahead) {
+        if (!stopped) {
+            long gainMicros = dice.duration(COARSE_MS, 2 * COARSE_MS);
+            ahead.forEach(machine -> machine.clocks().gain(gainMicros));
+            onWake.accept(dice.pick(ahead));
+            after(dice.duration(15, 30), () -> onWake.accept(dice.pick(behind)));
+        }
+    }
+
+    private List<Machine> timekeepers() {
+        return cluster.machines().stream()
+                .filter(machine ->
+                        machine.isUp() && machine.replica().status().gauges().getOrDefault("timekeeper", 0L) == 1)
                 .toList();
     }
 
@@ -394,7 +405,10 @@ final class Nemesis implements Observer {
 
     /** With only the leaders out of reach, other groups' rows can be had, and no word of their doubts. */
     private void wake(List<Machine> machines, LinkFault cut) {
-        List<Machine> leaders = leadersBeside(machines);
+        List<Machine> leaders = cluster.topology().groupNumbers().stream()
+                .flatMap(group -> cluster.leader(group).stream())
+                .filter(leader -> !machines.contains(leader))
+                .toList();
         switch (dice.between(0, 3)) {
             case 0 -> impose(cut);
             case 1, 2 -> impose(LinkFault.cut(nodes(machines), nodes(leaders)));

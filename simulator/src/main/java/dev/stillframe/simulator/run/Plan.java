@@ -100,13 +100,17 @@ public record Plan(
                 Fault.CLOCKS_APART,
                 Fault.RETURN_FROM_THE_PAST,
                 Fault.BLACKOUT);
+        // Any other fault would mask this one, and so would a crowd.
+        boolean coarse = dice.chance(0.25);
         return new Plan(
                 withReaders(voters, dice.split()),
-                usual.limits,
+                coarse ? usual.limits.with(Limit.CROWDED_UPDATES, 1_000_000) : usual.limits,
                 usual.heapBytes,
-                dice.some(others, dice.between(1, 3)).stream()
-                        .flatMap(other -> Stream.of(Fault.LOST_TIMEKEEPERS, other))
-                        .toList(),
+                coarse
+                        ? List.of(Fault.COARSE_TICKS)
+                        : dice.some(others, dice.between(1, 3)).stream()
+                                .flatMap(other -> Stream.of(Fault.LOST_TIMEKEEPERS, other))
+                                .toList(),
                 voters.groupBound(),
                 dice.duration(3_000, 7_000),
                 dice.duration(150, 1_500),

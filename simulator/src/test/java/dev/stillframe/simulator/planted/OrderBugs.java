@@ -356,6 +356,13 @@ final class OrderBugs {
                     "ErasTest",
                     "aLeaderThatNoProcessAnswersNamesNoEra"),
             bug(
+                    "a token page fetches from a group that is behind its token",
+                    "Choice",
+                    "patient |= by != null;",
+                    "",
+                    "dev.stillframe.simulator.scale.BystandersTest",
+                    "slowLinksFailNoPage"),
+            bug(
                     "lost timekeepers are never replaced",
                     "EraSearch",
                     "name(search, eras.hasRival());",

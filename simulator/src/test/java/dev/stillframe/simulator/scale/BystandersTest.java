@@ -3,14 +3,20 @@ package dev.stillframe.simulator.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.base.cluster.Topology;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class BystandersTest {
     private static final int HUB = 3;
 
+    @Test
+    void slowLinksFailNoPage() {
+        aTroubledGroupFailsNoPageAndHoldsUpNoOtherGroupsUpdates(Trouble.SLOW_LINKS);
+    }
+
     @ParameterizedTest
-    @EnumSource(names = {"PAUSE", "LATE", "SLOW_LINKS"})
+    @EnumSource(names = {"PAUSE", "LATE"})
     void aTroubledGroupFailsNoPageAndHoldsUpNoOtherGroupsUpdates(Trouble trouble) {
         var figures = Bystanders.measure(new Topology(4, 3).withReadersApart(1), trouble, HUB, 3_000_000, 1);
 

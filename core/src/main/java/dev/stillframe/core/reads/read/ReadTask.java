@@ -231,7 +231,10 @@ final class ReadTask extends Task {
         long lookups = lane.source.remoteLookups();
         switch (running.advance()) {
             case WAITING -> {
-                if (!payForFetches(lane.source.remoteLookups() > lookups)) {
+                if (token != 0 && rounds == null && running.hasEntered(choice()::waitsFor)) {
+                    closeChain();
+                    awaitFrame();
+                } else if (!payForFetches(lane.source.remoteLookups() > lookups)) {
                     deferOrShed();
                 }
             }
@@ -417,7 +420,9 @@ final class ReadTask extends Task {
 
     private void awaitFrame() {
         Choice waiting = choice();
-        long untilMicros = fresh ? deadlineAt : Math.min(deadlineAt, lane.now() + FRAME_PATIENCE_MICROS);
+        long untilMicros = fresh || waiting.awaitsLateGroup()
+                ? deadlineAt
+                : Math.min(deadlineAt, lane.now() + FRAME_PATIENCE_MICROS);
         state = State.AWAITING_FRAME;
         lane.toReplica(() -> {
             if (reads.frames.count() < Reads.MOST_AWAITING_FRAMES) {

@@ -40,6 +40,12 @@ public final class Choice {
     private @Nullable Heights touched;
 
     private @Nullable View considered;
+    /** The group that an unfinished run has found to be behind the token. */
+    private int late = Topology.NO_GROUP;
+
+    /** Whether it may wait for such a group. A frame that was only guessed says that words are not to be had. */
+    private boolean patient;
+
     private long needed;
     private int lacking = Topology.NO_GROUP;
 
@@ -79,6 +85,23 @@ public final class Choice {
     public Verdict judge(Heights groups) {
         touched = groups;
         return vantage != null && vantage.includes(groups) ? Verdict.STAND : review(groups, frames.view());
+    }
+
+    /**
+     * During a run that lacks rows: whether it had better end, and {@link Verdict#WAIT} for this group, which has yet to reach
+     * the token. Its replicas could only keep each fetch waiting, and be asked again, just when they are short of time.
+     */
+    public boolean waitsFor(int group) {
+        Cover cover = frames.view().cover();
+        boolean waits =
+                patient && cover.live().has(group) && cover.wordOf(group).high() < token;
+        late = waits ? group : late;
+        return waits;
+    }
+
+    /** Whether its wait may rightly be as long as a slow group is late. */
+    public boolean awaitsLateGroup() {
+        return late != Topology.NO_GROUP;
     }
 
     /** Moves to the newest frame, since a group no longer has this one. Returns whether there was a newer one. */
@@ -126,15 +149,32 @@ public final class Choice {
         return Math.max(oldest, needed);
     }
 
+    int lateGroup() {
+        return late;
+    }
+
+    /** Gives up its wait for a late group, and fetches from that. */
+    Verdict losePatience() {
+        patient = false;
+        return run(frame, null);
+    }
+
     /** While it waits. */
     @SuppressWarnings("ReferenceEquality") // The same view would give the same verdict.
     Verdict reconsider(View now) {
         if (now == considered) {
             return Verdict.WAIT;
         }
-        Verdict verdict = touched == null ? prepare(now) : review(touched, now);
+        Verdict verdict = awaitsLateGroup() ? catchUp(now) : touched == null ? prepare(now) : review(touched, now);
         considered = verdict == Verdict.WAIT ? now : null;
         return verdict;
+    }
+
+    private Verdict catchUp(View now) {
+        long high = now.cover().wordOf(late).high();
+        needed = token;
+        lacking = late;
+        return high < token ? Verdict.WAIT : run(Math.min(frame, high), null);
     }
 
     /** Before a run: looks for a frame that is at hand, and would stand whichever of the prompt groups the read touches. */
@@ -188,6 +228,8 @@ public final class Choice {
         }
         frame = Math.max(oldest, at);
         vantage = by;
+        patient |= by != null;
+        late = Topology.NO_GROUP;
         touched = null;
         considered = null;
         return Verdict.RUN;

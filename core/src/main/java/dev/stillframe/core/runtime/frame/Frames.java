@@ -32,6 +32,10 @@ public final class Frames {
     private static final long REVIEW_MICROS_EACH = 12;
 
     private static final int FEW_WAITING = 16;
+
+    /** Reads that wait for a late group leave the rest of the room to those that do not touch it. */
+    private static final int MOST_BEFORE_FETCHING = 512;
+
     private static final int MOST_SOUGHT = 64;
 
     private record Waiting(Choice choice, long sinceMicros, long untilMicros, Consumer<Verdict> done) {}
@@ -310,7 +314,9 @@ public final class Frames {
         Choice choice = read.choice();
         Heights touched = choice.touched();
         Verdict verdict = choice.reconsider(view);
-        if (verdict == Verdict.WAIT && touched == null && node.timers().isDue(giveUpAt(read))) {
+        if (verdict == Verdict.WAIT && choice.awaitsLateGroup()) {
+            verdict = waiting.size() < MOST_BEFORE_FETCHING ? verdict : choice.losePatience();
+        } else if (verdict == Verdict.WAIT && touched == null && node.timers().isDue(giveUpAt(read))) {
             verdict = choice.guess(view);
         }
         if (verdict != Verdict.WAIT || node.timers().isDue(read.untilMicros())) {
@@ -319,10 +325,23 @@ public final class Frames {
             return;
         }
         waiting.add(read);
-        if (touched != null) {
+        if (choice.awaitsLateGroup()) {
+            askLateGroup(read);
+        } else if (touched != null) {
             askAfterRun(read, touched, askingAround);
         } else {
             askBeforeRun(read, askingAround);
+        }
+    }
+
+    /** If yet another group is late, the read will be judged as a fresh one, and then needs an anchor that is hardly newer than itself. */
+    private void askLateGroup(Waiting read) {
+        Choice choice = read.choice();
+        if (view.anchors().last().atMicros() < choice.arrivedAt) {
+            questions.round(choice.arrivedAt, choice.earliest(), view.prompt().groups());
+        }
+        if (node.timers().isDue(read.sinceMicros() + ROUND_MICROS)) {
+            questions.askAround(choice.lateGroup(), choice.token);
         }
     }
 
