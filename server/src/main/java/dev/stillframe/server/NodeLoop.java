@@ -138,7 +138,7 @@ final class NodeLoop {
                 data,
                 new RealSeats.Parts(
                         seat -> folder.replica(newest, seat),
-                        () -> new ServiceRunner(loop, stalls, standby, this::isAtEase, largeRuns),
+                        () -> new ServiceRunner(loop, stalls, standby, this::mayKeepServiceJob, largeRuns),
                         (disk, service) -> newHost(folder.data(), disk, service),
                         this::started,
                         life -> held.values().remove(life)));
@@ -337,6 +337,11 @@ final class NodeLoop {
         }
         replicas.ranJob(seat, (System.nanoTime() - beganNanos) / 1000);
         return true;
+    }
+
+    /** All of a shared node's groups have a job at the same tick, and one after another those would take longer than the rest of a round. */
+    private boolean mayKeepServiceJob() {
+        return isAtEase() && !hasServiceJob();
     }
 
     private boolean isAtEase() {

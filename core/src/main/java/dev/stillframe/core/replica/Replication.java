@@ -261,7 +261,7 @@ final class Replication implements Raft.Events {
             applier.catchUp();
         }
         if (certifier != null && strain != null && strain.wantsSample(node.now())) {
-            strain.sample(node.now(), certifier.busiestPercent());
+            strain.sample(node.now(), certifier.busiestPercent(proposer == null ? 0 : proposer.reproducers()));
         }
         if (proposer != null) {
             proposer.settle();

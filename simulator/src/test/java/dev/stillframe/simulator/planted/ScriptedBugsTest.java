@@ -41,6 +41,7 @@ class ScriptedBugsTest {
                     SettlementBugs.ALL,
                     ShardBugs.ALL,
                     SharedNodeBugs.ALL,
+                    StrainBugs.ALL,
                     UpdateBugs.ALL)
             .flatMap(List::stream)
             .toList();

@@ -14,8 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that is short of time is given less to do, and never more. */
 class StrainTest {
@@ -27,9 +25,17 @@ class StrainTest {
     private final List<Stage.Reply> updates = new ArrayList<>();
     private int forwards;
 
-    @ParameterizedTest(name = "node {0}")
-    @ValueSource(ints = {0, 1})
-    void theIntervalFollowsTheBusiestSharedNode(int busy) {
+    @Test
+    void theIntervalFollowsTheLeadersNode() {
+        expectTheIntervalToFollow(0);
+    }
+
+    @Test
+    void theIntervalFollowsTheReproducersNode() {
+        expectTheIntervalToFollow(1);
+    }
+
+    private void expectTheIntervalToFollow(int busy) {
         Stage stage = stageOf(new Topology(2, 3).onSharedNodes(3));
         play(stage, 4, 2_000);
         assertThat(blocksInASecond(stage)).isBetween(190L, 210L);
@@ -42,6 +48,17 @@ class StrainTest {
         play(stage, 4, 2_000);
         assertThat(blocksInASecond(stage)).isGreaterThanOrEqualTo(47L);
         assertThat(updates).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
+    @Test
+    void aNodeThatNoBlockWaitsForSlowsNobody() {
+        Stage stage = stageOf(new Topology(2, 3).onSharedNodes(3));
+        play(stage, 4, 1_000);
+
+        stage.cluster.machine(2).holder().processor().slowTo(60_000, 0);
+        play(stage, 4, 3_000);
+
+        assertThat(blocksInASecond(stage)).isGreaterThan(180);
     }
 
     @Test

@@ -46,9 +46,9 @@ public final class Certifier {
         return pulses.eager();
     }
 
-    /** How busy the thread of the group's busiest shared node is, or 0 if it has none. */
-    public int busiestPercent() {
-        return Math.max(node.load().sharedPercent(), pulses.busiestPercent());
+    /** How busy its shared node is, or that of a reproducer if more so. Other followers do less, and one that is slow is passed over. */
+    public int busiestPercent(int reproducers) {
+        return Math.max(node.load().sharedPercent(), pulses.busiestPercent(reproducers));
     }
 
     /** Whether its last pulse took long to be echoed by a majority. */

@@ -84,12 +84,14 @@ final class Pulses {
         return eager;
     }
 
-    /** How busy the busiest follower's shared node has lately said that it is. */
-    int busiestPercent() {
+    /** How busy the busiest of some followers' shared nodes has lately said that it is. A bit stands for each. */
+    int busiestPercent(int chosen) {
         int most = 0;
         for (int replica = 0; replica < node.topology().replicas(); replica++) {
             Report report = followers[replica].report;
-            if (report != null && node.now() - followers[replica].reportedAt < RECENT_MICROS) {
+            if (report != null
+                    && (chosen & 1 << replica) != 0
+                    && node.now() - followers[replica].reportedAt < RECENT_MICROS) {
                 most = Math.max(most, report.busyPercent());
             }
         }

@@ -44,7 +44,7 @@ public final class Strain {
         return nowMicros >= sampleAt;
     }
 
-    /** For a leader, which says how busy the busiest of its group's nodes is. */
+    /** For a leader, which says how busy the busier of its own node and its reproducer's is. */
     public void sample(long nowMicros, int busyPercent) {
         Crowd present = cluster.get();
         steady &= present == during;
