@@ -23,6 +23,7 @@ public final class HostedReplica {
     private boolean tasked = true;
 
     private long dueAt;
+    private long announcedTerm;
 
     HostedReplica(NodeReplicas owner, Settings settings, long now) {
         this.owner = owner;
@@ -92,9 +93,23 @@ public final class HostedReplica {
             guard(running -> {
                 long idleMicros = whole ? running.turn() : running.turnAfterBatches();
                 dueAt = Math.min(dueAt, clock.monotonicMicros() + idleMicros);
+                if (held && running.isLeader()) {
+                    announce(running);
+                }
             });
         }
         return dueAt;
+    }
+
+    /** While the whole cluster starts, nobody is waiting for the news. */
+    private void announce(Replica leader) {
+        long term = leader.voter().replication.raft.term();
+        if (term != announcedTerm) {
+            announcedTerm = term;
+            if (leader.clockMicros() > 0) {
+                owner.contacts.announce(seat(), term);
+            }
+        }
     }
 
     boolean hasServiceJobSince(long micros) {

@@ -50,6 +50,7 @@ public final class NodeReplicas {
     final Host host;
     final Bundles bundles;
     final LogWriter logs;
+    final Contacts contacts;
     private final NodeHost nodeHost;
     private final Settings settings;
     private final Timers timers;
@@ -79,6 +80,7 @@ public final class NodeReplicas {
         this.bySeat = new HostedReplica[settings.nodeRoom()];
         this.busyLinkNotedAt = new long[settings.nodeRoom()];
         this.bundles = new Bundles(settings, host, this::deliver);
+        this.contacts = new Contacts(settings, bundles, now());
         this.logs = openLogs(settings, nodeHost);
         this.own = new HostedReplica(this, settings, now());
         bySeat[settings.self()] = own;
@@ -227,6 +229,7 @@ public final class NodeReplicas {
         if (unsettled) {
             settleOrHalt();
         }
+        contacts.turn(now());
         shedding.turn(timers.load(), now(), held);
         long dueAt = pass();
         for (int passes = 1; bundles.deliverLocal(); passes++) {

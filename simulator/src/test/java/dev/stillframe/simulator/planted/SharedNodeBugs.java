@@ -8,6 +8,20 @@ final class SharedNodeBugs {
 
     static final List<ScriptedBug> ALL = List.of(
             bug(
+                    "a lagging node is handed the lead",
+                    "group/consensus/Handover",
+                    "FAR_MICROS = 50_000",
+                    "FAR_MICROS = 5_000_000",
+                    "dev.stillframe.core.group.consensus.ElectionTest",
+                    "theLeadIsNotHandedBackOverSlowLinks"),
+            bug(
+                    "a new leader waits to be asked",
+                    "replica/HostedReplica",
+                    "owner.contacts.announce(seat(), term);",
+                    "",
+                    SCENARIO,
+                    "aReaderHearsOfANewLeaderBeforeItsFirstBlock"),
+            bug(
                     "a failed replica's followers wait for its silence",
                     "replica/NodeReplicas",
                     "life.run(replica -> replica.linkDown(from));",
@@ -65,9 +79,9 @@ final class SharedNodeBugs {
                     "aDamagedPageEndsOnlyItsReplicaWhichIsThenRepaired"),
             bug(
                     "all leads return at once",
-                    "group/consensus/Timing",
-                    "HAND_BACK_GAP_MICROS = 500_000",
-                    "HAND_BACK_GAP_MICROS = 0",
+                    "group/consensus/Handover",
+                    "member.placeOnNode() *",
+                    "0 *",
                     SCENARIO,
                     "leadsReturnToANodeOneAtATime"),
             bug(

@@ -11,9 +11,9 @@ import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.replica.HostedReplica;
 import dev.stillframe.core.replica.NodeReplicas;
 import dev.stillframe.core.replica.Replica;
+import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.link.Bundles;
 import dev.stillframe.core.runtime.metrics.Counter;
@@ -207,11 +207,31 @@ class SharedNodesTest {
     }
 
     private NodeReplicas replicasOf(int node) throws ReflectiveOperationException {
-        Field life = Machine.class.getDeclaredField("life");
-        Field owner = HostedReplica.class.getDeclaredField("owner");
-        life.setAccessible(true);
-        owner.setAccessible(true);
-        return (NodeReplicas) owner.get(life.get(cluster.machine(node)));
+        return (NodeReplicas) fieldOf(cluster.machine(node), "life", "owner");
+    }
+
+    private static Object fieldOf(Object root, String... path) throws ReflectiveOperationException {
+        Object value = root;
+        for (String name : path) {
+            Field field = value.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            value = field.get(value);
+        }
+        return value;
+    }
+
+    @Test
+    void aReaderHearsOfANewLeaderBeforeItsFirstBlock() throws ReflectiveOperationException {
+        stage.runFor(5_000);
+        Machine heir = cluster.group(0).get(1);
+        cluster.awaitLeader(0).breakInvariant();
+        cluster.await("an election", () -> heir.replica().isLeader());
+        heir.pause();
+
+        stage.runFor(3);
+
+        var leaders = (Leaders) fieldOf(cluster.machine(READER).replica(), "protocols", "submissions", "leaders");
+        assertThat(leaders.node(0)).isEqualTo(heir.node());
     }
 
     @Test

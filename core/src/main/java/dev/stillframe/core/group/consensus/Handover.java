@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 final class Handover {
     private static final int MAX_DOUBLINGS = 5;
 
+    /** A follower that acknowledges this much later than another is the last choice for the lead. */
+    private static final long FAR_MICROS = 50_000;
+
     private final RaftMember member;
     private final List<Progress> followers;
 
@@ -51,7 +54,7 @@ final class Handover {
     /** Hands over to the first in line that is willing and no reader, if there is one. */
     boolean shed() {
         followers.stream()
-                .filter(follower -> follower.readiness() == Readiness.WILLING && !member.isReader(follower.replica))
+                .filter(follower -> isFit(follower) && !member.isReader(follower.replica))
                 .min(Comparator.comparingInt(follower -> member.rank(follower.replica)))
                 .ifPresent(heir -> begin(heir.replica));
         return underWay;
@@ -94,12 +97,26 @@ final class Handover {
                     : follower.replica == member.preferred()
                             || (member.isHeld() && member.rank(follower.replica) < member.rank(member.self));
             if (suits
-                    && follower.readiness() == Readiness.WILLING
+                    && isFit(follower)
                     && (found == null || member.rank(follower.replica) < member.rank(found.replica))) {
                 found = follower;
             }
         }
         return found;
+    }
+
+    private boolean isFit(Progress follower) {
+        return follower.readiness() == Readiness.WILLING && isNear(follower);
+    }
+
+    /** A replica cannot tell that its own links are slow until it leads, and would then have to hand over again. */
+    private boolean isNear(Progress follower) {
+        for (Progress other : followers) {
+            if (follower.tripMicros() > other.tripMicros() + FAR_MICROS && other.readiness() != Readiness.UNAVAILABLE) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** A stall that all the disks share is no reason to move. */
@@ -121,7 +138,8 @@ final class Handover {
     private @Nullable Progress best() {
         return followers.stream()
                 .filter(follower -> follower.readiness() != Readiness.UNAVAILABLE)
-                .max(Comparator.comparing(Progress::readiness)
+                .max(Comparator.comparing(this::isNear)
+                        .thenComparing(Progress::readiness)
                         .thenComparing(follower -> !member.isReader(follower.replica))
                         .thenComparingLong(Progress::matchIndex)
                         .thenComparingInt(follower -> -member.rank(follower.replica)))

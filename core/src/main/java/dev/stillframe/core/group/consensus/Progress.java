@@ -20,6 +20,9 @@ final class Progress {
 
     private static final long NOT_AWAITED = -1;
 
+    /** The most that one slow acknowledgement adds to {@link #tripMicros}. */
+    private static final long TRIP_STEP_MICROS = 20_000;
+
     final int replica;
     private final RaftMember member;
     private final Entries entries;
@@ -58,6 +61,12 @@ final class Progress {
 
     private boolean promised;
 
+    /** The entry whose acknowledgement is being timed, and what that takes when nothing stalls. */
+    private long timedIndex = NONE;
+
+    private long timedSinceMicros;
+    private long tripMicros;
+
     Progress(RaftMember member, int replica) {
         this.member = member;
         this.entries = member.entries;
@@ -68,6 +77,10 @@ final class Progress {
 
     long matchIndex() {
         return matchIndex;
+    }
+
+    long tripMicros() {
+        return tripMicros;
     }
 
     long joinIndex() {
@@ -133,6 +146,11 @@ final class Progress {
             sentIndex = Math.max(sentIndex, matchIndex);
             windowIndex = Math.max(windowIndex, matchIndex);
             compacted &= matchIndex < entries.startIndex();
+            if (timedIndex != NONE && matchIndex >= timedIndex) {
+                long tookMicros = member.nowMicros() - timedSinceMicros;
+                tripMicros = Math.min(tookMicros, tripMicros + TRIP_STEP_MICROS);
+                timedIndex = NONE;
+            }
         }
     }
 
@@ -253,6 +271,10 @@ final class Progress {
         } else {
             send(slice, 0);
             sentIndex = slice.lastIndex();
+            if (timedIndex == NONE) {
+                timedIndex = sentIndex;
+                timedSinceMicros = member.nowMicros();
+            }
         }
     }
 

@@ -35,11 +35,16 @@ record LogWrite(
         return !alone && slice.size() > 0 && bytes <= MOST_SHARED_BYTES;
     }
 
-    /** The vote is durable before the entries are written. With a journal, those are durable only at its next sync. */
-    void begin(@Nullable Journal journal) throws IOException {
+    /** The vote is durable before the entries are written. */
+    LogWrite saveVote() throws IOException {
         if (vote != null) {
             VoteFile.write(segments.disk(), vote);
         }
+        return this;
+    }
+
+    /** With a journal, the entries are durable only at its next sync. */
+    void begin(@Nullable Journal journal) throws IOException {
         if (journal != null) {
             journal.append(segments, slice, segmentBytes);
         } else if (slice.size() > 0) {

@@ -136,7 +136,19 @@ public final class LogWriter {
         return journal != null && journal.run() == run;
     }
 
+    /** A node's death is an election in every group that it led, and each vote takes two syncs. */
+    private static void saveVotes(List<LogWrite> round) throws IOException {
+        List<Worker.Job<?>> votes = new ArrayList<>();
+        for (LogWrite write : round) {
+            if (write.vote() != null) {
+                votes.add(write::saveVote);
+            }
+        }
+        round.getFirst().segments().disk().together(votes);
+    }
+
     private List<LogWrite> write(List<LogWrite> round) throws IOException {
+        saveVotes(round);
         boolean shares = round.size() > 1
                 && round.stream().filter(LogWrite::mayShareSync).count() > 1;
         for (LogWrite write : round) {

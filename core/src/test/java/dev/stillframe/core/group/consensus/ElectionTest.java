@@ -93,13 +93,14 @@ class ElectionTest {
         return group;
     }
 
-    /** Each machine runs for a moment, and then pauses again. */
+    /** Each machine runs for a moment, and then pauses again. Whoever leads has most to do, and pauses longest. */
     private static void starve(Group group, int longestPauseMillis, long millis) {
         long[] resumesAt = new long[group.machines.size()];
         for (long now = 0; now < millis; now += 5) {
             for (Machine each : group.machines) {
                 if (now > resumesAt[each.index] + 5) {
-                    resumesAt[each.index] = now + group.random.nextInt(longestPauseMillis);
+                    resumesAt[each.index] = now
+                            + group.random.nextInt(each.raft.isLeader() ? longestPauseMillis : longestPauseMillis / 8);
                     each.pause(resumesAt[each.index] - now);
                 }
             }
@@ -201,6 +202,28 @@ class ElectionTest {
 
         assertThat(group.millisToCommit()).isLessThan(100);
         assertThat(group.leaderIndex()).isEqualTo(2);
+    }
+
+    @Test
+    void theLeadIsNotHandedBackOverSlowLinks() {
+        Group group = Group.running(5);
+        group.machine(0).handOver();
+        group.work(100);
+        group.lost = letter -> {
+            if (letter.to() == 0) {
+                group.after(100_000, () -> group.deliver(letter));
+            }
+            return letter.to() == 0;
+        };
+        for (int block = 0; block < 200; block++) {
+            group.work(5);
+            group.run(35);
+        }
+        assertThat(group.raft(1).term()).isEqualTo(2);
+
+        group.heal();
+        group.work(4_000);
+        assertThat(group.leaderIndex()).isZero();
     }
 
     @Test
