@@ -143,7 +143,9 @@ function ask(sender: Sender, node: Node, waitMs: number, mostMs: number, isRead:
   const abandon = new AbortController();
   const first = send(node.url, waitMs, mostMs, abandon.signal);
   return new Promise((resolve) => {
-    const hedge = isRead && pace.hedgeMs < waitMs - MIN_RETRY_MS ? setTimeout(askSpare, pace.hedgeMs) : undefined;
+    // Two uploads that share a slow link would both be too slow.
+    const hedgeMs = Math.max(pace.hedgeMs, sender.requestBytes / SLOWEST_BYTES_PER_MS);
+    const hedge = isRead && hedgeMs < waitMs - MIN_RETRY_MS ? setTimeout(askSpare, hedgeMs) : undefined;
     first.then((attempt) => finish({ node, attempt }));
 
     async function askSpare(): Promise<void> {

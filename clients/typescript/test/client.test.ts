@@ -275,6 +275,13 @@ test("a read that one node keeps is answered by another within its first attempt
   assert.ok(well.header("stillframe-deadline-ms").every((ms) => Number(ms) <= 900));
 });
 
+test("a read that may still be uploading goes to no second node", async (t) => {
+  const one = await mockNode(t, [freeze, answer(1, "7")]);
+  const other = await mockNode(t, [freeze, answer(1, "7")]);
+  await assert.rejects(clientOf(one, other).read("cell-0", "get", "x".repeat(16_000), { deadlineMs: 700 }));
+  assert.ok(one.seen.length + other.seen.length <= 1);
+});
+
 test("an overloaded cluster gets few more attempts than calls", async (t) => {
   const node = await mockNode(t, [refuse("overloaded")]);
   const client = clientOf(node);

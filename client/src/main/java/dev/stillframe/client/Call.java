@@ -148,7 +148,9 @@ final class Call {
         if (idempotencyKey != null) {
             return new Ended(node, await(first));
         }
-        first.awaitEither(first, Math.min(pace.hedgeMs(), first.remainingMs()));
+        // Two uploads that share a slow link would both be too slow.
+        long hedgeMs = Math.max(pace.hedgeMs(), sender.requestBytes() / SLOWEST_BYTES_PER_MS);
+        first.awaitEither(first, Math.min(hedgeMs, first.remainingMs()));
         boolean late = !first.hasEnded() && first.remainingMs() > MIN_RETRY_MS;
         Nodes.Node spare = late && pace.spend() ? nodes.pickBeside(node) : null;
         Ended ended = spare == null ? new Ended(node, await(first)) : race(node, first, spare);

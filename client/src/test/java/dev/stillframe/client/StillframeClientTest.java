@@ -217,6 +217,19 @@ class StillframeClientTest {
     }
 
     @Test
+    void aReadThatMayStillBeUploadingGoesToNoSecondNode() throws IOException {
+        MockNode.Step slow = exchange -> {
+            Thread.sleep(600);
+            answer(1, "7").run(exchange);
+        };
+        List<MockNode> both = List.of(node(slow), node(slow));
+        client(both.getFirst().url(), both.getLast().url()).read("cell-0", "get", "x".repeat(16_000), Integer.class);
+        assertThat(both.stream().flatMap(node -> node.seen.stream()))
+                .as("a second try has only what is left of the first one's time")
+                .allMatch(seen -> Integer.parseInt(seen.header("Stillframe-Deadline-Ms")) > 700);
+    }
+
+    @Test
     void readsGetPastDeadRefusingAndFrozenNodes() throws IOException {
         MockNode refusing = node(refuse("unavailable"));
         MockNode frozen = node(FREEZE);
