@@ -163,6 +163,26 @@ These settings took turns every 60 ms in one warm reader, for 12 s under `wrk` a
 In a rougher run, 4 ms saved another tenth. It would triple a page's median, and was not kept. Half-idle readers also ran two lanes where one would do, since any 20 ms in which a lane was full
 called in another for a second. That now takes 40 ms, and lanes are filled to 80%. Those two changes were not timed by themselves.
 
+## Lanes that come and go
+
+On six readers of 8 cores at 150,000 pages a second, the lanes in use swung between 3 and 8, and up to 6,500 connections moved each second. Reading the rules showed three causes. The changes were not timed by themselves.
+
+- Any one lane that was full for 40 ms called in others, also when it had only lost its core. Now all lanes in use must be full.
+- A connection's lane was its number modulo the count, so each change moved nearly all. Past the first 256, a consistent hash now moves only the new lane's share.
+- Eight lanes with 3,000 calls a second each were too thin to gather requests, so they paid for a wake-up on most. One of several lanes now gathers from 2,000.
+
+## Updates straight to leaders
+
+An update that enters by a reader costs it HTTP, TLS, two changes of thread and a forward. We had the generator send updates to the leader in every other 2 s of one run, at 5,000 pages and 500 updates a
+second, with TLS, on a crowded machine. One shared node led all three groups, which is the best case, since its lane got every update.
+
+| µs of CPU for each page | The reader's lanes | Its replica's thread | The voter's lane | Its node's thread | Together |
+|---|--:|--:|--:|--:|--:|
+| Through the reader (**kept**) | 118.8 | 15.0 | Under 2 | 55.4 | 189 to 191 |
+| Straight to the leader | 110.4 | 8.9 | 15.2 | 58.8 | 193 |
+
+The reader saves a tenth, and the voter pays as much, since its lane wakes for each update with cold caches. With no change between the turns, the sums differed by 1%. So the clients were not taught leaders.
+
 ## Libraries for metrics and logs
 
 Prometheus's own histogram replaced ours. To collect one waits for lanes that are recording, so the thread for reports does it. `LineLogger` stays. Logback took

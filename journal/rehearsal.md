@@ -19,7 +19,7 @@ There were four faults.
 - With every reader down, no node answered enough reads to have a sample, so nobody rehearsed. Voters now also sample what they turn away.
 - A node opened its port after 6 s, in the middle of its fill or its rehearsal. The clients do not ask whether a node is ready.
 - The rehearsal gave reads straight to the lanes, so HTTP and TLS stayed cold.
-- A cold reader under load called in every lane, and those took the cores from two compiler threads. It now keeps half of its lanes out.
+- A cold reader under load called in every lane, and those took the cores from two compiler threads. It now [keeps most of its lanes out](cold-starts.md).
 
 ## What a rehearsal must do
 
@@ -39,6 +39,6 @@ What a rehearsal buys is that pages are refused or served elsewhere meanwhile, a
 |---|---|
 | A fifth of the optimising compiler's thresholds | Slower. It compiles more, and later |
 | `Tier3DelayOn=1`, which keeps methods in cheaper code while the compiler is busy | No change |
-| Six optimising threads in place of two | No quicker on two cores, where they take the lanes' time whenever code is compiled again. Not tried on more cores |
+| Six optimising threads in place of two | No quicker on two cores, where they take the lanes' time whenever code is compiled again. [They help on more cores](cold-starts.md) |
 | Less inlining | Full after 6 s in place of 9, but [a warm page costs a sixth more](engine.md) |
 | Fewer loop optimisations | Full after 7 s. Not kept, since its price for a warm page was lost in the noise |

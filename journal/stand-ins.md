@@ -31,6 +31,12 @@ readers are really gone.
 
 The rule is in both clients and in the generator of load.
 
+## A second way in
+
+A run on separate machines reached the voters by another route. Its generators opened 10,900 connections to each reader, which allowed 9,901, half of its descriptors, and so closed others. Each call
+lost with one made the generator shun that reader for up to 3.2 s, though it was answering thousands of others. The clients take a node back at its next answer, so now the generator does too. It also stays with
+shunned readers while they give results. A node now leaves files and links only a quarter of a large allowance, and `bench` gives its own readers the heap for the connections that it opens.
+
 ## What is left
 
 With 84 new JVMs on 32 cores, the first 45 to 60 s still refuse pages and serve others late, since the voters' own compiling fills the machine. Clients of 0.3.0, and a load balancer
