@@ -21,7 +21,14 @@ A follower counts a ping that is still unanswered for as long as it has been out
 
 `LateGroupTest.aLeaderWhoseFollowersHaveBecomeAsSlowKeepsItsPlace` and `soDoesOneWhoseSurveysRestJustAsTheLinksSlowDown` begin with such a hiccup. Each fails without its half of the fix.
 
-## What remains
+## Its pages and updates
 
 With the fix, four real rounds of `slow-group` had no election, whereas three of four had one before. But 65 of their 891 pages still failed, and the slow group's
-updates took 1.6 to 1.9 s at the median, against a deadline of 2 s. Ten nodes shared four cores of a busy machine. Why those calls take so many round trips is not known.
+updates took 1.6 to 1.9 s at the median, against a deadline of 2 s. Ten nodes shared four cores of a busy machine.
+
+There were two further causes:
+
+- A page with a new token ran at a frame that the slow group had yet to seal, and fetched its rows again and again until its ration ran out. It now waits for that group's word and feed, and runs again.
+- The leader cut as many blocks as may await their reproduction, and then none for a round trip. It now spaces further blocks by 50 ms. Simulated updates take 636 ms in place of 890, against 600 for their two round trips.
+
+`BystandersTest.slowLinksFailNoPage` has the case.

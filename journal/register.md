@@ -27,7 +27,7 @@ with a new token waits for each group that it touches.
 
 - **A token names no era.** Clients keep only the token with the highest frame. One that saw an update of a group that was alone, and
   then a higher frame elsewhere, would drop the sign that it needs more. So tokens are unchanged, and words vouch for a token only once
-  every group has covered it. Until then the read is treated as fresh, which needs only its own groups. That costs unrelated token pages about 9 ms while a group is late.
+  every group has covered or [pledged](pledges.md) it. Until then the read is treated as fresh, which needs only its own groups.
 - **There are three timekeepers, and a round asks the two that were quickest.** That is 4 messages in place of 10. One leader
   replaces a failed timekeeper within about 2 s. Five were not measured. With fewer than three nodes there is one, since two would both be needed.
 - **No block is needed to enter an era.** A word's low is above the entering round's result, and at or above every earlier stamp.
@@ -37,7 +37,7 @@ with a new token waits for each group that it touches.
   Without those, a follower's first read of several groups ran twice.
 - **A shared node, or above 32 groups a hub, makes one round for many leaders.** It begins after their requests arrive.
 - **A leader tries a higher era before it moves there.** It names one after 200 ms of silence and a random wait, if most of a sample of nodes answer.
-  A minority waits longer, so a slow group does not draw the cluster to itself. Against a rival that it cannot reach, its wait doubles from 0.3 to 1.2 s.
+  A minority waits longer, so a slow group does not draw the cluster to itself. Against a rival that it cannot reach, it first looks for a [detour](bug-603-rival-eras-refuse-pages.md).
 - **A frame is judged once, when it becomes stable** (`Vantage`). A page then compares a few numbers. One that touches a group outside it may run again, lower.
 - **An update no longer reads at a block that was cut before it arrived.** That frame was fresh only under the hold.
 
@@ -59,14 +59,6 @@ Plain pages have a p99 of 1.3 ms throughout. The late group's own updates take 1
 On real processes, with 4 groups of 3, the longest update took 265 ms while all timekeepers were frozen, and 255 ms after all were killed. No plain page of a late group failed.
 That was one run on a machine with twice as much work as cores, so old and new have not been timed against each other there.
 
-## What is not solved
+## What came after
 
-- **Calm token pages and updates that call reads are slower,** most of all at 120 groups: see [the figures](../docs/scale.md#simulated-figures). In 0.3.0 they took 3.6 and 36 ms
-  at the median. The likely cause is a round that returns after the tick was stored, so that its block is stamped just above the tick. Beginning
-  rounds twice as early changed nothing at 12 groups, and was dropped.
-- **Rival eras need not settle** while only some pairs of groups are cut off: see [bug 603](bug-603-rival-eras-refuse-pages.md).
-- **Two groups with no third node cannot always be read together over a slow link.** With one group heard 400 ms late, the other's updates that read it
-  all failed in 3 of 4 simulated clusters, which were those where the late group had two timekeepers. With a reader that has no vote, 11 or 12 of 100 succeeded, and with a third group 73 to 76.
-- **Unrelated token pages could be spared the fresh read** if each word promised that its group stamps nothing outside the era below some later frame. That needs the era in the log, and a
-  leap of the stamps at each change of era. It was not built.
-- Elections are as quick as before, and 1,000 groups have not been simulated.
+The bold figures led to [earlier rounds](rounds-before-the-tick.md) and to [pledges](pledges.md). Slow links between groups led to [limits that follow the rounds](distant-timekeepers.md).

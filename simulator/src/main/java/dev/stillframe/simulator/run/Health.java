@@ -195,7 +195,8 @@ final class Health implements Observer {
     private boolean isSound(Machine machine) {
         return machine.isRunning()
                 && joined.contains(machine)
-                && machine.drive().slownessMicros() == 0;
+                && machine.drive().slownessMicros() == 0
+                && machine.settings().limits().equals(cluster.limits());
     }
 
     /** During a resizing, under the epoch before as well, which some replica may still go by. */

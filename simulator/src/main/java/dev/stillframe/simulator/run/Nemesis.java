@@ -60,6 +60,10 @@ final class Nemesis implements Observer {
             machine.drive().repair();
             machine.resume();
             stopIfWrong(machine);
+            machine.setLimits(cluster.limits());
+            if (!machine.settings().limits().equals(cluster.limits())) {
+                machine.kill();
+            }
             machine.start();
         }
         health.reassess();

@@ -353,8 +353,8 @@ final class OrderBugs {
                     "EraSearch",
                     "&& canvass.hasAnyAnswered()",
                     "",
-                    "ErasTest",
-                    "aLeaderThatNoProcessAnswersNamesNoEra"),
+                    SEALS,
+                    "aLeaderThatNotEvenItsSharedNodeAnswersNamesNoEra"),
             bug(
                     "a token page fetches from a group that is behind its token",
                     "Choice",

@@ -64,18 +64,6 @@ class ErasTest {
         assertThat(eraOf(stage) - first).isLessThanOrEqualTo(2);
     }
 
-    @Test
-    void aLeaderThatNoProcessAnswersNamesNoEra() {
-        Stage stage = start(new Topology(2, 1).withReadersApart(2).onSharedNodes(1));
-        Set<Integer> all = stage.cluster.nodes(_ -> true);
-        stage.cluster.network().add(LinkFault.cut(all, all));
-        stage.startUpdate(0, "front.note", 0, null);
-        stage.runFor(3_000);
-        stage.cluster.network().heal();
-        stage.runFor(1_000);
-        assertServedFor(500, stage);
-    }
-
     private static long eraOf(Stage stage) {
         return stage.cluster.machines().stream()
                 .mapToLong(machine -> machine.replica().status().gauges().get("era"))

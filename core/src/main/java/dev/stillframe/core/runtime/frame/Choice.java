@@ -40,7 +40,7 @@ public final class Choice {
     private @Nullable Heights touched;
 
     private @Nullable View considered;
-    /** The group that an unfinished run has found to be behind the token. */
+    /** The group that an unfinished run has found to be behind its frame. */
     private int late = Topology.NO_GROUP;
 
     /** Whether it may wait for such a group. A frame that was only guessed says that words are not to be had. */
@@ -89,12 +89,12 @@ public final class Choice {
 
     /**
      * During a run that lacks rows: whether it had better end, and {@link Verdict#WAIT} for this group, which has yet to reach
-     * the token. Its replicas could only keep each fetch waiting, and be asked again, just when they are short of time.
+     * the frame. Its replicas could only keep each fetch waiting, and be asked again, just when they are short of time.
      */
     public boolean waitsFor(int group) {
         Cover cover = frames.view().cover();
         boolean waits =
-                patient && cover.live().has(group) && cover.wordOf(group).high() < token;
+                patient && cover.live().has(group) && cover.wordOf(group).high() < frame;
         late = waits ? group : late;
         return waits;
     }
@@ -165,16 +165,16 @@ public final class Choice {
         if (now == considered) {
             return Verdict.WAIT;
         }
-        Verdict verdict = awaitsLateGroup() ? catchUp(now) : touched == null ? prepare(now) : review(touched, now);
+        Verdict verdict = touched == null ? prepare(now) : review(touched, now);
         considered = verdict == Verdict.WAIT ? now : null;
         return verdict;
     }
 
-    private Verdict catchUp(View now) {
-        long high = now.cover().wordOf(late).high();
-        needed = token;
+    /** In place of {@link #reconsider}: takes the frame up to which this node has the late group's word and rows. */
+    Verdict catchUp(long reach) {
+        needed = oldest;
         lacking = late;
-        return high < token ? Verdict.WAIT : run(Math.min(frame, high), null);
+        return reach < oldest ? Verdict.WAIT : run(Math.min(frame, reach), null);
     }
 
     /** Before a run: looks for a frame that is at hand, and would stand whichever of the prompt groups the read touches. */

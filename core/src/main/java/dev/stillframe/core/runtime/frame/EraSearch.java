@@ -24,11 +24,8 @@ final class EraSearch {
 
     private static final long CANVASS_MICROS = 2_000_000;
 
-    /** Longer than a round trip to a rival's timekeepers can usefully be. */
-    private static final long LEAST_BACKOFF_MICROS = 600_000;
-
-    /** Well within the usual staleness limit, since groups in rival eras share no new frame meanwhile. */
-    private static final long MOST_BACKOFF_MICROS = 1_200_000;
+    /** How long it bears a rival that it cannot reach: over a long round trip, and well within the usual staleness limit. */
+    private static final long RIVAL_MICROS = 600_000;
 
     /** Timekeepers are distant if rounds take longer than this. */
     private static final long DISTANT_MICROS = 50_000;
@@ -50,7 +47,6 @@ final class EraSearch {
     private long rivalSince = NEVER;
     private long probeAt;
     private Era reached = Era.NONE;
-    private long backoffMicros = LEAST_BACKOFF_MICROS;
 
     private @Nullable Canvass nearer;
     private long drawAt;
@@ -72,14 +68,12 @@ final class EraSearch {
             tryRival(!eras.inUse().exists()
                     || node.timers().isDue(gate.silentSince() + patience)
                     || register.usualMicros() > SILENCE_MICROS);
-        } else if (node.now() - adoptedAt > 2 * MOST_BACKOFF_MICROS) {
-            backoffMicros = LEAST_BACKOFF_MICROS;
         }
         long silentAt = Math.max(gate.silentSince(), adoptedAt) + patience;
         if (node.timers().isDue(Math.min(silentAt, rivalSince + WAVE_MICROS) + jitterMicros)) {
             audit.stop();
             nearer = null;
-            search(Math.min(silentAt, rivalSince + backoffMicros) + jitterMicros);
+            search(Math.min(silentAt, rivalSince + RIVAL_MICROS) + jitterMicros);
             return;
         }
         search = null;

@@ -33,6 +33,9 @@ public final class Frames {
 
     private static final int FEW_WAITING = 16;
 
+    /** How far a late group's feed may trail its word, and still be waited for. */
+    private static final long FEED_MICROS = 100_000;
+
     /** Reads that wait for a late group leave the rest of the room to those that do not touch it. */
     private static final int MOST_BEFORE_FETCHING = 512;
 
@@ -313,7 +316,8 @@ public final class Frames {
     private void review(Waiting read, boolean askingAround) {
         Choice choice = read.choice();
         Heights touched = choice.touched();
-        Verdict verdict = choice.reconsider(view);
+        Verdict verdict =
+                choice.awaitsLateGroup() ? choice.catchUp(reachOf(choice.lateGroup())) : choice.reconsider(view);
         if (verdict == Verdict.WAIT && choice.awaitsLateGroup()) {
             verdict = waiting.size() < MOST_BEFORE_FETCHING ? verdict : choice.losePatience();
         } else if (verdict == Verdict.WAIT && touched == null && node.timers().isDue(giveUpAt(read))) {
@@ -334,14 +338,20 @@ public final class Frames {
         }
     }
 
+    private long reachOf(int group) {
+        long high = cover.wordOf(group).high();
+        return followed[group] > high - FEED_MICROS ? Math.min(high, followed[group]) : high;
+    }
+
     /** If yet another group is late, the read will be judged as a fresh one, and then needs an anchor that is hardly newer than itself. */
     private void askLateGroup(Waiting read) {
         Choice choice = read.choice();
         if (view.anchors().last().atMicros() < choice.arrivedAt) {
             questions.round(choice.arrivedAt, choice.earliest(), view.prompt().groups());
         }
-        if (node.timers().isDue(read.sinceMicros() + ROUND_MICROS)) {
-            questions.askAround(choice.lateGroup(), choice.token);
+        if (cover.wordOf(choice.lateGroup()).high() < choice.earliest()
+                && node.timers().isDue(read.sinceMicros() + ROUND_MICROS)) {
+            questions.askAround(choice.lateGroup(), choice.earliest());
         }
     }
 

@@ -95,9 +95,12 @@ public final class Proposer {
 
     /**
      * A busy leader's blocks that may await their reproduction. A follower runs them one by one, so if it needs over a tick for
-     * each, more would only queue, and every group's replies with them.
+     * each, more would only queue.
      */
     private static final int MOST_UNLOGGED_WHEN_BUSY = 3;
+
+    /** The time between further blocks, once reproduction takes longer than this. */
+    private static final long SPARSE_MICROS = 50_000;
 
     /** Beside so many updates a block itself costs little, so gathering more would only make them late. */
     private static final int LARGE_BLOCK_UPDATES = 200;
@@ -507,10 +510,16 @@ public final class Proposer {
     private boolean canPropose() {
         return raft.acceptsProposals()
                 && pipeline.hasRoom()
-                && (pipeline.hashedCount() < MOST_UNLOGGED_WHEN_BUSY || !(horizon.isCrowded() || lastWasFull))
+                && (pipeline.hashedCount() < MOST_UNLOGGED_WHEN_BUSY || (!lastWasFull && mayRunAhead()))
                 && ledger.tip().height() == raft.lastIndex()
                 && !ledger.hasPassedCertified()
                 && pipeline.tip().height() - ledger.certified().height() < MOST_UNCERTIFIED;
+    }
+
+    /** Over slow links, blocks are spaced out. In bursts, an update would wait a whole round trip for room. */
+    private boolean mayRunAhead() {
+        long since = horizon.isCrowded() ? 0 : ledger.tip().stamp();
+        return node.clock().now() - since < SPARSE_MICROS || node.clock().now() - lastStamp >= SPARSE_MICROS;
     }
 
     private int jobCount() {

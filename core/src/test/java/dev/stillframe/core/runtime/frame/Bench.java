@@ -45,8 +45,12 @@ final class Bench {
     private int starts;
 
     Bench(int nodes) {
-        topology = new Topology(nodes, 1);
-        IntStream.range(0, nodes).forEach(node -> processes.add(new Run(node)));
+        this(new Topology(nodes, 1));
+    }
+
+    Bench(Topology topology) {
+        this.topology = topology;
+        IntStream.range(0, topology.groupCount()).forEach(node -> processes.add(new Run(node)));
     }
 
     Run get(int node) {

@@ -2,6 +2,7 @@ package dev.stillframe.core.runtime.frame;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -114,6 +115,18 @@ class SealsTest {
         run(10);
 
         assertThat(word().low()).isEqualTo(901);
+    }
+
+    @Test
+    void aLeaderThatNotEvenItsSharedNodeAnswersNamesNoEra() {
+        Bench.Run held = new Bench(new Topology(2, 1).onSharedNodes(1)).get(0);
+        var term = new Seals(held.node, held.horizon, 100);
+        for (int step = 0; step < 20; step++) {
+            held.pass(100);
+            term.certified(100);
+        }
+        assertThat(term.warnings()).anyMatch(warning -> warning.contains("no timekeepers"));
+        assertThat(held.horizon.eras.highest()).isEqualTo(Era.NONE);
     }
 
     private Seals succeed(OrderReport last, long inherited) {
