@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One thread's {@link Callee}s in one placement, and what it has learnt of their methods. Each is made at its first use. */
 final class LinkedCode {
-    private final CompiledRun run;
+    /** By the time that results are sought, calls are so many that lessons can lie this far apart. */
+private static final int LESSON_SPACING = 13;
+
+private final CompiledRun run;
     private final Placement placement;
     private final Reuse.@Nullable Scope scope;
     private @Nullable Map<String, Integer> groups;
@@ -43,7 +46,7 @@ final class LinkedCode {
             if (known.asValue != null && known.asValue.gains().keepsAll()) {
                 forgetPlans();
             } else if (seeksResults) {
-                known.compiledHabit = new Habit();
+                known.compiledHabit = new Habit(LESSON_SPACING);
             }
         }
         return known;
@@ -76,7 +79,7 @@ final class LinkedCode {
         seeksResults = true;
         for (Experience known : experiences) {
             if (known != null) {
-                known.compiledHabit = new Habit();
+                known.compiledHabit = new Habit(LESSON_SPACING);
             }
         }
     }

@@ -170,9 +170,10 @@ final class Lookups implements Guesser.Rows {
     }
 
     @Override
-    public void expectResult(long hash) {
-        Objects.requireNonNull(host.compiled.reuser).expect(hash);
-    }
+    public void expectResult(Encoder key) { Objects.requireNonNull(host.compiled.reuser).expect(key); }
+
+@Override
+public void expectResult(long prefix, long word) { Objects.requireNonNull(host.compiled.reuser).expect(prefix, word); }
 
     @Override
     public void prefetch() {

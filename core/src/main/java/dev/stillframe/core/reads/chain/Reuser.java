@@ -1,5 +1,7 @@
 package dev.stillframe.core.reads.chain;
 
+import dev.stillframe.core.reads.reuse.ExpectedResults;
+import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Invocation;
@@ -35,7 +37,8 @@ final class Reuser {
     private final Counters counters;
     private final ResultRing ring;
     private final ResultReader results;
-    private final Dependencies dependencies;
+    private final ExpectedResults expected;
+private final Dependencies dependencies;
     private final Freshness freshness;
     private Encoder key = new Encoder();
     private Encoder entry = new Encoder();
@@ -43,6 +46,8 @@ final class Reuser {
     // The rest is of the read that is under way.
     /** Of the {@link #key}. */
     private long hash;
+
+private long word;
     /** The group of the update that has made the read, which must note what it reads of its own shard. */
     private int updatingGroup;
     /** The deepest call, and the bits of the methods, since the innermost call that may be kept began. */
@@ -58,7 +63,8 @@ final class Reuser {
         this.counters = host.counters;
         this.ring = reuse.ring();
         this.results = new ResultReader(ring);
-        this.dependencies = new Dependencies(reuse.stamps());
+        this.expected = new ExpectedResults(results);
+this.dependencies = new Dependencies(reuse.stamps());
         this.freshness = new Freshness(reuse.stamps(), cursor);
     }
 
@@ -66,6 +72,7 @@ final class Reuser {
     boolean begin(long frame, int updating) {
         freshness.moveTo(frame);
         dependencies.clear();
+expected.clear();
         updatingGroup = updating;
         reusedCalls = 0;
         return ring.hasRoom();
@@ -79,9 +86,9 @@ final class Reuser {
 
     // Seeking ahead
 
-    void expect(long keyHash) {
-        results.expect(keyHash);
-    }
+    void expect(Encoder resultKey) { results.expect(ResultReader.hashOf(resultKey.buffer(), resultKey.size())); }
+
+void expect(long prefix, long keyWord) { expected.expect(prefix, keyWord); }
 
     void prefetch() {
         results.prefetch();
@@ -109,14 +116,17 @@ final class Reuser {
     // Calls
 
     /** Whether a call should go through {@link #call}, which must then be the next thing done. */
-    boolean wants(Callee callee, Reusable reusable, @Nullable Object argument) {
+    boolean wants(Callee callee, Reusable reusable, @Nullable Object argument) { return wants(callee, reusable, argument, false); }
+
+/** The same, where {@code sifted} is as for {@link dev.stillframe.core.reads.reuse.Gains#wants}. */
+boolean wants(Callee callee, Reusable reusable, @Nullable Object argument, boolean sifted) {
         writeKey(callee, reusable, argument);
         if (key.size() > CallKey.MOST_BYTES) {
             reusable.gains().missed(key.size(), -key.size());
             key = new Encoder();
             return false;
         }
-        return reusable.gains().wants((int) (hash >>> Integer.SIZE));
+        return reusable.gains().wants((int) (hash >>> Integer.SIZE), sifted);
     }
 
     /** Finds or makes a call that has been announced, or for {@link Form#JSON} a first call that has not. */
@@ -124,6 +134,7 @@ final class Reuser {
     Object call(Callee callee, Reusable reusable, @Nullable Object argument, boolean byNumber) {
         if (reusable.key().isLikeARow()) {
             run.teach(callee, key);
+expected.seen(callee.resultPrefix, word);
         }
         byte[] kept = results.find(hash);
         if (kept != null && KeptResult.isOf(kept, reusable.scopeOf(byNumber), key) && adopt(kept, reusable)) {
@@ -140,8 +151,8 @@ final class Reuser {
     }
 
     private void writeKey(Callee callee, Reusable reusable, @Nullable Object argument) {
-        reusable.key().write(callee.resultPrefix, argument, key);
-        hash = ResultReader.hashOf(key.buffer(), key.size());
+        word = reusable.key().write(callee.resultPrefix, argument, key);
+hash = word == KeyWord.NONE ? ResultReader.hashOf(key.buffer(), key.size()) : ResultReader.hashOf(callee.resultPrefix, word);
     }
 
     /** Does to the read all that running an entry's call would, or returns false and does nothing. */

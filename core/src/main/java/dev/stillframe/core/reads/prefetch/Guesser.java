@@ -6,7 +6,7 @@ import dev.stillframe.core.codec.FieldPath;
 import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.ledger.StateKeys;
-import dev.stillframe.core.reads.store.ResultReader;
+
 import dev.stillframe.core.reads.store.TableHandle;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +31,11 @@ public final class Guesser {
             return false;
         }
 
-        /** Names a kept result, by the hash of its key. */
-        default void expectResult(long hash) {}
+        /** Names a kept result. */
+default void expectResult(Encoder key) {}
+
+/** The same by its key's first eight bytes, and a {@link KeyWord}. */
+default void expectResult(long prefix, long word) {}
 
         /** Brings in all that were named, with their misses overlapping. */
         void prefetch();
@@ -110,9 +113,9 @@ public final class Guesser {
 
     private void expectResult(Plan.Guess guess, TableHandle results, long word, int base, Rows rows) {
         if (word != KeyWord.NONE) {
-            rows.expectResult(ResultReader.hashOf(results.id(), word));
+            rows.expectResult(results.id(), word);
         } else if (writeKey(guess, results, base)) {
-            rows.expectResult(ResultReader.hashOf(key.buffer(), key.size()));
+            rows.expectResult(key);
         }
     }
 

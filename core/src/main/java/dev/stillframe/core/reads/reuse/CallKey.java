@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.reuse;
 
+import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.BadValueException;
@@ -40,14 +41,27 @@ public final class CallKey {
         return (named << SHARD_BITS | Objects.checkIndex(shard.index(), 1 << SHARD_BITS)) << FORM_BITS;
     }
 
+    static boolean areOfOneMethod(long prefix, long other) {
+        return (prefix ^ other) >>> (SHARD_BITS + FORM_BITS) == 0;
+    }
+
     /** Whether the last one was written as a table's key is. */
     public boolean isLikeARow() {
         return asKey != null;
     }
 
-    /** Writes the key of an admitted argument in the place of what a buffer held. It runs no service code. */
-    public void write(long prefix, @Nullable Object value, Encoder out) {
-        if (asKey != null) {
+    /** Writes the key of an admitted argument in the place of what a buffer held. It runs no service code. Returns the argument's {@link KeyWord}, or none. */
+    public long write(long prefix, @Nullable Object value, Encoder out) {
+        long word = asKey == null ? KeyWord.NONE : asKey.word(value);
+        if (word == KeyWord.NONE) {
+            writeBytes(prefix, value, out);
+        } else {
+            KeyWord.append(word, out.truncate(0).i64(prefix));
+        }
+        return word;
+    }
+
+    private void writeBytes(long prefix, @Nullable Object value, Encoder out) { if (asKey != null) {
             try {
                 asKey.write(value, out.truncate(0).i64(prefix));
                 return;

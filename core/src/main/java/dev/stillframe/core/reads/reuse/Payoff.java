@@ -81,7 +81,8 @@ public final class Payoff {
             begin(Mode.KEEPING, verdict.sample());
         } else if (reports >= pause) {
             pause = Math.min(2 * pause, LONGEST_PAUSE);
-            begin(Mode.TRYING, verdict.sample());
+            // A sample that no call has fallen into teaches nothing.
+begin(Mode.TRYING, verdict.sample() + (bestGain == 0 ? 1 : 0));
         } else if (soughtCalls >= leastSampledCalls) {
             soughtCalls = 0;
             gain = 0;

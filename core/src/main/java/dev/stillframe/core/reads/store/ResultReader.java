@@ -9,7 +9,10 @@ public final class ResultReader {
 
     private final ResultRing ring;
     private final long[] hashes = new long[MOST_EXPECTED];
-    private int expected;
+    /** Hashes that have been prefetched, each followed by its slot, which saves a second search. Each serves once. */
+private final long[] searched = new long[2 * MOST_EXPECTED];
+
+private int expected;
     private byte[] entry = {};
 
     public ResultReader(ResultRing ring) {
@@ -29,7 +32,7 @@ public final class ResultReader {
     /** An array that starts with the entry of a hash, or of another like it, and lasts until the next call. Null if there is none. */
     public byte @Nullable [] find(long hash) {
         Region memory = ring.region();
-        long slot = memory == null ? ResultRing.NONE : ring.slotOf(memory, hash);
+        long slot = memory == null ? ResultRing.NONE : slotOf(memory, hash);
         if (memory == null || slot == ResultRing.NONE) {
             return null;
         }
@@ -62,7 +65,10 @@ public final class ResultReader {
                 sum += memory.word(ring.bucketOf(hashes[i]));
             }
             for (int i = 0; i < expected; i++) {
-                hashes[i] = ring.slotOf(memory, hashes[i]);
+                int place = placeOf(hashes[i]);
+searched[place] = hashes[i];
+hashes[i] = ring.slotOf(memory, hashes[i]);
+searched[place + 1] = hashes[i];
             }
             for (int i = 0; i < expected; i++) {
                 sum += touch(memory, ring.startOf(hashes[i]), ResultRing.lengthOf(hashes[i]) - Long.BYTES);
@@ -73,7 +79,17 @@ public final class ResultReader {
         expected = 0;
     }
 
-    /** Loads an entry's first four lines. The processor fetches the rest of a longer one by itself. */
+    private long slotOf(Region memory, long hash) {
+int place = placeOf(hash);
+long slot = searched[place + 1];
+if (searched[place] != hash || slot == ResultRing.NONE) { return ring.slotOf(memory, hash); }
+searched[place + 1] = ResultRing.NONE;
+return slot;
+}
+
+private static int placeOf(long hash) { return 2 * ((int) (hash >>> Integer.SIZE) & (MOST_EXPECTED - 1)); }
+
+/** Loads an entry's first four lines. The processor fetches the rest of a longer one by itself. */
     private static long touch(Region memory, long start, int lastWord) {
         return memory.word(start)
                 + memory.word(start + Math.min(LINE_BYTES, lastWord))

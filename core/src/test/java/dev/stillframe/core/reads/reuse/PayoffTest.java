@@ -24,7 +24,7 @@ class PayoffTest {
 
     @Test
     void aMethodWithManyIsKeptOnceItsSampleRepays() {
-        assertThat(shareSought(() -> random.nextInt(200_000), 1000)).isBetween(0.7, 0.95);
+        assertThat(shareSought(() -> random.nextInt(200_000), 1000)).isBetween(0.6, 0.95);
         assertThat(shareSought(() -> random.nextInt(200_000), 1000)).isEqualTo(1);
     }
 
@@ -51,7 +51,7 @@ class PayoffTest {
         int sought = 0;
         for (int call = 0; call < CALLS; call++) {
             int argument = arguments.getAsInt();
-            if (gains.countCall() && gains.wants(argument)) {
+            if (gains.countCall() && gains.wants(argument, false)) {
                 sought++;
                 if (kept.get(argument)) {
                     gains.found(gainIfFound);

@@ -1,0 +1,61 @@
+package dev.stillframe.core.reads.reuse;
+
+import dev.stillframe.core.reads.store.ResultReader;
+import dev.stillframe.core.codec.KeyWord;
+/**
+ * The results that one thread's plans have sought ahead by their {@link KeyWord}s. The calls of a list often end their keys alike, as
+ * with a user's tier. So if the first turns out to end otherwise than was guessed, the rest are sought again with that ending.
+ */
+public final class ExpectedResults {
+    private static final int MOST = 64;
+
+    private final ResultReader results;
+    private final long[] prefixes = new long[MOST];
+    private final long[] words = new long[MOST];
+    /** The first that has not been looked for. */
+    private int next;
+
+    private int count;
+
+    public ExpectedResults(ResultReader results) {
+        this.results = results;
+    }
+
+    public void clear() {
+        next = 0;
+        count = 0;
+    }
+
+    public void expect(long prefix, long word) {
+        if (count == MOST) {
+            clear();
+        }
+        prefixes[count] = prefix;
+        words[count++] = word;
+        results.expect(ResultReader.hashOf(prefix, word));
+    }
+
+    /** Hears of a result that is about to be looked for. */
+    public void seen(long prefix, long word) {
+        for (int at = next; at < count; at++) {
+            long error = words[at] ^ word;
+            if (prefixes[at] == prefix && error >>> Byte.SIZE == 0) {
+                next = at + 1;
+                if (error != 0) {
+                    correctFrom(at, error);
+                }
+                return;
+            }
+        }
+    }
+
+    private void correctFrom(int first, long error) {
+        for (int at = first; at < count; at++) {
+            if (CallKey.areOfOneMethod(prefixes[at], prefixes[first])) {
+                words[at] ^= error;
+                results.expect(ResultReader.hashOf(prefixes[at], words[at]));
+            }
+        }
+        results.prefetch();
+    }
+}
