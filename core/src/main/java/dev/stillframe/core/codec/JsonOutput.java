@@ -136,8 +136,11 @@ public final class JsonOutput extends OutputStream {
     }
 
     void string(String text) {
-        if (text.length() >= Long.BYTES && text.length() <= CHARS_AT_ONCE && quotesAsItIs(text)) { return; }
-write('"'); if (text.length() <= CHARS_AT_ONCE) {
+        if (text.length() >= Long.BYTES && text.length() <= CHARS_AT_ONCE && quotesAsItIs(text)) {
+            return;
+        }
+        write('"');
+        if (text.length() <= CHARS_AT_ONCE) {
             characters(text);
         } else {
             int plain = text.length() > BUFFER_BYTES ? 0 : copyPlainStart(text);
@@ -149,29 +152,33 @@ write('"'); if (text.length() <= CHARS_AT_ONCE) {
     }
 
     /** Checks and copies a text of at least a word in one pass. Returns false, having added nothing, unless it is plain ASCII. */
-private boolean quotesAsItIs(String text) {
-byte[] bytes = text.getBytes(ISO_8859_1);
-int last = bytes.length - Long.BYTES;
-if (last < 0) { return false; }
-reserve(bytes.length + 2);
-byte[] into = buffer;
-int start = size + 1;
-long end = (long) WORD.get(bytes, last);
-long suspects = suspects(end);
-for (int at = 0; at < last; at += Long.BYTES) {
-long word = (long) WORD.get(bytes, at);
-suspects |= suspects(word);
-WORD.set(into, start + at, word);
-}
-if ((suspects & (ONES << 7)) != 0) { return false; }
-WORD.set(into, start + last, end);
-into[start - 1] = '"';
-into[start + bytes.length] = '"';
-size = start + bytes.length + 1;
-return true;
-}
+    private boolean quotesAsItIs(String text) {
+        byte[] bytes = text.getBytes(ISO_8859_1);
+        int last = bytes.length - Long.BYTES;
+        if (last < 0) {
+            return false;
+        }
+        reserve(bytes.length + 2);
+        byte[] into = buffer;
+        int start = size + 1;
+        long end = (long) WORD.get(bytes, last);
+        long suspects = suspects(end);
+        for (int at = 0; at < last; at += Long.BYTES) {
+            long word = (long) WORD.get(bytes, at);
+            suspects |= suspects(word);
+            WORD.set(into, start + at, word);
+        }
+        if ((suspects & (ONES << 7)) != 0) {
+            return false;
+        }
+        WORD.set(into, start + last, end);
+        into[start - 1] = '"';
+        into[start + bytes.length] = '"';
+        size = start + bytes.length + 1;
+        return true;
+    }
 
-/** Writes the words that a long text starts with, for as long as they are plain ASCII, and says how much that was. */
+    /** Writes the words that a long text starts with, for as long as they are plain ASCII, and says how much that was. */
     private int copyPlainStart(String text) {
         byte[] bytes = text.getBytes(ISO_8859_1);
         int plain = 0;

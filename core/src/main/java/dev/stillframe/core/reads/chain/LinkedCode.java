@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** One thread's {@link Callee}s in one placement, and what it has learnt of their methods. Each is made at its first use. */
 final class LinkedCode {
     /** By the time that results are sought, calls are so many that lessons can lie this far apart. */
-private static final int LESSON_SPACING = 13;
+    private static final int LESSON_SPACING = 13;
 
-private final CompiledRun run;
+    private final CompiledRun run;
     private final Placement placement;
     private final Reuse.@Nullable Scope scope;
     private @Nullable Map<String, Integer> groups;

@@ -170,10 +170,14 @@ final class Lookups implements Guesser.Rows {
     }
 
     @Override
-    public void expectResult(Encoder key) { Objects.requireNonNull(host.compiled.reuser).expect(key); }
+    public void expectResult(Encoder key) {
+        Objects.requireNonNull(host.compiled.reuser).expect(key);
+    }
 
-@Override
-public void expectResult(long prefix, long word) { Objects.requireNonNull(host.compiled.reuser).expect(prefix, word); }
+    @Override
+    public void expectResult(long prefix, long word) {
+        Objects.requireNonNull(host.compiled.reuser).expect(prefix, word);
+    }
 
     @Override
     public void prefetch() {

@@ -19,8 +19,9 @@ final class MethodTemplate extends CompiledMethod {
     private static final int SLOT = FirstCall.slotOf(METHOD);
     private static final boolean RECURSIVE = METHOD.recursive();
     private static final @Nullable KeyCodec SHARD_KEY = METHOD.shardKeyCodec();
-    private static final boolean BY_NUMERIC_KEY = SHARD_KEY != null && Number.class.isAssignableFrom(SHARD_KEY.asValue().shortcuts().type());
-private static final Shortcuts ARGUMENT = METHOD.argument().shortcuts();
+    private static final boolean BY_NUMERIC_KEY = SHARD_KEY != null
+            && Number.class.isAssignableFrom(SHARD_KEY.asValue().shortcuts().type());
+    private static final Shortcuts ARGUMENT = METHOD.argument().shortcuts();
     private static final Shortcuts RESULT = METHOD.result().shortcuts();
     private static final boolean SHARES_ARGUMENT = METHOD.argument().isShareable();
 
@@ -80,13 +81,18 @@ private static final Shortcuts ARGUMENT = METHOD.argument().shortcuts();
     @Nullable
     Object obtain(Callee callee, @Nullable Object argument, boolean byNumber) {
         Reusable reusable = callee.reusable;
-        Reuser reuser = reusable != null && reusable.gains().countCall() && mayWant(reusable, argument) ? callee.run.reuserFor(reusable) : null;
+        Reuser reuser = reusable != null && reusable.gains().countCall() && mayWant(reusable, argument)
+                ? callee.run.reuserFor(reusable)
+                : null;
         return reusable != null && reuser != null && reuser.wants(callee, reusable, argument, BY_NUMERIC_KEY)
                 ? reuser.call(callee, reusable, argument, byNumber)
-                : invoke(callee, argument, byNumber); }
+                : invoke(callee, argument, byNumber);
+    }
 
-private static boolean mayWant(Reusable reusable, @Nullable Object argument) {
-return !(BY_NUMERIC_KEY && argument != null && ENTRY.shardKey(argument) instanceof Number key) || reusable.gains().mayWant(key.longValue()); }
+    private static boolean mayWant(Reusable reusable, @Nullable Object argument) {
+        return !(BY_NUMERIC_KEY && argument != null && ENTRY.shardKey(argument) instanceof Number key)
+                || reusable.gains().mayWant(key.longValue());
+    }
 
     @Override
     @Nullable

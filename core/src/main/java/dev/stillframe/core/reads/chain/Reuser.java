@@ -1,13 +1,13 @@
 package dev.stillframe.core.reads.chain;
 
-import dev.stillframe.core.reads.reuse.ExpectedResults;
-import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.reads.reuse.CallKey;
 import dev.stillframe.core.reads.reuse.Charges;
 import dev.stillframe.core.reads.reuse.Dependencies;
+import dev.stillframe.core.reads.reuse.ExpectedResults;
 import dev.stillframe.core.reads.reuse.Form;
 import dev.stillframe.core.reads.reuse.Freshness;
 import dev.stillframe.core.reads.reuse.KeptResult;
@@ -38,7 +38,7 @@ final class Reuser {
     private final ResultRing ring;
     private final ResultReader results;
     private final ExpectedResults expected;
-private final Dependencies dependencies;
+    private final Dependencies dependencies;
     private final Freshness freshness;
     private Encoder key = new Encoder();
     private Encoder entry = new Encoder();
@@ -47,7 +47,7 @@ private final Dependencies dependencies;
     /** Of the {@link #key}. */
     private long hash;
 
-private long word;
+    private long word;
     /** The group of the update that has made the read, which must note what it reads of its own shard. */
     private int updatingGroup;
     /** The deepest call, and the bits of the methods, since the innermost call that may be kept began. */
@@ -64,7 +64,7 @@ private long word;
         this.ring = reuse.ring();
         this.results = new ResultReader(ring);
         this.expected = new ExpectedResults(results);
-this.dependencies = new Dependencies(reuse.stamps());
+        this.dependencies = new Dependencies(reuse.stamps());
         this.freshness = new Freshness(reuse.stamps(), cursor);
     }
 
@@ -72,7 +72,7 @@ this.dependencies = new Dependencies(reuse.stamps());
     boolean begin(long frame, int updating) {
         freshness.moveTo(frame);
         dependencies.clear();
-expected.clear();
+        expected.clear();
         updatingGroup = updating;
         reusedCalls = 0;
         return ring.hasRoom();
@@ -86,9 +86,13 @@ expected.clear();
 
     // Seeking ahead
 
-    void expect(Encoder resultKey) { results.expect(ResultReader.hashOf(resultKey.buffer(), resultKey.size())); }
+    void expect(Encoder resultKey) {
+        results.expect(ResultReader.hashOf(resultKey.buffer(), resultKey.size()));
+    }
 
-void expect(long prefix, long keyWord) { expected.expect(prefix, keyWord); }
+    void expect(long prefix, long keyWord) {
+        expected.expect(prefix, keyWord);
+    }
 
     void prefetch() {
         results.prefetch();
@@ -116,10 +120,12 @@ void expect(long prefix, long keyWord) { expected.expect(prefix, keyWord); }
     // Calls
 
     /** Whether a call should go through {@link #call}, which must then be the next thing done. */
-    boolean wants(Callee callee, Reusable reusable, @Nullable Object argument) { return wants(callee, reusable, argument, false); }
+    boolean wants(Callee callee, Reusable reusable, @Nullable Object argument) {
+        return wants(callee, reusable, argument, false);
+    }
 
-/** The same, where {@code sifted} is as for {@link dev.stillframe.core.reads.reuse.Gains#wants}. */
-boolean wants(Callee callee, Reusable reusable, @Nullable Object argument, boolean sifted) {
+    /** The same, where {@code sifted} is as for {@link dev.stillframe.core.reads.reuse.Gains#wants}. */
+    boolean wants(Callee callee, Reusable reusable, @Nullable Object argument, boolean sifted) {
         writeKey(callee, reusable, argument);
         if (key.size() > CallKey.MOST_BYTES) {
             reusable.gains().missed(key.size(), -key.size());
@@ -134,7 +140,7 @@ boolean wants(Callee callee, Reusable reusable, @Nullable Object argument, boole
     Object call(Callee callee, Reusable reusable, @Nullable Object argument, boolean byNumber) {
         if (reusable.key().isLikeARow()) {
             run.teach(callee, key);
-expected.seen(callee.resultPrefix, word);
+            expected.seen(callee.resultPrefix, word);
         }
         byte[] kept = results.find(hash);
         if (kept != null && KeptResult.isOf(kept, reusable.scopeOf(byNumber), key) && adopt(kept, reusable)) {
@@ -152,7 +158,9 @@ expected.seen(callee.resultPrefix, word);
 
     private void writeKey(Callee callee, Reusable reusable, @Nullable Object argument) {
         word = reusable.key().write(callee.resultPrefix, argument, key);
-hash = word == KeyWord.NONE ? ResultReader.hashOf(key.buffer(), key.size()) : ResultReader.hashOf(callee.resultPrefix, word);
+        hash = word == KeyWord.NONE
+                ? ResultReader.hashOf(key.buffer(), key.size())
+                : ResultReader.hashOf(callee.resultPrefix, word);
     }
 
     /** Does to the read all that running an entry's call would, or returns false and does nothing. */

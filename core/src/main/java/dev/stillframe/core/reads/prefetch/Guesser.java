@@ -6,7 +6,6 @@ import dev.stillframe.core.codec.FieldPath;
 import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.ledger.StateKeys;
-
 import dev.stillframe.core.reads.store.TableHandle;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +31,10 @@ public final class Guesser {
         }
 
         /** Names a kept result. */
-default void expectResult(Encoder key) {}
+        default void expectResult(Encoder key) {}
 
-/** The same by its key's first eight bytes, and a {@link KeyWord}. */
-default void expectResult(long prefix, long word) {}
+        /** The same by its key's first eight bytes, and a {@link KeyWord}. */
+        default void expectResult(long prefix, long word) {}
 
         /** Brings in all that were named, with their misses overlapping. */
         void prefetch();

@@ -14,13 +14,17 @@ public final class Habit {
     private @Nullable Tally tally = new Tally();
     private Plan plan = Plan.NONE;
     private int calls;
-private final int spacing;
-private int untilWatched;
+    private final int spacing;
+    private int untilWatched;
 
-public Habit() { this(1); }
+    public Habit() {
+        this(1);
+    }
 
-/** Watches one call in so many. Calls that follow one another share much by chance, such as their user, which misleads a plan. */
-public Habit(int spacing) { this.spacing = spacing; }
+    /** Watches one call in so many. Calls that follow one another share much by chance, such as their user, which misleads a plan. */
+    public Habit(int spacing) {
+        this.spacing = spacing;
+    }
 
     public Plan plan() {
         return plan;
@@ -28,9 +32,11 @@ public Habit(int spacing) { this.spacing = spacing; }
 
     /** Counts a call, and returns a lesson if this one should be watched. */
     public @Nullable Lesson watch(Invocation call) {
-        if (--untilWatched > 0) { return null; }
-untilWatched = spacing;
-calls++;
+        if (--untilWatched > 0) {
+            return null;
+        }
+        untilWatched = spacing;
+        calls++;
         if (tally != null && calls > MOST_TRIES) {
             tally = null;
         } else if (calls > CALLS_BETWEEN_COURSES / spacing) {

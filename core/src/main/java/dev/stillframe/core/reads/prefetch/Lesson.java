@@ -38,9 +38,11 @@ public final class Lesson {
         add(shard, new Sought.Rows(table), false, key.toBytes(), kept);
     }
 
-    /** Hears of a scan. Clues give only the parts that both bounds share, so one that runs backward is sought at its low end too. */
+    /** Hears of a scan. One that runs backward begins at no key that a clue could give. */
     public void scanned(Shard shard, TableType table, Range range) {
-        add(shard, new Sought.Rows(table), true, range.from(), null);
+        if (!range.backward()) {
+            add(shard, new Sought.Rows(table), true, range.from(), null);
+        }
     }
 
     /** Hears that a call's result was looked for among those that are kept. */

@@ -1,11 +1,11 @@
 package dev.stillframe.core.reads.reuse;
 
-import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.BadValueException;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.KeyCodec;
+import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.catalog.Shard;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,8 @@ public final class CallKey {
         return word;
     }
 
-    private void writeBytes(long prefix, @Nullable Object value, Encoder out) { if (asKey != null) {
+    private void writeBytes(long prefix, @Nullable Object value, Encoder out) {
+        if (asKey != null) {
             try {
                 asKey.write(value, out.truncate(0).i64(prefix));
                 return;

@@ -1,7 +1,8 @@
 package dev.stillframe.core.reads.reuse;
 
-import dev.stillframe.core.reads.store.ResultReader;
 import dev.stillframe.core.codec.KeyWord;
+import dev.stillframe.core.reads.store.ResultReader;
+
 /**
  * The results that one thread's plans have sought ahead by their {@link KeyWord}s. The calls of a list often end their keys alike, as
  * with a user's tier. So if the first turns out to end otherwise than was guessed, the rest are sought again with that ending.

@@ -3,9 +3,9 @@ package dev.stillframe.core.reads.reuse;
 /** One thread's part of a {@link Payoff}. It adds up what calls gain, in the units of {@link Prices}, and reports now and then. */
 public final class Gains {
     /** One argument in 64 is sampled. Where its shard key is a number, that decides half of the bits, which spares most their hashing. */
-private static final int SAMPLE_BITS = 6;
+    private static final int SAMPLE_BITS = 6;
 
-private static final int SHARD_KEY_BITS = 3;
+    private static final int SHARD_KEY_BITS = 3;
 
     private final Payoff payoff;
     private final int callsPerReport;
@@ -36,10 +36,14 @@ private static final int SHARD_KEY_BITS = 3;
     }
 
     /** A first test, for a call whose shard key is a number. */
-public boolean mayWant(long shardKey) { return isSampled((int) (shardKey * 0x9E3779B97F4A7C15L >>> (Long.SIZE - SHARD_KEY_BITS)), SHARD_KEY_BITS); }
+    public boolean mayWant(long shardKey) {
+        return isSampled((int) ((shardKey * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SHARD_KEY_BITS)), SHARD_KEY_BITS);
+    }
 
-/** Whether to look for a call, and keep it. {@code sifted} says that it has passed {@link #mayWant}. */
-public boolean wants(int argumentHash, boolean sifted) { return isSampled(argumentHash, sifted ? SAMPLE_BITS - SHARD_KEY_BITS : SAMPLE_BITS); }
+    /** Whether to look for a call, and keep it. {@code sifted} says that it has passed {@link #mayWant}. */
+    public boolean wants(int argumentHash, boolean sifted) {
+        return isSampled(argumentHash, sifted ? SAMPLE_BITS - SHARD_KEY_BITS : SAMPLE_BITS);
+    }
 
     /** Whether most calls are likely to be found, so that their rows are not worth seeking ahead. */
     public boolean keepsAll() {
@@ -56,13 +60,15 @@ public boolean wants(int argumentHash, boolean sifted) { return isSampled(argume
     public void missed(long loss, long gainIfFound) {
         sought++;
         // One common argument can make a sample look better than the whole, so it must repay with a margin.
-gained -= mode == Payoff.Mode.SAMPLING ? 2 * loss : loss;
+        gained -= mode == Payoff.Mode.SAMPLING ? 2 * loss : loss;
         possible += gainIfFound;
     }
 
-    private boolean isSampled(int hash, int bits) { return mode != Payoff.Mode.SAMPLING || ((hash - verdict.sample()) & ((1 << bits) - 1)) == 0; }
+    private boolean isSampled(int hash, int bits) {
+        return mode != Payoff.Mode.SAMPLING || ((hash - verdict.sample()) & ((1 << bits) - 1)) == 0;
+    }
 
-private void report() {
+    private void report() {
         boolean kept = keepsAll();
         verdict = payoff.report(verdict, sought, gained, possible);
         mode = verdict.mode();

@@ -82,7 +82,7 @@ public final class Payoff {
         } else if (reports >= pause) {
             pause = Math.min(2 * pause, LONGEST_PAUSE);
             // A sample that no call has fallen into teaches nothing.
-begin(Mode.TRYING, verdict.sample() + (bestGain == 0 ? 1 : 0));
+            begin(Mode.TRYING, verdict.sample() + (bestGain == 0 ? 1 : 0));
         } else if (soughtCalls >= leastSampledCalls) {
             soughtCalls = 0;
             gain = 0;

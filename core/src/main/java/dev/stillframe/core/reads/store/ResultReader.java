@@ -10,9 +10,9 @@ public final class ResultReader {
     private final ResultRing ring;
     private final long[] hashes = new long[MOST_EXPECTED];
     /** Hashes that have been prefetched, each followed by its slot, which saves a second search. Each serves once. */
-private final long[] searched = new long[2 * MOST_EXPECTED];
+    private final long[] searched = new long[2 * MOST_EXPECTED];
 
-private int expected;
+    private int expected;
     private byte[] entry = {};
 
     public ResultReader(ResultRing ring) {
@@ -66,9 +66,9 @@ private int expected;
             }
             for (int i = 0; i < expected; i++) {
                 int place = placeOf(hashes[i]);
-searched[place] = hashes[i];
-hashes[i] = ring.slotOf(memory, hashes[i]);
-searched[place + 1] = hashes[i];
+                searched[place] = hashes[i];
+                hashes[i] = ring.slotOf(memory, hashes[i]);
+                searched[place + 1] = hashes[i];
             }
             for (int i = 0; i < expected; i++) {
                 sum += touch(memory, ring.startOf(hashes[i]), ResultRing.lengthOf(hashes[i]) - Long.BYTES);
@@ -80,16 +80,20 @@ searched[place + 1] = hashes[i];
     }
 
     private long slotOf(Region memory, long hash) {
-int place = placeOf(hash);
-long slot = searched[place + 1];
-if (searched[place] != hash || slot == ResultRing.NONE) { return ring.slotOf(memory, hash); }
-searched[place + 1] = ResultRing.NONE;
-return slot;
-}
+        int place = placeOf(hash);
+        long slot = searched[place + 1];
+        if (searched[place] != hash || slot == ResultRing.NONE) {
+            return ring.slotOf(memory, hash);
+        }
+        searched[place + 1] = ResultRing.NONE;
+        return slot;
+    }
 
-private static int placeOf(long hash) { return 2 * ((int) (hash >>> Integer.SIZE) & (MOST_EXPECTED - 1)); }
+    private static int placeOf(long hash) {
+        return 2 * ((int) (hash >>> Integer.SIZE) & (MOST_EXPECTED - 1));
+    }
 
-/** Loads an entry's first four lines. The processor fetches the rest of a longer one by itself. */
+    /** Loads an entry's first four lines. The processor fetches the rest of a longer one by itself. */
     private static long touch(Region memory, long start, int lastWord) {
         return memory.word(start)
                 + memory.word(start + Math.min(LINE_BYTES, lastWord))
