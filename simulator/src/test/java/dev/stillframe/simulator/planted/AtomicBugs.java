@@ -13,7 +13,7 @@ final class AtomicBugs {
             seeded(
                     "a write ignores the ranges that were read",
                     "updates/loan/Spans",
-                    "wide.isEmpty() && isOneKey(span)",
+                    "byStem.isEmpty() && isOneKey(span)",
                     "isOneKey(span)"),
             seeded(
                     "a plain update ignores loans",

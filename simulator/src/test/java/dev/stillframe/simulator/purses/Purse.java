@@ -32,6 +32,8 @@ public final class Purse {
             Table.of("coins", Integer.class, Long.class).shardedByKey();
     static final Table<NoteId, byte[]> NOTES =
             Table.of("notes", NoteId.class, byte[].class).shardedBy("owner").limitedTo(3 << 20);
+    static final Table<NoteId, byte[]> ARCHIVE =
+            Table.of("archive", NoteId.class, byte[].class).shardedBy("owner");
     static final Table<Integer, Stamp> STAMPS =
             Table.of("stamps", Integer.class, Stamp.class).shardedByKey().expiring("at", Duration.ofSeconds(1));
 
@@ -151,6 +153,27 @@ public final class Purse {
     @Atomic
     public static void fileByCoins(Update cx, Pair pair) {
         cx.update(Purse::file, new Notes(pair.other(), -add(cx, new Coins(pair.owner(), 1)), 1, 0));
+    }
+
+    /** Asks for each of the notes by itself, and returns their size. */
+    @Exposed
+    @Atomic
+    public static int weigh(Update cx, Filing filing) {
+        List<NoteId> ids = IntStream.range(0, filing.notes().count())
+                .mapToObj(i -> new NoteId(filing.notes().owner(), i))
+                .toList();
+        return cx.askEach(Purse::size, ids).get().stream()
+                .mapToInt(Integer::intValue)
+                .sum();
+    }
+
+    public static int size(Read cx, NoteId id) {
+        return cx.get(ARCHIVE, id).orElseThrow().length;
+    }
+
+    @Exposed
+    public static void archive(Update cx, NoteId id) {
+        cx.put(ARCHIVE, id, new byte[400_000]);
     }
 
     @Exposed

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +79,17 @@ class AtomicUpdateTest {
         assertThat(fresh("both", pair(a, b)).outcome()).isEqualTo("[0,0]");
         awaitNoLoans();
         stage.assertUnharmed();
+    }
+
+    @Test
+    void anUpdateThatAsksForTooMuchIsRefusedBeforeAllOfItHasCome() {
+        IntStream.range(0, 50)
+                .forEach(i -> update("archive", "{'owner':%d,'number':%d}".formatted(b, i))
+                        .body());
+
+        assertThat(update("weigh", filing(a, b, 0, 50, 0)).message()).contains("of other groups");
+        assertThat(stage.count(Counter.LOANS_GRANTED)).isLessThan(35);
+        assertThat(update("weigh", filing(a, b, 0, 10, 0)).outcome()).isEqualTo("4000000");
     }
 
     @Test

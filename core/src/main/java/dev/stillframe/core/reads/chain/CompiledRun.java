@@ -507,7 +507,7 @@ final class CompiledRun {
             if (lesson != null) {
                 lesson.scanned(shard, table, range);
             }
-            Range seen = shard.service().lendsRows() && !affordable.isEmpty() ? affordable : null;
+            Range seen = shard.service().lendsRows() && !affordable.isEmpty() ? found.partOf(affordable) : null;
             List<? extends Row<?, ?>> rows = found.decode(table);
             if (seen != null) {
                 requireUnlent(shard.group(), seen, found);

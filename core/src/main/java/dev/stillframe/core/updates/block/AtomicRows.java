@@ -9,6 +9,8 @@ import dev.stillframe.core.group.lent.Amendment;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Result;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -21,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** The rows of all shards as one run of an atomic update sees them: its own group's state, and for the rest what is {@link Borrowed}. */
 public final class AtomicRows implements Rows {
     /** What one update may read and write in other groups. All of it crosses links, and waits in a leader's heap. */
-    static final long MOST_BORROWED_BYTES = 8 << 20;
+    public static final long MOST_BORROWED_BYTES = 8 << 20;
 
-    static final int MOST_BORROWED_USES = 20_000;
+    private static final int MOST_BORROWED_USES = 20_000;
 
     private final Rows own;
     private final int group;
@@ -35,7 +37,8 @@ public final class AtomicRows implements Rows {
     private final Map<Long, Shard> away = new HashMap<>();
 
     private ServiceMethod running;
-    private long borrowedBytes;
+    private long readBytes;
+    private long writtenBytes;
     private int borrowedUses;
     private int calls;
 
@@ -59,6 +62,18 @@ public final class AtomicRows implements Rows {
     /** Those of all the ids that it has made. */
     public List<Long> idCounts() {
         return taken.idCounts();
+    }
+
+    /** Whether the rows that were at hand are too many already, whatever it has missed. */
+    public boolean hasReadTooMuch() {
+        return readBytes > MOST_BORROWED_BYTES;
+    }
+
+    public static Failure tooMuch(String path) {
+        return new Failure(
+                Code.OVER_BUDGET,
+                path + " uses more rows of other groups than one atomic update may: " + MOST_BORROWED_USES
+                        + " gets, scans and writes, and " + (MOST_BORROWED_BYTES >> 20) + " MiB");
     }
 
     /** What stands in its {@link Inputs}. */
@@ -109,12 +124,12 @@ public final class AtomicRows implements Rows {
     void countWrite(byte[] key, byte[] value) {
         if (!isOwn(key)) {
             borrowedUses++;
-            borrowedBytes += Range.ROW_OVERHEAD_BYTES + key.length + value.length;
+            writtenBytes += Range.ROW_OVERHEAD_BYTES + key.length + value.length;
         }
     }
 
     boolean hasBorrowedTooMuch() {
-        return borrowedBytes > MOST_BORROWED_BYTES || borrowedUses > MOST_BORROWED_USES;
+        return readBytes + writtenBytes > MOST_BORROWED_BYTES || borrowedUses > MOST_BORROWED_USES;
     }
 
     boolean hasMissed() {
@@ -155,7 +170,7 @@ public final class AtomicRows implements Rows {
 
     private void take(byte[] key, byte[] value) {
         if (taken.rows.put(key, value) == null) {
-            borrowedBytes += Range.ROW_OVERHEAD_BYTES + key.length + value.length;
+            readBytes += Range.ROW_OVERHEAD_BYTES + key.length + value.length;
         }
     }
 }

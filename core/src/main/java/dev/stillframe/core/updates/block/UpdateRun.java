@@ -547,11 +547,7 @@ final class UpdateRun extends Run implements Update {
         } else if (refusal == null
                 && transaction.atomicRows() != null
                 && transaction.atomicRows().hasBorrowedTooMuch()) {
-            refusal = new Failure(
-                    Code.OVER_BUDGET,
-                    path() + " uses more rows of other groups than one atomic update may: "
-                            + AtomicRows.MOST_BORROWED_USES + " gets, scans and writes, and "
-                            + (AtomicRows.MOST_BORROWED_BYTES >> 20) + " MiB");
+            refusal = AtomicRows.tooMuch(path());
         } else if (refusal == null && transaction.isLogged() && transaction.loggedBytes() > MOST_LOGGED_BYTES) {
             refusal = new Failure(
                     Code.OVER_BUDGET,

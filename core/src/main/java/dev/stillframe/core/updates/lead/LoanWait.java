@@ -51,6 +51,10 @@ final class LoanWait {
     UpdateAttempt.@Nullable Ready judge(BlockBuilder cut, Execution execution, AtomicRows rows, long time)
             throws Refusal {
         LoanRun last = Objects.requireNonNull(run);
+        if (rows.hasReadTooMuch()) {
+            waiter.leave();
+            throw new Refusal(AtomicRows.tooMuch(last.first().toString()));
+        }
         Transaction transaction = execution.transaction();
         Failure thrown = execution.result() instanceof Failure failure && !last.hasMissed() ? failure : null;
         int group = cut.run().origin().group();

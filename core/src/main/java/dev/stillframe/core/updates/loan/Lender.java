@@ -84,7 +84,10 @@ final class Lender {
 
     /** Puts a need of one of this group's updates in this block's line. */
     void claim(Need need, Age age) {
-        line.add(new Claim(age, need.range, need.exclusive, null));
+        lendings.recall(lendings.against(need.range, need.exclusive, node.group()), age);
+        if (isAsked()) {
+            line.add(new Claim(age, need.range, need.exclusive, null));
+        }
     }
 
     void serve(LoanBlock block) {
@@ -98,10 +101,7 @@ final class Lender {
         for (Claim claim : line) {
             Asked asked = claim.asked();
             if (asked == null) {
-                lendings.recall(lendings.against(claim.range(), claim.exclusive(), node.group()), claim.age());
-                if (isAsked()) {
-                    awaited.add(claim.range(), claim.exclusive());
-                }
+                awaited.add(claim.range(), claim.exclusive());
             } else if (grantedBytes < Correspondence.BLOCK_BYTES
                     && (lendings.count() < MOST_LOANS || first == null || first.equals(claim.age()))) {
                 serve(block, asked);

@@ -106,6 +106,10 @@ public final class LoanRun implements Borrowed {
         return idCounts;
     }
 
+    public ServiceMethod first() {
+        return first;
+    }
+
     /** For a run that missed nothing: the times of which its lenders may have lost updates. */
     public List<LostTime> lost() {
         List<LostTime> lost = List.of();

@@ -38,6 +38,9 @@ public final class RowLoans {
 
     private static final long SOUGHT_MICROS = 2_000_000;
 
+    /** While a leader makes no block, notes keep being repeated. It drops those beyond this. */
+    private static final int MOST_ARRIVALS = 4_096;
+
     private record Arrival(int group, LoanNote note) {}
 
     private final Node node;
@@ -106,7 +109,9 @@ public final class RowLoans {
     }
 
     public void receive(int group, LoanNote note) {
-        arrivals.add(new Arrival(group, note));
+        if (arrivals.size() < MOST_ARRIVALS) {
+            arrivals.add(new Arrival(group, note));
+        }
         soughtUntil = node.now() + SOUGHT_MICROS;
         busy = true;
     }

@@ -39,12 +39,17 @@ public final class Waiter {
     /** Whether something that its last run needed is still not at hand, so that another would be in vain. Ask in every block. */
     public boolean mustWait(long stamp) {
         loans.touch(this);
+        boolean lacking = false;
+        long bytes = 0;
         for (Need need : needs) {
-            if (need.shard == null ? loans.isLent(need) : need.holding == null || !need.holding.isUsableAt(stamp)) {
-                return true;
-            }
+            lacking = lacking
+                    || (need.shard == null
+                            ? loans.isLent(need)
+                            : need.holding == null || !need.holding.isUsableAt(stamp));
+            bytes += need.holding == null || need.holding.ended ? 0 : need.holding.bytes;
         }
-        return false;
+        // It may have asked for far more than it may use, and must be refused before all of that has come.
+        return lacking && bytes <= AtomicRows.MOST_BORROWED_BYTES;
     }
 
     public boolean hasStrayed() {
