@@ -17,5 +17,5 @@ budget, and at least 16 MiB. A jar that needs more is refused before any group h
 
 ## Cost
 
-Allocation is counted, at two bytes a character, so constants may be refused that would have fitted. Only the node that takes the deployment
+Allocation is counted, [text by its width](bug-740-plain-constants-counted-twice.md), so constants may be refused that would have fitted. Only the node that takes the deployment
 judges. A node with a smaller heap or a fuller cache is not asked, and a rollback to an accepted jar is not bounded.

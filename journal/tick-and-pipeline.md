@@ -1,5 +1,7 @@
 # The tick, and a hot leader's pipeline
 
+Shared nodes have since got [a tick that follows their load](load-and-tick.md).
+
 Every figure is from four cores of AMD EPYC on a busy, shared machine, with TLS, a node for each replica, one reader apart, and every answer checked.
 
 ## The curve
