@@ -239,7 +239,7 @@ final class Replication implements Raft.Events {
         foresight.turn();
         census.turn(raft.isLeader());
         room.turn(ledger.newestState().bytes(), raft.leader());
-        roundTrips.turn(certifier != null && certifier.isSlow());
+        roundTrips.turn(certifier != null && certifier.isSlow() && !raft.sharesAStarvedNode());
         if (node.load().isSaturated() || roundTrips.isOutrun()) {
             // One that has just started is cold, and would stall every group if the lead came back to it under load.
             raft.decline();

@@ -8,6 +8,13 @@ final class SharedNodeBugs {
 
     static final List<ScriptedBug> ALL = List.of(
             bug(
+                    "starvation is taken for slow links",
+                    "replica/Replication",
+                    "&& !raft.sharesAStarvedNode()",
+                    "",
+                    SCENARIO,
+                    "aNodesLinksAreNotJudgedWhileItIsStarved"),
+            bug(
                     "a lagging node is handed the lead",
                     "group/consensus/Handover",
                     "FAR_MICROS = 50_000",

@@ -17,6 +17,7 @@ import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.link.Bundles;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
 import dev.stillframe.simulator.SimulatedCluster;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -225,13 +227,33 @@ class SharedNodesTest {
         stage.runFor(5_000);
         Machine heir = cluster.group(0).get(1);
         cluster.awaitLeader(0).breakInvariant();
-        cluster.await("an election", () -> heir.replica().isLeader());
+        cluster.timeline().runUntil(() -> heir.replica().isLeader(), 1_000_000);
         heir.pause();
 
         stage.runFor(3);
 
         var leaders = (Leaders) fieldOf(cluster.machine(READER).replica(), "protocols", "submissions", "leaders");
         assertThat(leaders.node(0)).isEqualTo(heir.node());
+    }
+
+    @Test
+    void aNodesLinksAreNotJudgedWhileItIsStarved() {
+        stage.runFor(5_000);
+        Machine leader = cluster.awaitLeader(0);
+
+        for (int stall = 0; stall < 40; stall++) {
+            if (stall == 20) {
+                cluster.network().add(LinkFault.lag(cluster.nodes(_ -> true), Set.of(FIRST_NODE), 60_000));
+            }
+            stage.startUpdate(READER, "a.add", 0, null);
+            leader.pause();
+            stage.runFor(Math.min(250, 100 + 10 * stall));
+            leader.resume();
+            stage.runFor(stall < 20 ? 5 : 400);
+        }
+        assertThat(cluster.awaitLeader(0)).isSameAs(leader);
+        stage.runFor(20_000);
+        assertThat(cluster.awaitLeader(0)).as("once only its links are slow").isNotSameAs(leader);
     }
 
     @Test

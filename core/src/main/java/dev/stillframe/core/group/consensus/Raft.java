@@ -259,6 +259,11 @@ public final class Raft {
         member.becomeReluctant(isLeader() ? Timing.LEADERS_RELUCTANCE_MICROS : Timing.RELUCTANCE_MICROS);
     }
 
+    /** Whether it is on a shared node that is short of processor time. Its slowness then says nothing of its links, and would follow the lead. */
+    public boolean sharesAStarvedNode() {
+        return member.isStarved() && member.isHeld();
+    }
+
     /** Begins to hand the lead to a follower that has time for it. Returns false if it does not lead, or there is none. */
     public boolean shedLead() {
         member.readClock();

@@ -153,6 +153,11 @@ final class RaftMember {
         return Math.min(allowanceMicros() / 4, Timing.CAMPAIGN_MICROS);
     }
 
+    /** Whether its own turns have been very late in the last few seconds. */
+    boolean isStarved() {
+        return ownLateness.micros(nowMicros) > Lateness.USUAL_MICROS;
+    }
+
     void notePeerWasLate(long micros) {
         peersLateness.note(micros, nowMicros);
     }
@@ -253,9 +258,7 @@ final class RaftMember {
         if (isAbstaining() || !joined || isDiskStalled()) {
             return Readiness.UNAVAILABLE;
         }
-        return nowMicros < reluctantUntilMicros || ownLateness.micros(nowMicros) > Lateness.USUAL_MICROS
-                ? Readiness.RELUCTANT
-                : Readiness.WILLING;
+        return nowMicros < reluctantUntilMicros || isStarved() ? Readiness.RELUCTANT : Readiness.WILLING;
     }
 
     void send(int replica, Message message) {
