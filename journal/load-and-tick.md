@@ -8,7 +8,7 @@ median at 28 ms, which is that of a 20 ms tick. On slow machines, 30 groups at 2
 ## The curve
 
 These are single runs of `7c2b64b7` on 32 cores of AMD EPYC, with `block_interval_ms` and `crowded_block_interval_ms` both at the interval. Every page was checked.
-The first row is the range of three earlier runs with the defaults, since this one's was spoilt by the host's other tenants. They also took a sixth of the second row's CPU time.
+The first row is the range of three earlier runs with the defaults, since this one's was spoilt by the host's other tenants. In the second, the cores also waited for the host a fifth as long as they ran.
 
     ./stillframe bench workloads/peak.toml --groups 12 --replicas 7 --readers 2 --readers-apart --tls --scale 0.1 --rate 40000 --warmup 40 --seconds 10
 

@@ -4,10 +4,9 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Ledger;
-import dev.stillframe.core.group.work.Guard;
 import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.runtime.node.Node;
-import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.updates.reproduce.ApplyJob;
 
 /**
  * Applies a follower's blocks many at a time, on the service worker. The upper nodes of the tree are then copied and hashed
@@ -99,18 +98,6 @@ final class LateApplier {
     }
 
     private void apply(AppliedBlock block, AppliedBlock.Application application) {
-        boolean roomy = BlockRun.isRoomy(node.settings(), application.base());
-        jobs.submit(new ServiceJobs.Job<AppliedBlock.Outcome>() {
-            @Override
-            public AppliedBlock.Outcome run(Guard guard) {
-                return application.run(roomy);
-            }
-
-            @Override
-            public void done(AppliedBlock.Outcome outcome) {
-                running = false;
-                block.take(outcome);
-            }
-        });
+        jobs.submit(new ApplyJob(node.settings(), block, application, () -> running = false));
     }
 }

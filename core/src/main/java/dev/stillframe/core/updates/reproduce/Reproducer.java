@@ -10,7 +10,6 @@ import dev.stillframe.core.group.work.Guard;
 import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
-import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.updates.block.Tip;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -194,20 +193,7 @@ public final class Reproducer {
     /** A follower that gets only samples has up to a second's blocks to apply first, which would hold up every group of its node. */
     private void applyUpTo(AppliedBlock block) {
         AppliedBlock.Application application = block.application();
-        boolean roomy = BlockRun.isRoomy(node.settings(), application.base());
-        running = true;
-        jobs.submit(new ServiceJobs.Job<AppliedBlock.Outcome>() {
-            @Override
-            public AppliedBlock.Outcome run(Guard guard) {
-                return application.run(roomy);
-            }
-
-            @Override
-            public void done(AppliedBlock.Outcome outcome) {
-                running = false;
-                block.take(outcome);
-            }
-        });
+        jobs.submit(new ApplyJob(node.settings(), block, application, () -> running = false));
     }
 
     private void afterRunAhead(Case next, Case before, Rerun rerun, Optional<Rerun.Ended> ended) {
