@@ -1,0 +1,63 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.simulator.LinkFault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A feed is most often late because its group is busy, so a reader must not answer that with more work for the group. */
+class LateFeedTest {
+    private static final int READER = 9;
+
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
+
+            @Service(name = "front") class Front {
+                @Exposed public static int page(Read cx, int key) { return cx.call(Back::get, key); }
+            }
+
+            @Service(name = "back") class Back {
+                static final Table<Integer, Integer> ROWS = Table.of("rows", Integer.class, Integer.class);
+
+                @Exposed public static void put(Update cx, int key) { cx.put(ROWS, key, key); }
+
+                public static int get(Read cx, int key) { return cx.get(ROWS, key).orElse(0); }
+            }
+            """);
+
+    @Test
+    void aCrowdOfNewTokensWaitsForTheFeedAndFetchesLittle() {
+        var stage = new Stage(JAR, new Topology(3, 3).withReadersApart(1), Limits.DEFAULTS, 256 << 20, 1);
+        stage.runFor(3_000);
+        stage.cluster.network().add(LinkFault.lag(Set.of(3, 4, 5), Set.of(READER), 300_000));
+        var reader = stage.cluster.machine(READER).replica().counters();
+        long fetched = reader.get(Counter.ROWS_FETCHED);
+        long relayed = stage.count(Counter.READS_RELAYED);
+
+        long beganAt = stage.cluster.timeline().nowMicros();
+        List<Stage.Reply> pages = new ArrayList<>();
+        for (int step = 0; step < 40; step++) {
+            String token =
+                    stage.update(3, "back.put", pages.size()).body().get("token").asText();
+            for (int i = 0; i < 100; i++) {
+                pages.add(stage.startRead(READER, "front.page", pages.size(), token));
+                stage.runFor(i % 5 == 0 ? 1 : 0);
+            }
+        }
+
+        for (int key = 0; key < pages.size(); key++) {
+            assertThat(stage.await(pages.get(key)).outcome()).isEqualTo("" + (key % 100 == 0 ? key : 0));
+        }
+        long ration = 400 + (stage.cluster.timeline().nowMicros() - beganAt) / 5_000;
+        assertThat(ration).isLessThan(pages.size() / 2);
+        assertThat(reader.get(Counter.ROWS_FETCHED) - fetched).isLessThan(ration);
+        assertThat(stage.count(Counter.READS_RELAYED) - relayed).isLessThan(ration);
+    }
+}
