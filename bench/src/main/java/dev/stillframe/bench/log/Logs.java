@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ public final class Logs implements AutoCloseable {
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private volatile ClusterConfig config;
     private volatile boolean closed;
-    private volatile boolean paused;
+    private volatile IntPredicate paused = _ -> false;
     private volatile @Nullable RuntimeException failure;
 
     /** The generators of one run turn to different replicas, and the more there are, the less often each asks. */
@@ -66,7 +67,7 @@ public final class Logs implements AutoCloseable {
                 var follower =
                         new Follower(admin.with(config), config.membersOf(group), fileOf(group), firstSource(group));
                 followers.put(group, follower);
-                threads.execute(() -> follow(follower));
+                threads.execute(() -> follow(group, follower));
             }
         }
     }
@@ -114,15 +115,15 @@ public final class Logs implements AutoCloseable {
                 .toArray();
     }
 
-    /** Asks the replicas for nothing until {@link #awaitQuiet}. They must keep their blocks for that long. */
-    public void pause() {
-        paused = true;
+    /** Follows only one group until {@link #awaitQuiet}. The others must keep their blocks for that long. */
+    public void pauseAllBut(int followed) {
+        paused = group -> group != followed;
     }
 
     /** Waits until every group has gone this long with no update or message, and says why not if that fails. */
     public List<String> awaitQuiet(Duration quiet) {
         long now = clusterStamp();
-        paused = false;
+        paused = _ -> false;
         if (!reach(now)) {
             return List.of("after the load the log of " + laggard() + " stands still" + UNFINISHED);
         }
@@ -175,10 +176,10 @@ public final class Logs implements AutoCloseable {
         }
     }
 
-    private void follow(Follower follower) {
+    private void follow(int group, Follower follower) {
         try {
             while (!closed) {
-                if (paused || !follower.step()) {
+                if (paused.test(group) || !follower.step()) {
                     LockSupport.parkNanos(interval.toNanos());
                 }
             }

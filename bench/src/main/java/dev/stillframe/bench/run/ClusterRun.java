@@ -12,6 +12,8 @@ import dev.stillframe.bench.load.Plan;
 import dev.stillframe.bench.load.Share;
 import dev.stillframe.bench.log.Logs;
 import dev.stillframe.bench.market.Market;
+import dev.stillframe.bench.market.Service;
+import dev.stillframe.bench.market.Shard;
 import dev.stillframe.bench.report.Results;
 import dev.stillframe.bench.tally.Timeline;
 import dev.stillframe.bench.watch.Agreement;
@@ -81,7 +83,8 @@ public record ClusterRun(
             Plan plan = job.plan(market);
             CompletableFuture<List<Strike>> striking = strike(plan, striker);
             if (footprint.logsAfter()) {
-                logs.pause();
+                // All logins go to one group, whose log would not last.
+ logs.pauseAllBut(market.layout().groupOf(new Shard(Service.AUTH, 0)));
             }
             load = Load.play(job, plan, target, watched(agreement, job.generator()), progress);
             strikes = striking.join();
