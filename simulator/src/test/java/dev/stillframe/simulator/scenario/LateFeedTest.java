@@ -35,6 +35,8 @@ class LateFeedTest {
     @Test
     void aCrowdOfNewTokensWaitsForTheFeedAndFetchesLittle() {
         var stage = new Stage(JAR, new Topology(3, 3).withReadersApart(1), Limits.DEFAULTS, 256 << 20, 1);
+        stage.update(3, "back.put", -1);
+        stage.read(READER, "front.page", -1);
         stage.runFor(3_000);
         stage.cluster.network().add(LinkFault.lag(Set.of(3, 4, 5), Set.of(READER), 300_000));
         var reader = stage.cluster.machine(READER).replica().counters();
