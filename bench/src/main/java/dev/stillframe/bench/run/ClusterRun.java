@@ -84,7 +84,7 @@ public record ClusterRun(
             CompletableFuture<List<Strike>> striking = strike(plan, striker);
             if (footprint.logsAfter()) {
                 // All logins go to one group, whose log would not last.
- logs.pauseAllBut(market.layout().groupOf(new Shard(Service.AUTH, 0)));
+                logs.pauseAllBut(market.layout().groupOf(new Shard(Service.AUTH, 0)));
             }
             load = Load.play(job, plan, target, watched(agreement, job.generator()), progress);
             strikes = striking.join();

@@ -46,8 +46,10 @@ class LateFeedTest {
         long beganAt = stage.cluster.timeline().nowMicros();
         List<Stage.Reply> pages = new ArrayList<>();
         for (int step = 0; step < 40; step++) {
-            String token =
-                    stage.update(3, "back.put", pages.size()).body().get("token").asText();
+            String token = stage.update(3, "back.put", pages.size())
+                    .body()
+                    .get("token")
+                    .asText();
             for (int i = 0; i < 100; i++) {
                 pages.add(stage.startRead(READER, "front.page", pages.size(), token));
                 stage.runFor(i % 5 == 0 ? 1 : 0);
