@@ -19,19 +19,20 @@ A profile of one lane at 12,000 pages a second showed it. It served 2,555, and s
 ## The rule
 
 For each reader, a client remembers over about 250 ms how many new reads it had, and how many of them were refused with the reason `read_queue` or held back. It sends 1.25 times
-what the reader took, plus ten, and never under a quarter. A read that is held back is treated like any `overloaded` one, so it is retried at the client's pace, on the next reader.
+what the reader took, plus ten. A read that is held back is treated like any `overloaded` one, so it is retried at the client's pace, on the next reader.
 
 - **Only `read_queue` counts.** The other reasons belong to one method or one group, and must not cost other calls (P8). Reads that wait behind a stalled call are
   now refused as `long_calls` for that reason.
 - **Only readers count.** A voter passes on the readers' refusals, and may still serve the reads that stay in its group.
-- **The floor bounds the recovery.** The share grows by a factor of e each second, so from a quarter it is whole in under 2 s.
+- **It ends 100 ms after the last refusal.** Our first version only let the share grow back, from a floor of a quarter. The Java client then held back a third of its reads for a second after a
+  real reader had warmed up and had room for all.
 
 The generator of load uses the Java client's own class, and counts what it holds back as failed.
 
 ## Measured
 
 One reader of one lane with TLS, at 5,000 pages a second, then 15,000 for 10 s, then 5,000 again, with a tenth as many updates. Other programs took about half of the lane's core, so
-it was overloaded throughout. One run each, with every page checked.
+it was overloaded throughout. One run each, of the first version, with every page checked.
 
 | | Pages served a second: before | At 15,000 | After | Updates' median at 15,000 |
 |---|--:|--:|--:|--:|

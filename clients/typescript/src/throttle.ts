@@ -3,8 +3,8 @@ export const THROTTLED_REASON = "read_queue";
 
 /** The excess is how a client learns that the reader has room again. */
 const SENT_PER_TAKEN = 1.25;
-/** From this share, the excess brings it back to all in under 2 s. */
-const LEAST_SHARE = 0.25;
+/** A reader that has taken the excess for this long is no longer full. */
+const CALM_MS = 100;
 const MEMORY_MS = 250;
 /** So few refusals are no burden. */
 const FREE_REFUSALS = 10;
@@ -19,18 +19,19 @@ export class Throttle {
   #shed = 0;
   #credit = 0;
   #agedAtMs = 0;
+  #refusedAtMs = -CALM_MS;
 
   /** Whether to send one more read. */
   admits(nowMs: number): boolean {
     this.#age(nowMs);
     this.#wanted++;
     const share = (SENT_PER_TAKEN * (this.#wanted - this.#shed) + FREE_REFUSALS) / this.#wanted;
-    this.#credit += Math.min(1, Math.max(LEAST_SHARE, share));
-    if (this.#credit < 1) {
+    this.#credit += Math.min(1, share);
+    if (this.#credit < 1 && nowMs - this.#refusedAtMs < CALM_MS) {
       this.#shed++;
       return false;
     }
-    this.#credit--;
+    this.#credit = Math.max(0, this.#credit - 1);
     return true;
   }
 
@@ -38,6 +39,7 @@ export class Throttle {
   refused(nowMs: number): void {
     this.#age(nowMs);
     this.#shed = Math.min(this.#wanted, this.#shed + 1);
+    this.#refusedAtMs = nowMs;
   }
 
   #age(nowMs: number): void {

@@ -37,7 +37,7 @@ async function sentOf(reader: boolean, reason: string, isUpdate: boolean): Promi
 
 test("most reads are held back from a reader whose lanes are full", async () => {
   const sent = await sentOf(true, "read_queue", false);
-  assert.ok(sent >= 250 && sent < 300, `${sent} were sent`);
+  assert.ok(sent >= 40 && sent < 100, `${sent} were sent`);
 });
 
 test("nothing is held back for another reason, from a voter, or if it is an update", async () => {

@@ -17,7 +17,7 @@ class HoldingBackTest {
     /** One call a millisecond, with no time for a retry, to a node that refuses them all. */
     @ParameterizedTest
     @CsvSource({
-        "true, read_queue, false, 250, 300",
+        "true, read_queue, false, 40, 100",
         "true, long_calls, false, 1000, 1000",
         "false, read_queue, false, 1000, 1000",
         "true, read_queue, true, 1000, 1000"

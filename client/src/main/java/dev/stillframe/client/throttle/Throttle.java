@@ -10,8 +10,8 @@ public final class Throttle {
 
     /** The excess is how a client learns that the reader has room again. */
     private static final double SENT_PER_TAKEN = 1.25;
-    /** From this share, the excess brings it back to all in under 2 s. */
-    private static final double LEAST_SHARE = 0.25;
+    /** A reader that has taken the excess for this long is no longer full. */
+    private static final long CALM_NANOS = 100_000_000;
 
     private static final double MEMORY_NANOS = 250e6;
     /** So few refusals are no burden. */
@@ -23,21 +23,23 @@ public final class Throttle {
 
     private double credit;
     private long agedAtNanos;
+    private long refusedAtNanos;
 
     public Throttle(long nowNanos) {
         this.agedAtNanos = nowNanos;
+        this.refusedAtNanos = nowNanos - CALM_NANOS;
     }
 
     /** Whether to send one more read. */
     public synchronized boolean admits(long nowNanos) {
         age(nowNanos);
         wanted++;
-        credit += Math.clamp((SENT_PER_TAKEN * (wanted - shed) + FREE_REFUSALS) / wanted, LEAST_SHARE, 1);
-        if (credit < 1) {
+        credit += Math.min((SENT_PER_TAKEN * (wanted - shed) + FREE_REFUSALS) / wanted, 1);
+        if (credit < 1 && nowNanos - refusedAtNanos < CALM_NANOS) {
             shed++;
             return false;
         }
-        credit--;
+        credit = Math.max(0, credit - 1);
         return true;
     }
 
@@ -45,6 +47,7 @@ public final class Throttle {
     public synchronized void refused(long nowNanos) {
         age(nowNanos);
         shed = Math.min(wanted, shed + 1);
+        refusedAtNanos = nowNanos;
     }
 
     private void age(long nowNanos) {

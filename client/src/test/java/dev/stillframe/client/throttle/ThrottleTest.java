@@ -34,7 +34,7 @@ class ThrottleTest {
         "10000, 10000, 10000, 10000",
         "10000, 8500, 10000, 10000",
         "10000, 5000, 6200, 6400",
-        "10000, 0, 2499, 2501",
+        "10000, 0, 40, 50",
         "30, 0, 30, 30"
     })
     void itSendsLittleMoreThanTheReaderTakes(int wanted, int capacity, int least, int most) {
@@ -43,10 +43,9 @@ class ThrottleTest {
     }
 
     @Test
-    void allAreSentTwoSecondsAfterTheReaderHasRoomAgain() {
+    void allAreSentATenthOfASecondAfterTheReaderHasRoomAgain() {
         second(10_000, 0);
-        second(10_000, 10_000);
-        second(10_000, 10_000);
+        assertThat(second(10_000, 10_000)).isBetween(9_000, 9_999);
         assertThat(second(10_000, 10_000)).isEqualTo(10_000);
     }
 }
