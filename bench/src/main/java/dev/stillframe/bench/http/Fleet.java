@@ -130,10 +130,13 @@ public final class Fleet {
     private int lessBusyOfTwo() {
         int one = line[random.nextInt(line.length)];
         int other = line[random.nextInt(line.length)];
-        return nodes.get(other).standing().underWay()
-                        < nodes.get(one).standing().underWay()
-                ? other
-                : one;
+        return loadOf(other) < loadOf(one) ? other : one;
+    }
+
+    /** A shunned node has nothing under way, and would otherwise win most draws. */
+    private int loadOf(int server) {
+        Standing standing = nodes.get(server).standing();
+        return standing.isShunned() ? Integer.MAX_VALUE : standing.underWay();
     }
 
     /** To shun every node that is slow would make the rest slower. */
