@@ -12,9 +12,9 @@ final class AtomicBugs {
                     "false"),
             seeded(
                     "a write ignores the ranges that were read",
-                    "updates/loan/Spans",
-                    "byStem.isEmpty() && isOneKey(span)",
-                    "isOneKey(span)"),
+                    "updates/loan/Lendings",
+                    "(writing && each.loan.borrower() != group)",
+                    "(writing && each.loan.borrower() != group && Spans.isOneKey(each.loan.span()))"),
             seeded(
                     "a plain update ignores loans",
                     "updates/lead/UpdateAttempt",
@@ -55,45 +55,85 @@ final class AtomicBugs {
                     "updates/block/UpdateRun",
                     "transaction.undoTo(savepoint);",
                     "",
+                    "AtomicUpdateTest",
                     "aCalleeThatThrowsIsUndoneAndItsCallerMayGoOn"),
             scripted(
                     "a stuck update keeps its other rows",
                     "updates/loan/RowLoans",
                     "stuck && !isStuck(need)",
                     "false",
+                    "AtomicUpdateTest",
                     "anUpdateThatWaitsForADeadLenderHoldsNoOtherRow"),
             scripted(
                     "a shard leaves without its lent rows",
                     "across/move/Move",
                     "Loan.on(state, tables)",
                     "List.of()",
+                    "AtomicUpdateTest",
                     "aShardStaysUntilItsRowsAreBackAndTakesUpdatesMeanwhile"),
             scripted(
                     "a deployment does not wait for lent rows",
                     "updates/loan/RowLoans",
                     "return !lent;",
                     "return true;",
+                    "AtomicUpdateTest",
                     "aDeploymentWaitsForLentRows"),
             scripted(
-                    "a lent row expires", "updates/mail/Expirer", "free.contains(key) &&", "", "aLentRowDoesNotExpire"),
+                    "a lent row expires",
+                    "updates/mail/Expirer",
+                    "free.contains(key) &&",
+                    "",
+                    "AtomicUpdateTest",
+                    "aLentRowDoesNotExpire"),
             scripted(
                     "ids are not set aside",
                     "updates/lead/LoanWait",
                     "cut.add(new Item.RaiseIds(counts.getLast()));",
                     "",
+                    "AtomicUpdateTest",
                     "rowsThatDependOnIdsTheTimeOrABusyRowAreReached"),
             scripted(
                     "an update that has strayed is overtaken for ever",
                     "updates/loan/RowLoans",
                     "kept.add(need.range, waiter);",
                     "",
+                    "AtomicUpdateTest",
                     "rowsThatDependOnIdsTheTimeOrABusyRowAreReached"),
             scripted(
                     "a lender's limit is ignored",
                     "updates/lead/LoanWait",
                     "last.requireRoom(transaction);",
                     "",
-                    "aFullTableOfAnotherGroupTakesOnlyDeletes"));
+                    "AtomicUpdateTest",
+                    "aFullTableOfAnotherGroupTakesOnlyDeletes"),
+            scripted(
+                    "a fence goes up over a lent row",
+                    "updates/deploy/DataCheck",
+                    "loans.callIn(cut.run().state(), cut.run().catalog(), release.application())",
+                    "true",
+                    "AtomicFenceTest",
+                    "aRowThatIsStillWithItsBorrowerIsChecked"),
+            scripted(
+                    "a borrower ignores its lender's fence",
+                    "updates/loan/RowLoans",
+                    "!block.fences().containsAll(holding.grant.conditions().fences())",
+                    "false",
+                    "AtomicFenceTest",
+                    "aBorrowerThatHasNoFenceYetCannotWriteBehindItsLenders"),
+            scripted(
+                    "a row that an update has claimed is lent again and again",
+                    "updates/lead/UpdateAttempt",
+                    "waiting && leading.loans().isSought()",
+                    "false",
+                    "AtomicUpdateTest",
+                    "aPlainUpdateThatCallsAReadGetsItsTurnAtARowThatKeepsBeingLent"),
+            scripted(
+                    "a resharding does not wait for lent rows",
+                    "across/reshard/Participant",
+                    "!Move.awaitedLoans(state(), own.tables()).isEmpty()",
+                    "false",
+                    "AtomicUpdateTest",
+                    "aReshardingWaitsForLentRows"));
 
     private AtomicBugs() {}
 
@@ -104,8 +144,9 @@ final class AtomicBugs {
                 "manySeedsKeepEveryPromise");
     }
 
-    private static ScriptedBug scripted(String name, String file, String right, String wrong, String method) {
-        return new ScriptedBug(bug(name, file, right, wrong), "AtomicUpdateTest", method);
+    private static ScriptedBug scripted(
+            String name, String file, String right, String wrong, String scenario, String method) {
+        return new ScriptedBug(bug(name, file, right, wrong), scenario, method);
     }
 
     private static PlantedBug bug(String name, String file, String right, String wrong) {

@@ -177,6 +177,11 @@ public final class Purse {
     }
 
     @Exposed
+    public static long addAfterAsking(Update cx, Pair pair) {
+        return add(cx, new Coins(pair.owner(), 1)) + cx.call(Purse::count, pair.other());
+    }
+
+    @Exposed
     public static long unmarked(Update cx, Pair pair) {
         return pay(cx, pair);
     }

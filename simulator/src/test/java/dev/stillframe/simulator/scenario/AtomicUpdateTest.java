@@ -17,6 +17,7 @@ import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.simulator.plainpurses.PlainPurses;
 import dev.stillframe.simulator.purses.Purses;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -191,7 +192,7 @@ class AtomicUpdateTest {
 
     @Test
     void aDeploymentWaitsForLentRows() {
-        payWithNoWayBack();
+        payWithNoWayBack(0);
 
         cluster.submitDeployment(READER, PLAIN_JAR, 1, _ -> {});
         stage.runFor(1_500);
@@ -200,6 +201,19 @@ class AtomicUpdateTest {
         cluster.network().heal();
         cluster.await("the deployment", () -> versionIn(1).equals(Release.versionOf(PLAIN_JAR)));
         assertThat(fresh("coins", b).outcome()).isEqualTo("1");
+    }
+
+    @Test
+    void aReshardingWaitsForLentRows() {
+        payWithNoWayBack(2);
+
+        stage.administer(0, 0, new Command.ReshardService("purse", 6));
+        stage.runFor(1_500);
+        cluster.network().heal();
+        cluster.await(
+                "the resharding",
+                () -> cluster.machine(READER).replica().status().services().size() == 6);
+        assertThat(fresh("both", pair(c, b)).outcome()).isEqualTo("[-1,1]");
     }
 
     @Test
@@ -247,6 +261,53 @@ class AtomicUpdateTest {
     }
 
     @Test
+    void aPlainUpdateThatCallsAReadGetsItsTurnAtARowThatKeepsBeingLent() {
+        cluster.network()
+                .add(LinkFault.lag(
+                        cluster.nodes(node -> node / 3 == 2), cluster.nodes(node -> node / 3 != 2), 150_000));
+        Stage.Reply slow = stage.startUpdate(3, "purse.add_after_asking", pair(b, c), null);
+        while (!slow.hasCome()) {
+            update("pay", pair(a, b)).body();
+        }
+
+        assertThat(slow.code()).isEqualTo("ok");
+    }
+
+    @Test
+    void lendersThatAreHeardLateStillLend() {
+        cluster.network()
+                .add(LinkFault.lag(cluster.nodes(node -> node / 3 == 1), cluster.nodes(node -> node < 3), 700_000));
+        cluster.network()
+                .add(LinkFault.lag(cluster.nodes(node -> node / 3 == 2), cluster.nodes(node -> node < 3), 900_000));
+        stage.runFor(3_000);
+
+        assertThat(update("pay_all", a).code()).isEqualTo("ok");
+    }
+
+    @Test
+    void theyGoOnThroughAMoveAReshardingAndADeployment() {
+        byte[] next = Arrays.copyOf(JAR, JAR.length + 1);
+        crowd(3_000, i -> {
+                    switch (i) {
+                        case 200 -> cluster.administer(3, 1, new Command.MoveShard("purse-1", 2), _ -> {});
+                        case 1_000 -> cluster.administer(0, 0, new Command.ReshardService("purse", 6), _ -> {});
+                        case 2_500 -> cluster.submitDeployment(READER, next, 1, _ -> {});
+                        default -> {}
+                    }
+                    return stage.startUpdate(
+                            READER, i % 20 == 0 ? "purse.pay_later" : "purse.pay", pair(i % 30, i / 30), null);
+                })
+                .forEach(reply -> assertThat(reply.tookMicros()).isLessThan(1_500_000));
+
+        assertThat(cluster.machine(READER).replica().status().services())
+                .hasSize(6)
+                .containsEntry("purse-1", 2);
+        assertThat(versionIn(2)).isEqualTo(Release.versionOf(next));
+        IntStream.range(0, 100)
+                .forEach(owner -> stage.awaitOutcome(READER, "purse.coins", owner, owner < 30 ? "-70" : "30"));
+    }
+
+    @Test
     void rowsThatDependOnIdsTheTimeOrABusyRowAreReached() {
         List<String> methods = List.of("file_by_id", "file_by_id", "file_by_time", "file_by_coins");
         crowd(
@@ -286,17 +347,17 @@ class AtomicUpdateTest {
 
     /** The payment is acknowledged, and its group dies before the payee's has heard of it. */
     private void payAndLoseTheBorrower() {
-        payWithNoWayBack();
+        payWithNoWayBack(0);
         cluster.group(0).forEach(Machine::kill);
         cluster.network().heal();
     }
 
-    private void payWithNoWayBack() {
-        Stage.Reply paid = stage.startUpdate(0, "purse.pay", pair(a, b), null);
+    private void payWithNoWayBack(int group) {
+        Stage.Reply paid = stage.startUpdate(3 * group, "purse.pay", pair(owners.get(group), b), null);
         awaitFirst(Counter.ATOMIC_UPDATES);
         cluster.network()
                 .add(LinkFault.cutOneWay(
-                        Set.of(cluster.awaitLeader(0).node()),
+                        Set.of(cluster.awaitLeader(group).node()),
                         Set.of(cluster.awaitLeader(1).node())));
         assertThat(stage.await(paid).outcome()).isEqualTo("1");
     }

@@ -1,0 +1,74 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.simulator.LinkFault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A deployment's promise, that the new code reads all that is stored, holds for rows that other groups write. */
+class AtomicFenceTest {
+    private static final String SOURCE = """
+            @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
+
+            record Price(int cents) { Price { if (cents < LEAST) { throw new IllegalArgumentException("too cheap"); } } }
+
+            @Service(name = "front") class Front {
+                @Exposed @Atomic public static void set(Update cx, int cents) { cx.update(Back::set, cents); }
+            }
+
+            @Service(name = "back") class Back {
+                static final Table<Integer, Price> PRICES = Table.of("prices", Integer.class, Price.class);
+
+                public static void set(Update cx, int cents) { cx.put(PRICES, 0, new Price(cents)); }
+
+                @Exposed public static int get(Read cx, int key) { return cx.get(PRICES, key).map(Price::cents).orElse(0); }
+            }
+            """;
+    private static final byte[] LAX = TestJars.compile(SOURCE.replace("LEAST", "1"));
+    private static final byte[] STRICT = TestJars.compile(SOURCE.replace("LEAST", "100"));
+
+    private final Stage stage = new Stage(LAX, new Topology(2, 3).withReadersApart(1), Limits.DEFAULTS, 64 << 20, 1);
+    private final List<Response> deployed = new ArrayList<>();
+
+    @Test
+    void aRowThatIsStillWithItsBorrowerIsChecked() {
+        Stage.Reply set = stage.startUpdate(0, "front.set", 5, null);
+        stage.cluster.timeline().runUntil(() -> stage.count(Counter.ATOMIC_UPDATES) > 0, 1_000_000);
+        stage.cluster
+                .network()
+                .add(LinkFault.cutOneWay(
+                        Set.of(stage.cluster.awaitLeader(0).node()),
+                        Set.of(stage.cluster.awaitLeader(1).node())));
+        assertThat(stage.await(set).code()).isEqualTo("ok");
+
+        stage.cluster.submitDeployment(6, STRICT, 1, deployed::add);
+        stage.runFor(1_000);
+        stage.cluster.network().heal();
+        stage.cluster.await("the deployment to end", () -> !deployed.isEmpty());
+
+        assertThat(deployed.getFirst().toString()).contains("too cheap");
+    }
+
+    @Test
+    void aBorrowerThatHasNoFenceYetCannotWriteBehindItsLenders() {
+        stage.cluster.network().add(LinkFault.lag(Set.of(6), stage.cluster.nodes(node -> node < 3), 90_000));
+        stage.cluster.submitDeployment(6, STRICT, 1, deployed::add);
+        stage.runFor(50);
+
+        assertThat(stage.update(0, "front.set", 5).message()).contains("too cheap");
+        stage.cluster.await("the deployment to end", () -> !deployed.isEmpty());
+        assertThat(deployed.getFirst()).isInstanceOf(Answer.class);
+        assertThat(stage.read(6, "back.get", 0, Consistency.FRESH, false).outcome())
+                .isEqualTo("0");
+    }
+}
