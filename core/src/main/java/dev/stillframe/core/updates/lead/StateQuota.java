@@ -55,7 +55,6 @@ public final class StateQuota {
 
     private final Node node;
     private final DiskRoom room;
-    private final Backlog backlog;
     private final RepairPace repairs;
     private final String group;
     private final LimitedTables tables = new LimitedTables();
@@ -68,11 +67,10 @@ public final class StateQuota {
 
     private volatile @Nullable Refused lastRefused;
 
-    public StateQuota(Node node, DiskRoom room, Backlog backlog, RepairPace repairs) {
+    public StateQuota(Node node, DiskRoom room, RepairPace repairs) {
         this.repairs = repairs;
         this.node = node;
         this.room = room;
-        this.backlog = backlog;
         this.group = Topology.groupName(node.group());
     }
 
@@ -91,7 +89,7 @@ public final class StateQuota {
 
     public void checkCall(BlockBuilder cut, String shard, UpdateAttempt.Ready ready) throws Refusal {
         int replyBytes = Objects.requireNonNull(ready.execution().result()).size();
-        if (!backlog.mayCarry(replyBytes)) {
+        if (!node.memory().mayCarry(replyBytes)) {
             throw Overload.MEMORY.refusal("the leader has no memory for so long a reply now");
         }
         long moreBytes = ENTRY_BYTES + (long) replyBytes;
@@ -146,7 +144,7 @@ public final class StateQuota {
 
     /** A small jar always has room, so that a full group can be given the code that empties it. */
     public void checkJar(BlockBuilder cut, Release release, byte[] jar) throws Refusal {
-        if (!backlog.mayCarry(jar.length)) {
+        if (!node.memory().mayCarry(jar.length)) {
             throw new Refusal(Deployer.noMemoryFor(jar, "the leader of " + group));
         }
         if (!Memory.isSmall(jar.length)

@@ -44,7 +44,6 @@ import dev.stillframe.core.updates.block.Tip;
 import dev.stillframe.core.updates.deploy.DeployJob;
 import dev.stillframe.core.updates.deploy.LostDropJob;
 import dev.stillframe.core.updates.deploy.SweepJob;
-import dev.stillframe.core.updates.lead.Backlog;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.BlockTime;
 import dev.stillframe.core.updates.lead.ColdRows;
@@ -193,7 +192,7 @@ public final class Proposer {
                 new RowLoans(node, ledger.tip().state(), courier.run()),
                 parts.leaders(),
                 node.memory().pool(Memory.Holder.JOBS),
-                new StateQuota(node, parts.room(), new Backlog(node.memory()), repairs),
+                new StateQuota(node, parts.room(),  repairs),
                 new ColdRows(node),
                 loads,
                 repairs,
