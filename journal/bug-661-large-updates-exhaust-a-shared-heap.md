@@ -1,6 +1,6 @@
 # Bug 661: large updates of many groups exhaust a shared node's small heap
 
-Found by the tester of shared nodes (a model). It is open.
+Found by the tester of shared nodes (a model). It is fixed.
 
 ## How it showed
 
@@ -17,4 +17,6 @@ One run may allocate up to a quarter of the whole heap, and each replica has its
 |---|---|
 | A limit that follows the replica's budget | An update's outcome would depend on how many groups its node holds |
 | Only a few updates run at once | One group's long update would hold up its neighbours' small ones |
-| A run that passes 4 MiB waits for one of a few places | It changes no outcome. It needs `Meter` to hold back a part of the balance, which has yet to be fitted to compiled reads, and timed |
+| **A run that passes 2 MiB waits for one of a few places** | It changes no outcome. `Meter` holds back the rest of the balance, so small runs make no new test. Large runs of different groups wait for each other |
+
+`large-updates-share-a-heap` ended the leading node before the fix, and passes with it.

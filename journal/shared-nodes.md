@@ -28,7 +28,11 @@ tries the followers before its usual reproducer once a second. Those two were no
 - **A held replica's exception ends only that life.** Every event and job of a replica passes through `HostedReplica`. Its next life begins only when no job or
   write of the last is under way, so its disk sees an ordinary crash.
 - **One death under a long call is enough** to refuse it for a minute. Separate nodes allow two, which here would cost every group of 3 its majority. The price
-  is that an innocent call of over 150 ms, whose node was killed, is `unavailable` for that minute.
+  is that an innocent call of over 40 ms, whose node was killed, is `unavailable` for that minute. That time is by the clock. The quickest known death, one allocation
+  beyond the heap, took 289 to 443 ms in a small JVM, which collects first. Announcing every run before it starts would cover any death, but cost a send for each block, and
+  fail innocent calls at most kills. A run that has really allocated 96 MiB stops its whole method. So two vast allocations with different arguments can still end two nodes.
+- **A damaged page or a failed state file ends only its replica. A failed log ends the node.** After a failed sync, only a replay of the journal can restore what
+  that log had confirmed.
 - **A node is ready while one of its groups is down.** Otherwise that group would take all of its nodes out of a load balancer.
 
 The first shared seeds found an older mistake. A node with no group could learn of a deployment between choosing its code and asking whether that was current,

@@ -192,7 +192,7 @@ public final class Proposer {
                 new RowLoans(node, ledger.tip().state(), courier.run()),
                 parts.leaders(),
                 node.memory().pool(Memory.Holder.JOBS),
-                new StateQuota(node, parts.room(),  repairs),
+                new StateQuota(node, parts.room(), repairs),
                 new ColdRows(node),
                 loads,
                 repairs,
