@@ -59,7 +59,7 @@ The aim was 0.45, and this misses it. The rest is instructions, spread thin. Ste
 | Decoding a small record; a list of about 8 numbers | 200; 740 |
 | A scan of 10 rows: the walk, its bounds, decoding | 3,000; 1,500; 3,200 |
 
-Reuse of subtrees is not built. By these counts it would take off about another quarter, which is an estimate.
+By these counts, reuse of subtrees would take off about another quarter. [It took off less](result-reuse.md).
 
 ## Other applications, and short strings
 

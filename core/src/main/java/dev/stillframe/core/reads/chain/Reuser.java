@@ -2,6 +2,8 @@ package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.BadValueException;
+import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.reads.reuse.CallKey;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * charged what that would have cost, and enters the same groups. In any doubt, the call runs.
  */
 final class Reuser {
+    /** No heavier value is encoded, since nothing counts these buffers. A weight can be thrice the length. */
+    private static final long MOST_WEIGHT = 128 << 10;
+
     private final CompiledRun run;
     private final Spending spending;
     private final Source source;
@@ -40,8 +45,8 @@ final class Reuser {
     private final ExpectedResults expected;
     private final Dependencies dependencies;
     private final Freshness freshness;
-    private Encoder key = new Encoder();
-    private Encoder entry = new Encoder();
+    private final Encoder key = new Encoder();
+    private final Encoder entry = new Encoder();
 
     // The rest is of the read that is under way.
     /** Of the {@link #key}. */
@@ -126,10 +131,13 @@ final class Reuser {
 
     /** The same, where {@code sifted} is as for {@link dev.stillframe.core.reads.reuse.Gains#wants}. */
     boolean wants(Callee callee, Reusable reusable, @Nullable Object argument, boolean sifted) {
+        if (isLarge(callee.method().argument(), argument)) {
+            giveUpOn(reusable, 0);
+            return false;
+        }
         writeKey(callee, reusable, argument);
         if (key.size() > CallKey.MOST_BYTES) {
-            reusable.gains().missed(key.size(), -key.size());
-            key = new Encoder();
+            giveUpOn(reusable, key.size());
             return false;
         }
         return reusable.gains().wants((int) (hash >>> Integer.SIZE), sifted);
@@ -261,7 +269,8 @@ final class Reuser {
         if (result instanceof Failure
                 || marks == Dependencies.UNKNOWN
                 || !KeptResult.fits(own)
-                || !freshness.isUnbroken()) {
+                || !freshness.isUnbroken()
+                || (reusable.form() == Form.VALUE && isLarge(callee.method().result(), result))) {
             giveUpOn(reusable, 0);
             return result;
         }
@@ -282,7 +291,6 @@ final class Reuser {
     private void keep(Reusable reusable, long at, Encoder written, boolean whole) {
         if (!whole || written.size() > ring.mostEntryBytes()) {
             giveUpOn(reusable, written.size());
-            entry = new Encoder();
             return;
         }
         KeptResult.end(written);
@@ -297,6 +305,15 @@ final class Reuser {
         if (reusable.gains().keepsAll()) {
             // Next time its caller will find it, and so gains only that much less by being kept itself.
             spending.addWork(-gainIfFound);
+        }
+    }
+
+    private static boolean isLarge(Codec codec, @Nullable Object value) {
+        try {
+            return !codec.passesAsItIs(value, MOST_WEIGHT) && codec.weigh(value) > MOST_WEIGHT;
+        } catch (BadValueException _) {
+            // A first call's argument was parsed, and never admitted.
+            return true;
         }
     }
 
