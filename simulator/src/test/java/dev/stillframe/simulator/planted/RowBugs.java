@@ -7,6 +7,22 @@ final class RowBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Cold state: the status guesses at it",
+                            "replica/Census.java",
+                            "if (!state.hasPagesOnDisk())",
+                            "if (node.now() >= 0)"),
+                    "LargeRowsOnDiskTest",
+                    "theStatusCountsThemAndTheirBytes"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Cold state: a copy is put beside uncleaned files",
+                            "replica/Applier.java",
+                            "cramped = room.isHalfFull()",
+                            "cramped = !room.isHalfFull()"),
+                    "LargeRowsOnDiskTest",
+                    "aReplicaThatMustCopyThemAllFirstCleansItsOldFiles"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "The oldest message of a jam may overdraw too",
                             "updates/lead/Overdraft.java",
                             "youngestStamp = fromStamp;",

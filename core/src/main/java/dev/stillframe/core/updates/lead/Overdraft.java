@@ -26,10 +26,8 @@ public final class Overdraft {
      * never taken back, since a queue that moves by it does not look jammed meanwhile.
      */
     public void lend(long bytes, long fromStamp) {
-        if (fromStamp < Long.MAX_VALUE) {
-            leftBytes = Math.max(leftBytes, bytes);
-            youngestStamp = fromStamp;
-        }
+        leftBytes = Math.max(leftBytes, bytes);
+        youngestStamp = fromStamp;
     }
 
     /** Whether the next message of one queue waits for room, and how it ranks. */

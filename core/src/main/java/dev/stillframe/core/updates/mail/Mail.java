@@ -190,9 +190,7 @@ public final class Mail {
     private void lookForJam() {
         jamLookAt = node.now() + JAM_LOOK_MICROS;
         long youngestStamp = youngestOf(inboxes.values().stream().map(InboxJob::need));
-        if (youngestStamp == 0) {
-            overdraft.lend(0, Long.MAX_VALUE);
-        } else {
+        if (youngestStamp > 0) {
             overdraft.lend(
                     leading.quota().overdraftStepBytes() - leading.courier().unjammedBytes(),
                     Math.max(youngestStamp, youngestOf(leading.courier().needs())));
