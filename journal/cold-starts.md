@@ -50,6 +50,9 @@ Turning off the profiles of types or of branches made the counting code at most 
 | 8 and 4 | Those, three cold lanes in place of eight, less inlining and lower thresholds | 12 |
 
 So the start script now gives a reader and a shared node more compilers where it sees the cores, and a cold reader uses at most three lanes. Nodes of one replica keep two, since many often share a machine.
+That exact set of flags has not run on the quiet machine.
+
+With it, on four crowded cores at 4,000 pages a second, one of two readers was killed and started again. It was ready 17 s later. From then on no page failed or took over 300 ms, in one run.
 
 ## What is left
 

@@ -171,6 +171,24 @@ On six readers of 8 cores at 150,000 pages a second, the lanes in use swung betw
 - A connection's lane was its number modulo the count, so each change moved nearly all. Past the first 256, a consistent hash now moves only the new lane's share.
 - Eight lanes with 3,000 calls a second each were too thin to gather requests, so they paid for a wake-up on most. One of several lanes now gathers from 2,000.
 
+## Where a half-idle reader's time goes
+
+A page cost a real reader over three times what the engine takes in a loop, and we expected the rest to lie outside the engine. This is a profile of `7c2b64b7` with the kernel's stacks, under `bench` with TLS at 10,000 pages
+and 1,000 updates a second. It ran on four crowded cores, where the reader refused about a sixth of the pages, so the figures are for each page offered.
+
+| Part | µs |
+|---|--:|
+| The engine, with JSON and tokens | 83 |
+| The kernel's send. Loopback adds the client's receipt, which is 11 of it | 23 |
+| The kernel's receive, and epoll | 8 |
+| BoringSSL, both ways | 7 |
+| Netty, heads, routes and replies | 10 |
+| Parsing updates and passing them on | 3 |
+| The replica's thread | 9 |
+| The collector | 1 |
+
+So the engine is over half, and the kernel a fifth. Our own way in and out is under a tenth. [Other collectors and less inlining](cold-starts.md#less-to-compile) changed a paced page by 4% or less.
+
 ## Updates straight to leaders
 
 An update that enters by a reader costs it HTTP, TLS, two changes of thread and a forward. We had the generator send updates to the leader in every other 2 s of one run, at 5,000 pages and 500 updates a
