@@ -22,7 +22,7 @@ A page's name holds its place and a serial number, and the page holds its name a
 page. If the newest leaf is still based on a page that fails it, the table is dropped and copied again. A page stays on the heap until its write has ended, and its
 place is not used again before that. A hash index leaves out the rows on disk, and from then on never says that a row is absent. The file has no name, so after a crash at any step there is nothing to trust.
 
-`ReaderDiskBugs` has eleven planted bugs for these rules. Most random seeds send even their few rows to a disk that is slow, small or faulty.
+`ReaderDiskBugs` has eleven planted bugs for these rules. In most random seeds, readers send even their few rows to a disk that is slow, small or faulty.
 
 ## Options
 
@@ -58,6 +58,38 @@ These are counts from `peak.toml`'s reads in one process, at scale 0.2 with no u
 
 The three changes of the second row were not counted apart. Keeping fewer rows cost almost no reads and about halved the writer's time, so one in 2 is kept. A read waits for the disk 1.1 times at
 a quarter, and 1.6 times at a tenth.
+
+## On real processes
+
+`peak.toml` ran at scale 0.2, on one node with three groups of one, and one reader with `--store-mb`. They and the generator shared 4 cores of a very busy machine, with no TLS and no delay on
+the links. That flatters fetching, whose price is in batches to many groups. Each run measured 12 or 15 s, no answer was wrong, and none met the workload's limits on latency, not even the full reader's.
+*Fetching* is 7c2b64b7, which also lacks reuse and other changes. Only the runs at 6,000 were made in turn.
+
+| In memory | Offered | Rest of the rows | Reader, µs a read | Voters, µs | Refused | Stale by p99, ms |
+|---|--:|---|--:|--:|--:|--:|
+| All | 3,000 | | 184 | 152 | 0 | 0 |
+| A quarter | 3,000 | Disk | 362 | 158 | 0 | 2 |
+| | | Fetching | 294 | 120 | 0 | 24 |
+| A quarter | 6,000 | Disk | 289, 295, 308 | 57, 75, 80 | 2.3%, 2.5%, 0 | 9, 7, 2 |
+| | | Fetching | 235, 227 | 97, 88 | 9.2%, 3.2% | 117, 105 |
+| A tenth | 2,000 | Disk, with a p99 of 32 ms | 668 | 213 | 0 | 2 |
+| | | Fetching | 396 | 273 | 1.8% | 63 |
+| A tenth | 9,000 | Disk | 495 | 157 | 53% | 81 |
+
+So the disk refuses less and keeps answers fresher, but **here it saved no CPU**, and a quarter costs twice what a full reader does, where the goal was 1.3 times. The last run served 4,500 reads a second
+from 61,000 reads of the disk. Six readers with a disk each have not been tried.
+
+In a profile at a quarter and 4,000 a second, seeking rows ahead took 25% of the reader's threads, the rest of the engine 29%, the disk's thread 14% and the replica's 7%. Seeking is dear because the tables that stay in memory have
+no room for hash indexes, and because each round repeats it. Three attempts on it ran side by side, each in one process, and none was kept:
+
+| | A lane's µs a read, in four stretches | Disk reads |
+|---|--:|--:|
+| As it is | 67 to 83 | 4.0 |
+| Not seeking rows in memory once the round is known to wait | 70 to 116 | 4.0 |
+| Hash indexes may take 6% of the store, and not 3% | 85 to 95 | 4.5 |
+| They may take 25%. They reached only 7 MiB, as with 6% | 76 to 90 | 4.2 |
+
+Turning reuse off on the real reader changed nothing either: 296 µs at 6,000 a second, in one run.
 
 ## What failed
 
