@@ -1,6 +1,6 @@
 # Bug 743: the whole drill fails on shared nodes
 
-It is fixed, except in the first seconds of a cold start on few cores.
+It is open. On four cores, only the first seconds of the cold start still fail.
 
 ## How it showed
 
@@ -17,4 +17,7 @@ in the first 40 s of the load, and the rest came while some node was starting or
 ## What is left
 
 A whole drill on the same cores then began 91 terms. Every owed call was answered from the first fault on, in the rolling restart too. 159 failed in the first 7 s of the load,
-most of them while one group's lead went from one cold node to the next. That cause has since been removed. Cold nodes still miss deadlines for two or three seconds.
+most of them while one group's lead went from one cold node to the next. That cause has since been removed. In a short drill after that, 22 failed in the first 3 s,
+most of them `replicated` reads.
+
+One whole drill with the optimising compilers, at a low priority on a machine with five times as much work as cores, failed 3,856. It has not run on a quiet machine.

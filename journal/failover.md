@@ -44,20 +44,23 @@ that has time. Having the next node always lead one group would keep its code wa
 
 ## Measured on real processes
 
-All of this ran once, on four cores of a machine that other work overloaded.
+These ran on four cores of a machine that other work overloaded, so they show little more than the range. `leading-node-fails` has 12 groups of 3,
+and 600 updates a second. Cells give the slowest update in ms.
 
-| `leading-node-fails`: 12 groups of 3, 600 updates a second, before the announcements | The slowest update, ms |
-|---|--:|
-| No fault | 79, 115 |
-| A node with 9 leads is killed | 381 |
-| It takes the leads back | 325 |
-| A node with 11 leads is frozen | 375 |
+| | `7c2b64b7`, once | Only the timeouts, once | All changes, twice |
+|---|--:|--:|--:|
+| No fault, in the worse of two spells | 40 | 115 | 72, 339 |
+| The leading node is killed | 535 | 381 | 371, 838 |
+| It takes the leads back | 228 | 325 | 295, 245 |
+| It is frozen | 365 | 375 | 262, 218 |
 
 No update failed. A cold cluster of 12 groups of 7 at 2,000 updates a second had 2 elections, where a like run of the old code had 41. It answered 87% of its
 updates, but at a median of 1.6 s, and did not catch up within 70 s.
 
 ## What is left
 
-- The goal of 200 ms has been seen only in the simulator. A new leader's code is cold, and nothing warms it.
+- A kill can still take over 500 ms, and the goal of 200 has been seen only in the simulator. The likely cause is that the first successor's code is cold. Nothing warms it,
+  and pacing has not shortened the slowest update of a hand-back.
+- Starved nodes pay for their calm: one failover after a partition took 3.3 s.
 - A leader whose links become slow needs about 0.9 s to notice and hand over.
 - A fill of 30 groups on 21 nodes still had 80 changes of leader, before the last four changes.
