@@ -24,3 +24,4 @@ reads it may have every backup given up.
 ## Tests
 
 `LargeRowsOnDiskTest`, with a planted bug, and the script `slow-backup-fills-the-disk`. In every seventh random seed the disks seem half full.
+Before the fix the script's backup was never given up, and 2,012 of 2,400 MiB were used after its last round. No run has shown a node stop for it.
