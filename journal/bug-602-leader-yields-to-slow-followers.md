@@ -31,4 +31,4 @@ There were two further causes:
 - A page with a new token ran at a frame that the slow group had yet to seal, and fetched its rows again and again until its ration ran out. It now waits for that group's word and feed, and runs again.
 - The leader cut as many blocks as may await their reproduction, and then none for a round trip. It now spaces further blocks by 50 ms. Simulated updates take 636 ms in place of 890, against 600 for their two round trips.
 
-`BystandersTest.slowLinksFailNoPage` has the case.
+`BystandersTest.slowLinksFailNoPage` has the case. On real processes, no call of the slow group [failed any more](register.md#on-real-processes).

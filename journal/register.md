@@ -62,3 +62,30 @@ That was one run on a machine with twice as much work as cores, so old and new h
 ## What came after
 
 The bold figures led to [earlier rounds](rounds-before-the-tick.md) and to [pledges](pledges.md). Slow links between groups led to [limits that follow the rounds](distant-timekeepers.md).
+
+## On real processes
+
+`stillframe drill --groups 12 --rate 1000` ran each fault for 10 s on a quiet machine with 32 cores. Cells give the p99 in ms at `7c2b64b7`, and then with those three changes and other work of the same days. Each is one run.
+
+| Trouble in one group | Unrelated updates | Unrelated token pages | The same two on 9 shared nodes | | Its calls that fail, in both layouts |
+|---|--:|--:|--:|--:|--:|
+| None | 198, 31 | 117, 8.7 | 30, 33 | 23, 7.3 | 0, 0 |
+| Its leader pauses | 166, 18 | 33, 16 | 15, 18 | 20, 17 | 0, 0 |
+| Its leader is killed | 59, 20 | 41, 12 | | | 0, 0 |
+| All that it sends is late | 76, 22 | 41, 17 | 13, 17 | 21, 14 | 0, 0 |
+| Its own links are slow | 177, 17 | 47, 18 | 13, 13 | 20, 13 | 39, 0 |
+| One timekeeper is frozen | 25, 23 | 55, 78 | | | 0, 0 |
+| One is killed | 55, 16 | 14, 12 | | | 0, 0 |
+| All are frozen | 227, 248 | 35, 23 | | | 0, 0 |
+| All are killed | 191, 221 | 30, 34 | | | 0, 0 |
+
+The first row was measured first, while the nodes were still compiling. Three of the six drills were stopped before their verdict. The other three, one of them of the old code, broke no rule about answers, but failed P8
+for 24 to 81 calls, and one failed P7 for two. When those calls were made is not known.
+
+Unrelated token pages still miss "1.5 times, or 5 ms more". They wait 10 ms before they leave a late group out. Why one frozen timekeeper costs them 78 ms was not traced.
+
+## A thousand groups
+
+`stillframe simulate scale --groups 1000 --replicas 1 --readers 0.003 --reads 1 --updates 20` ran in a heap of 9 GB. No call failed, and updates took 18 ms at the median, as with 120 groups. The first limit is that
+every leader gets every group's word at each tick. A group sent 2 MB a second, and the busiest node handled 47,000 batches. In a profile of a like run, merging those tables and judging frames by them took 37% of all time.
+Leaders that serve no reads need only their own section's rows.

@@ -71,8 +71,8 @@ public enum Counter {
     REBUILDS("times that this replica's digest differed from a certificate"),
     FRAMES_AWAITED("times that a read waited for a frame, or for evidence that its frame would do"),
     CLOCK_JUMPS("jumps of the wall clock or the cluster clock, after which this node distrusted what it had heard"),
-    HELD_MICROS("time that certified updates' replies waited for other groups' seals"),
-    HOLDS_BY_CLOCK("replies released without a silent group's seal");
+    HELD_MICROS("time that certified updates' replies waited for the timekeepers"),
+    HOLDS_BY_CLOCK("replies released without the timekeepers");
 
     private final String meaning;
 
