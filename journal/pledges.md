@@ -43,5 +43,5 @@ The last column also has [earlier rounds](rounds-before-the-tick.md). With no fa
 
 ## What remains
 
-- The p99 over 5 s is still more than 5 ms above that. As a group falls behind, pages wait 10 ms before they leave it out. And its first late words have pledged too little, by the rule for about 0.7 s.
+- The p99 over 5 s is still more than 5 ms above that. As a group falls behind, pages wait 10 ms before they leave it out. And its first late words have pledged too little, by the rule for about a second.
 - A group that loses its leader and most timekeepers together pauses for 900 ms.

@@ -164,7 +164,10 @@ final class OrderGate {
     OrderReport word(long high) {
         Era of = isAlone() ? Era.NONE : era;
         long wayMicros = Math.max(register.tripMicros(), node.now() - silentSince);
-        long wanted = node.clock().now() + wayMicros + node.limits().micros(Limit.HOLD_MS) / 2;
+        // Words may go on, by other nodes' stores, while its own rounds are lost. They must not keep it from going
+        // alone.
+        long leftMicros = silentSince + patienceMicros() + register.tripMicros() - node.now();
+        long wanted = node.clock().now() + Math.min(wayMicros + node.limits().micros(Limit.HOLD_MS) / 2, leftMicros);
         return new OrderReport(of.id(), low, high, groups, pledge.make(of, groups, low, high, wanted), null);
     }
 

@@ -72,6 +72,17 @@ class PledgeTest {
     }
 
     @Test
+    void p8WordsOfALeaderWhoseRoundsAreLostDoNotProlongItsPause() {
+        pledge();
+        work();
+        run(600, 1, 2, 3, 4);
+        sealed = leader.node.clock().now();
+        leader.horizon.eras.hear(era, sealed);
+        run(170, 1, 2, 3, 4);
+        assertThat(stamps).hasSize(1);
+    }
+
+    @Test
     void aNewLeaderOfThePledgedEraDoesNotWait() {
         succeed(era, 1_000, 9_000, GROUPS, 9_250);
         work();
