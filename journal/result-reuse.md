@@ -41,6 +41,18 @@ These ran on one core at the same time, on a shared machine, with `peak` at scal
 | Also strings checked and copied into JSON in one pass. The profile gives that far less than this step, so two JVMs differ by chance | 0.81, 0.81, 0.82 |
 | Also a prefetched slot handed to its lookup | 0.86, 0.85, 0.84 |
 
+Against 0.3.0 in the same way, at scale 0.5, a page took 0.67, 0.66 and 0.68 with reuse, and 0.78, 0.77 and 0.82 without. **That misses the aim of 0.45.**
+
+`bench stages --scale 1 --seconds 12` ran once for each cell, in turn, on four cores of a machine whose load was near 100. The rounds of one run differed
+twofold, so these say little, and a quiet machine has yet to confirm them. JSON in, whose code is the same, took a quarter longer in the runs with reuse of `peak` and `flat`.
+In each, 38 of a page's 89 calls were reused, and it read 35 rows and ranges in place of 72.
+
+| µs a page | 0.3.0 | With reuse | Kept results, MiB |
+|---|--:|--:|--:|
+| `peak` | 52.7 | 44.3 | 392 |
+| `flat` | 58.2 | 48.6 | 424 |
+| `sale` | It lacks those updates | 46.5 | 408 |
+
 The other examples ran 300 to 3,000 requests round and round, with no updates, so that reuse answers nearly all from kept JSON. That is its best case.
 Each figure is the last of three rounds, against 0.3.0, with the same answers. Earlier rounds were disturbed.
 

@@ -158,14 +158,15 @@ public final class PageStages {
 
     private double round() {
         long first = served;
-        long began = THREADS.getCurrentThreadCpuTime();
+        long nanos = 0;
         for (long end = System.nanoTime() + ROUND_NANOS; System.nanoTime() < end; ) {
-            for (CheckedPage page : traffic.next()) {
-                serve(page);
-                served++;
-            }
+            List<CheckedPage> pages = traffic.next();
+            long began = THREADS.getCurrentThreadCpuTime();
+            pages.forEach(this::serve);
+            nanos += THREADS.getCurrentThreadCpuTime() - began;
+            served += pages.size();
         }
-        return (double) (THREADS.getCurrentThreadCpuTime() - began) / (served - first);
+        return (double) nanos / (served - first);
     }
 
     private void serve(CheckedPage page) {

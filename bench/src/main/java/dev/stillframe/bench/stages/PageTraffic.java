@@ -68,18 +68,12 @@ final class PageTraffic {
         return stamp;
     }
 
-    /** Applies the next frame's updates, and returns its pages. Other threads do the work, so the caller's time is the pages' own. */
+    /** Applies the next frame's updates, and returns its pages. */
     List<CheckedPage> next() {
-        return CompletableFuture.supplyAsync(
-                        this::advance, work -> Thread.ofVirtual().start(work))
-                .join();
-    }
-
-    private List<CheckedPage> advance() {
         if (drawn.isEmpty()) {
-            List<List<Call>> frames =
-                    Stream.generate(this::drawCalls).limit(FRAMES_AT_ONCE).toList();
-            drawn.addAll(frames.parallelStream().map(this::frameOf).toList());
+            // Other threads draw, which keeps that out of the caller's profile.
+            drawn.addAll(CompletableFuture.supplyAsync(this::drawFrames, work -> new Thread(work).start())
+                    .join());
         }
         Frame frame = drawn.removeFirst();
         List<Map<byte[], byte @Nullable []>> blocks = Stream.<Map<byte[], byte @Nullable []>>generate(
@@ -97,6 +91,12 @@ final class PageTraffic {
             filled.store.group(group).forgetBefore(stamp);
         }
         return frame.pages();
+    }
+
+    private List<Frame> drawFrames() {
+        return Stream.generate(this::drawCalls).limit(FRAMES_AT_ONCE).toList().parallelStream()
+                .map(this::frameOf)
+                .toList();
     }
 
     private List<Call> drawCalls() {
