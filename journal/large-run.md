@@ -10,3 +10,5 @@ what starved nodes do: 50 terms in three minutes, and a crash on an era with no 
    The smallest cluster for that is one set of seven voters' machines, six readers and eight generators.
 2. **The brief's own peak on separate machines**, with `faults.toml`, `readers.toml` and `surge.toml`. It also gives the CPU for a page that 120 groups are compared with. It needs no more machines.
 3. **The whole size**, once a quarter passes: does anything grow with the number of groups?
+   A quarter held its load with 21 nodes, so the whole run has four times its machines: 28 for voters and 25 for readers, which is 368 cores, and 32 generators. Only that size has 15,000
+   logins a second in one shard, 60,000 updates a second in every reader, and hubs.
