@@ -193,6 +193,7 @@ public final class Reproducer {
     /** A follower that gets only samples has up to a second's blocks to apply first, which would hold up every group of its node. */
     private void applyUpTo(AppliedBlock block) {
         AppliedBlock.Application application = block.application();
+        running = true;
         jobs.submit(new ApplyJob(node.settings(), block, application, () -> running = false));
     }
 
