@@ -86,6 +86,12 @@ The machine's cores waited 33, 72 and 18 s for their host during our three runs 
 
 No transfer failed. The runs ran out of time before a round of 40,000 and before their check of the balances, so neither was done at this size. The client kept at most 4,000 calls open.
 
+## A wrong guess
+
+A leader took an update that it had not attempted for four blocks to have ended, and gave its rows back. But large rows fill a block with two updates, so it kept
+borrowing the same rows. In `p12-atomic/large-rows-on-small-heaps`, 800 updates then took 2,686 loans, and 571 ran into their deadlines. Now only blocks with room count, and an update that finds
+no room for its rows is refused. That made 466 loans and 65 deadlines, and 114 succeeded, as many as with plain updates. Each is one run on four busy cores.
+
 ## What is not solved
 
 - **A forced election can tear an update** that only the lost replicas had. No design can keep both halves then, and the survivors are not told which updates those were.

@@ -62,6 +62,11 @@ public final class LoanCut implements LoanBlock {
     }
 
     @Override
+    public boolean isFull() {
+        return cut.isFull();
+    }
+
+    @Override
     public WritableRows state() {
         cut.want();
         return cut.writes();

@@ -136,6 +136,17 @@ public final class UpdateAttempt {
         return loans == null ? "" : loans.waiter().describe();
     }
 
+    public boolean keepsRows() {
+        return loans != null && loans.waiter().keepsRows();
+    }
+
+    /** For an update that will not be attempted again. */
+    public void letGo() {
+        if (loans != null) {
+            loans.waiter().leave();
+        }
+    }
+
     LoanWait loanWait() {
         loans = loans != null ? loans : new LoanWait(leading.loans(), yielding);
         return loans;

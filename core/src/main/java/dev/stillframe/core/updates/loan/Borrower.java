@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.loan;
 
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.runtime.node.Node;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,9 @@ final class Borrower {
     private final Debts debts;
     private final Map<Long, Holding> holdings = new LinkedHashMap<>();
     private final Spans<Holding> spans = new Spans<>();
+    /** By table, about what its grants have lately brought. A request counts as much, so that no more is asked for than can be kept. */
+    private final Map<Long, Long> usualBytes = new HashMap<>();
+
     private long lastNumber;
 
     /** Its requests are numbered from {@code random}, so that it takes no grant that was meant for another leader. */
@@ -62,6 +66,7 @@ final class Borrower {
         Holding holding = need.holding != null && !need.holding.ended ? need.holding : find(need.range, need.exclusive);
         if (holding == null) {
             holding = new Holding(Objects.requireNonNull(need.shard), ++lastNumber, need.range, need.exclusive);
+            holding.bytes = usualBytes.getOrDefault(holding.table(), 0L);
             holdings.put(holding.number, holding);
             spans.add(holding.span(), holding);
         }
@@ -155,6 +160,7 @@ final class Borrower {
         grant.rows().forEach(row -> holding.rows.put(row.key(), row.value()));
         holding.bytes = Range.bytesOf(grant.rows())
                 + (long) Range.ROW_OVERHEAD_BYTES * grant.rows().size();
+        usualBytes.merge(holding.table(), holding.bytes, (usual, last) -> usual + (last - usual) / 8);
     }
 
     private void request(Holding holding) {

@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.loan;
 
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.StateKeys;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -38,6 +39,10 @@ final class Holding {
         this.number = number;
         this.asked = asked;
         this.exclusive = exclusive;
+    }
+
+    long table() {
+        return StateKeys.tableOf(asked.from());
     }
 
     int lender() {

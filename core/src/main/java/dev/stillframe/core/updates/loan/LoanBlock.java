@@ -16,6 +16,9 @@ public interface LoanBlock {
 
     Catalog catalog();
 
+    /** Whether it may have had no room to attempt every update. */
+    boolean isFull();
+
     /** The state so far. */
     WritableRows state();
 

@@ -28,10 +28,13 @@ import org.jspecify.annotations.Nullable;
  * row runs before that row can leave again. It belongs to whoever has the leader's jobs, and does nothing while no row is wanted.
  */
 public final class RowLoans {
-    /** An update that has not been attempted for so many blocks, and so long, has ended. If not, it runs and waits again. */
+    /** An update that has not been attempted for so many blocks with room, and so long, has ended. If not, it runs and waits again. */
     private static final int LAPSE_BLOCKS = 4;
 
     private static final long LAPSE_MICROS = 50_000;
+
+    /** The same while all blocks are full. */
+    private static final long LONGEST_LAPSE_MICROS = 2_000_000;
 
     /** Borrowed rows may take one part in this many of the heap. Beyond that, younger updates get none. */
     private static final int HEAP_PARTS = 32;
@@ -169,7 +172,7 @@ public final class RowLoans {
     /** After a block's updates. */
     public void end(LoanBlock block) {
         block.whenDiscarded(this::forget);
-        blocks++;
+        blocks += block.isFull() ? 0 : 1;
         waiters.values().removeIf(this::hasLapsed);
         kept = new Spans<>();
         long leftBytes = node.settings().heapBytes() / HEAP_PARTS;
@@ -298,6 +301,7 @@ public final class RowLoans {
         for (Need need : waiter.needs) {
             stuck = stuck || isStuck(need);
         }
+        waiter.hasTurn = mayBorrow && !stuck;
         long bytes = 0;
         for (Need need : waiter.needs) {
             if (stuck && !isStuck(need)) {
@@ -307,12 +311,15 @@ public final class RowLoans {
                 lender.claim(need, waiter.age);
             } else if (mayBorrow) {
                 bytes += borrower.pin(need, waiter.age);
+                waiter.deniedSince = Long.MAX_VALUE;
+            } else {
+                waiter.deniedSince = Math.min(waiter.deniedSince, node.now());
             }
             if (waiter.strayed && !stuck) {
                 kept.add(need.range, waiter);
             }
         }
-        return bytes;
+        return stuck ? 0 : bytes;
     }
 
     private boolean isStuck(Need need) {
@@ -326,7 +333,8 @@ public final class RowLoans {
     }
 
     private boolean hasLapsed(Waiter waiter) {
-        boolean lapsed = blocks - waiter.seenIn > LAPSE_BLOCKS && node.now() - waiter.seenAt > LAPSE_MICROS;
+        boolean lapsed = node.now() - waiter.seenAt
+                > (blocks - waiter.seenIn > LAPSE_BLOCKS ? LAPSE_MICROS : LONGEST_LAPSE_MICROS);
         waiter.needs = lapsed ? List.of() : waiter.needs;
         return lapsed;
     }

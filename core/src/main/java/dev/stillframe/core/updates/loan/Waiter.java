@@ -3,6 +3,8 @@ package dev.stillframe.core.updates.loan;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.runtime.call.Overload;
+import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.AtomicRows;
 import dev.stillframe.core.updates.block.Transaction;
 import java.util.ArrayList;
@@ -16,6 +18,9 @@ public final class Waiter {
     /** About what a need takes of the heap, with its loan. */
     private static final int NEED_BYTES = 512;
 
+    /** How long an update may wait for room for its rows. */
+    private static final long PATIENCE_MICROS = 1_500_000;
+
     Age age = Age.YOUNGEST;
 
     /** Those of its last run. */
@@ -23,6 +28,12 @@ public final class Waiter {
 
     /** Whether a run has gone another way than the one before, since what it read had changed. Younger updates then leave that alone. */
     boolean strayed;
+
+    /** Whether all its rows are being sought, or kept for it. */
+    boolean hasTurn;
+
+    /** Since when older updates have taken all the room for borrowed rows. */
+    long deniedSince = Long.MAX_VALUE;
 
     // When it was last attempted, by the count of blocks and by the clock.
     long seenIn;
@@ -37,8 +48,12 @@ public final class Waiter {
     }
 
     /** Whether something that its last run needed is still not at hand, so that another would be in vain. Ask in every block. */
-    public boolean mustWait(long stamp) {
+    public boolean mustWait(long stamp) throws Refusal {
         loans.touch(this);
+        if (deniedSince < seenAt - PATIENCE_MICROS) {
+            leave();
+            throw Overload.MEMORY.refusal("the leader has no room for more rows of other groups");
+        }
         boolean lacking = false;
         long bytes = 0;
         for (Need need : needs) {
@@ -46,10 +61,15 @@ public final class Waiter {
                     || (need.shard == null
                             ? loans.isLent(need)
                             : need.holding == null || !need.holding.isUsableAt(stamp));
-            bytes += need.holding == null || need.holding.ended ? 0 : need.holding.bytes;
+            bytes += need.holding == null || need.holding.grant == null ? 0 : need.holding.bytes;
         }
         // It may have asked for far more than it may use, and must be refused before all of that has come.
         return lacking && bytes <= AtomicRows.MOST_BORROWED_BYTES;
+    }
+
+    /** Whether rows are being kept for it, so that other updates wait until it has run. */
+    public boolean keepsRows() {
+        return hasTurn && !needs.isEmpty();
     }
 
     public boolean hasStrayed() {
@@ -145,6 +165,7 @@ public final class Waiter {
     /** Needs nothing, until its next run. */
     public void leave() {
         needs = List.of();
+        deniedSince = Long.MAX_VALUE;
         loans.leave(this);
     }
 }

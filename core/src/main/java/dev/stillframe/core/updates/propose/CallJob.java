@@ -103,10 +103,10 @@ final class CallJob implements Job {
         return HeapBytes.of(request.argument().length) + trial.heldBytes();
     }
 
-    /** One that claims keeps its place, since a claim binds only the updates behind it. */
+    /** One that claims keeps its place, since a claim binds only the updates behind it. So does one that keeps lent rows. */
     @Override
     public boolean isStalled() {
-        return hasWaitedLong() && !trial.hasConflicted();
+        return hasWaitedLong() && !trial.hasConflicted() && !trial.keepsRows();
     }
 
     boolean hasWaitedLong() {
@@ -160,6 +160,7 @@ final class CallJob implements Job {
             waitedLong = !over && node.now() - startedAt >= node.limits().micros(Limit.HOLD_MS);
             return over;
         } catch (Refusal e) {
+            trial.letGo();
             cut.refuse(ticket, e.failure());
             return true;
         }
