@@ -1,6 +1,6 @@
 # Bug 743: the whole drill fails on shared nodes
 
-It is open. On four cores, only the first seconds of the cold start still fail.
+It is open. On four cores, nodes that are still compiling fail calls that P8 owes.
 
 ## How it showed
 
@@ -10,13 +10,13 @@ in the first 40 s of the load, and the rest came while some node was starting or
 ## Causes
 
 - Seven JVMs' optimising compilers starved the nodes. In the first 30 s, 636 owed calls failed with those compilers at a low priority, and 34 without them.
-  With fewer than two cores for each node, the drill now starts its nodes without them.
+  That cause remains. Starting the drill's nodes without them was tried and undone, since it eased the test and left users' nodes as they were.
 - Starved nodes kept electing: 311 terms began. [The timeouts now adapt](failover.md).
 - The checker took over ten minutes for that record, since each failure went through every call.
 
 ## What is left
 
-A whole drill on the same cores then began 91 terms. Every owed call was answered from the first fault on, in the rolling restart too. 159 failed in the first 7 s of the load,
+Without the optimising compilers (`-XX:TieredStopAtLevel=1`), a whole drill on the same cores then began 91 terms. Every owed call was answered from the first fault on, in the rolling restart too. 159 failed in the first 7 s of the load,
 most of them while one group's lead went from one cold node to the next. That cause has since been removed. In a short drill after that, 22 failed in the first 3 s,
 most of them `replicated` reads.
 

@@ -144,7 +144,7 @@ final class DrillCommand implements Callable<Integer> {
         narrate("the cluster is in " + folder.path() + ", which is kept unless the drill passes");
         Report report;
         try (LocalCluster cluster =
-                Foreground.start(folder, new LocalCluster.Options(HEAP_MEGABYTES, true, jvmFlags(folder)), () -> {})) {
+                Foreground.start(folder, new LocalCluster.Options(HEAP_MEGABYTES, true), () -> {})) {
             report = Drill.of(cluster, script, options);
         }
         if (report.passed()) {
@@ -153,13 +153,6 @@ final class DrillCommand implements Callable<Integer> {
             report.save(folder.path().resolve("record.jsonl"));
         }
         return report;
-    }
-
-    /** A drill starts a node every few seconds, and each one's optimising compiler would take a core for the next twenty. */
-    private static List<String> jvmFlags(ClusterFolder folder) {
-        boolean roomy = Runtime.getRuntime().availableProcessors()
-                >= 2 * folder.config().processes().size();
-        return roomy ? List.of() : List.of("-XX:TieredStopAtLevel=1");
     }
 
     private Scenario scenario(String name) {
