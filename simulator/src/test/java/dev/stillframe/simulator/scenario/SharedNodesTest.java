@@ -11,6 +11,7 @@ import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.replica.NodeHost;
 import dev.stillframe.core.replica.NodeReplicas;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.frame.Leaders;
@@ -23,6 +24,8 @@ import dev.stillframe.simulator.Observer;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -206,6 +209,42 @@ class SharedNodesTest {
         assertThat(TOPOLOGY.groupNumbers())
                 .extracting(group -> cluster.awaitLeader(group).holder().node())
                 .containsExactly(FIRST_NODE, FIRST_NODE + 1, FIRST_NODE + 1);
+    }
+
+    @Test
+    void aMalformedBatchIsDroppedAndCostsNoReplicaItsLead() throws ReflectiveOperationException {
+        stage.runFor(5_000);
+        Machine leader = cluster.awaitLeader(0);
+        long term = leader.replica().status().term();
+        int sender = cluster.group(0).get(1).node();
+        byte[] unknownTag = new Encoder().i64(0).u8(255).toBytes();
+        var bundle = new Encoder();
+        for (byte[] batch : List.of(new byte[3], unknownTag)) {
+            bundle.varint(sender).varint(leader.node()).bytes(batch);
+        }
+
+        assertThat(sendersOfDropped(FIRST_NODE + 1, FIRST_NODE, bundle.toBytes()))
+                .containsExactly(sender, sender);
+
+        assertThat(stage.update(READER, "a.add", 0).outcome()).isEqualTo("1");
+        assertThat(cluster.awaitLeader(0).replica().status().term()).isEqualTo(term);
+    }
+
+    /** The simulator's own host takes any malformed batch for a bug, so another stands in while this bundle arrives. */
+    private List<Object> sendersOfDropped(int from, int to, byte[] bundle) throws ReflectiveOperationException {
+        List<Object> senders = new ArrayList<>();
+        InvocationHandler noting = (_, method, arguments) -> {
+            assertThat(method.getName()).isEqualTo("dropped");
+            return senders.add(arguments[0]);
+        };
+        NodeReplicas node = replicasOf(to);
+        Field host = NodeReplicas.class.getDeclaredField("nodeHost");
+        host.setAccessible(true);
+        Object usual = host.get(node);
+        host.set(node, Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {NodeHost.class}, noting));
+        node.receive(from, bundle, bundle.length);
+        host.set(node, usual);
+        return senders;
     }
 
     private NodeReplicas replicasOf(int node) throws ReflectiveOperationException {
