@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.Store;
 import dev.stillframe.core.runtime.node.Node;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows that name and hold code, for a node with no group. The deployment comes from its store where that has it.
  * Otherwise, and for jars, it asks one replica for as long as that has news, and a shared node's own ones first.
+ *
+ * <p>A shared node owes a group's service as soon as its replica of that group serves. So while it lacks code, it keeps
+ * asking all of its own replicas for the deployment, and takes the jars from the first that answers.
  */
 final class BorrowedCode implements Catalogs.NewestRows {
     private static final long REFRESH_MICROS = 100_000;
@@ -31,6 +35,7 @@ final class BorrowedCode implements Catalogs.NewestRows {
 
     private static final class Wanted {
         long askAt;
+        long askOwnAt;
         long patienceMicros = REFRESH_MICROS;
         byte @Nullable [] jar;
     }
@@ -46,6 +51,7 @@ final class BorrowedCode implements Catalogs.NewestRows {
     private int informant = Topology.NO_NODE;
     private long newsDueAt;
     private int informantsTried;
+    private boolean storeTells;
 
     BorrowedCode(Node node, Store store) {
         this.node = node;
@@ -68,6 +74,7 @@ final class BorrowedCode implements Catalogs.NewestRows {
             jars.remove(ByteBuffer.wrap(key));
         } else if (node.timers().isDue(wanted.askAt)) {
             wanted.askAt = node.now() + wanted.patienceMicros;
+            wanted.askOwnAt = Math.max(wanted.askOwnAt, node.now() + REFRESH_MICROS);
             wanted.patienceMicros = Math.min(2 * wanted.patienceMicros, LONGEST_PATIENCE_MICROS);
             node.timers().wakeAt(wanted.askAt);
             ask(key);
@@ -78,14 +85,21 @@ final class BorrowedCode implements Catalogs.NewestRows {
         return wanted.jar;
     }
 
-    void receive(CodeRow row) {
+    void receive(int from, CodeRow row) {
         Wanted wanted = jars.get(ByteBuffer.wrap(row.key()));
         if (wanted != null && row.value() != null && Jars.belongsAt(row.key(), row.value())) {
             wanted.jar = row.value();
         } else if (Arrays.equals(row.key(), deploymentKey)) {
             boolean equipped =
                     row.value() != null && !Deployment.of(row.value()).unconfirmed();
-            newsDueAt = equipped && isNearest(informant) && row.stamp() > stamp ? node.now() + NEWS_MICROS : newsDueAt;
+            boolean own = held().contains(from);
+            boolean informs = !own || (from == informant && !storeTells);
+            if (informs && equipped && isNearest(informant) && row.stamp() > stamp) {
+                newsDueAt = node.now() + NEWS_MICROS;
+            }
+            if (own && !jars.isEmpty()) {
+                askForJars(from, Deployment.of(row.value()));
+            }
             // A group that has just been added may lack the applications that the others run.
             if (equipped || deployment == null) {
                 learn(row.value(), row.stamp());
@@ -102,9 +116,30 @@ final class BorrowedCode implements Catalogs.NewestRows {
         for (int other : node.topology().groupNumbers()) {
             group = cursor.sealed(other) > cursor.sealed(group) + 3 * REFRESH_MICROS ? other : group;
         }
-        if (!look(group)) {
+        storeTells = look(group);
+        boolean unanswered = stamp < 0 && informantsTried > 0;
+        if (!storeTells) {
             ask(deploymentKey);
         }
+        if (unanswered || jars.values().stream().anyMatch(wanted -> wanted.jar == null && node.now() < wanted.askAt)) {
+            held().forEach(replica -> node.send(replica, new AskCode(deploymentKey)));
+        }
+    }
+
+    /** One of this node's own replicas has shown that it serves, and which jars it has. */
+    private void askForJars(int replica, Deployment its) {
+        for (Release release : its.releases()) {
+            byte[] key = Jars.key(release);
+            Wanted wanted = jars.get(ByteBuffer.wrap(key));
+            if (wanted != null && wanted.jar == null && node.now() >= wanted.askOwnAt) {
+                wanted.askOwnAt = node.now() + NEWS_MICROS;
+                node.send(replica, new AskCode(key));
+            }
+        }
+    }
+
+    private List<Integer> held() {
+        return node.topology().heldBy(node.self());
     }
 
     /** Returns false if the store cannot tell. */
@@ -129,14 +164,14 @@ final class BorrowedCode implements Catalogs.NewestRows {
     }
 
     private boolean isNearest(int replica) {
-        List<Integer> held = node.topology().heldBy(node.self());
+        List<Integer> held = held();
         return held.isEmpty() || held.contains(replica);
     }
 
     private void ask(byte[] key) {
         Topology topology = node.topology();
         if (node.now() >= newsDueAt || !topology.isVoter(informant)) {
-            List<Integer> held = topology.heldBy(node.self());
+            List<Integer> held = held();
             List<Integer> voters = informantsTried++ % 2 == 0 && !held.isEmpty()
                     ? held
                     : topology.nodeNumbers().stream().filter(topology::isVoter).toList();

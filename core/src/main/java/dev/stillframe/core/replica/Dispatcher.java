@@ -86,7 +86,7 @@ final class Dispatcher {
             case REDIRECT -> protocols.submissions.receive(Redirect.read(in, topology));
             case CODE_ROW -> {
                 if (protocols.borrowed != null) {
-                    protocols.borrowed.receive(CodeRow.read(in));
+                    protocols.borrowed.receive(from, CodeRow.read(in));
                 }
             }
             case POLL -> node.send(from, vitals());
