@@ -7,6 +7,22 @@ final class ReadBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Proofs: a reader keeps a peer's slow proof",
+                            "reads/read/ReadTask.java",
+                            "(proving != null && isDueBack())",
+                            "false"),
+                    "FaultyReaderTest",
+                    "oneWhoseLinkToTheSignersIsSlowGivesARelayedProofBack"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Code: a shared node waits for a jar that its own replica has",
+                            "replica/BorrowedCode.java",
+                            "own && !jars.isEmpty()",
+                            "false"),
+                    "BorrowedCodeTest",
+                    "p8ANodeThatLongAskedForAJarInVainServesOnceItsOwnReplicaDoes"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Overload: a read waits only once",
                             "reads/read/ReadTask.java",
                             "MOST_DEFERRALS = 4",

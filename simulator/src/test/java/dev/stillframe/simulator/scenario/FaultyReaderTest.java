@@ -83,6 +83,22 @@ class FaultyReaderTest {
         assertThat(reply.tookMicros()).as("of its deadline of 1 s").isLessThan(800_000);
     }
 
+    @Test
+    void oneWhoseLinkToTheSignersIsSlowGivesARelayedProofBack() {
+        var small = new Stage(JAR, new Topology(2, 1).withReadersApart(1), Limits.DEFAULTS, 256 << 20, 1);
+        small.runFor(3_000);
+        int signer = small.cluster.machine(0).replica().status().services().get("front");
+        small.read(1 - signer, "front.page", 0, Consistency.FRAME, true).result();
+        long relayed = small.count(Counter.READS_RELAYED);
+        small.cluster.network().add(LinkFault.lag(Set.of(2), Set.of(signer), 2_000_000));
+
+        Stage.Reply reply = small.read(1 - signer, "front.page", 0, Consistency.FRAME, true);
+
+        assertThat(small.count(Counter.READS_RELAYED)).isGreaterThan(relayed);
+        assertThat(reply.code()).isEqualTo("ok");
+        assertThat(reply.tookMicros()).as("of its deadline of 1 s").isLessThan(500_000);
+    }
+
     /** Gives each reader a page every 5 ms, and returns those of the readers that are well. */
     private List<Stage.Reply> play(int millis) {
         List<Stage.Reply> pages = new ArrayList<>();

@@ -382,12 +382,14 @@ final class ReadTask extends Task {
                     runAgain);
             proving = proven;
             reads.beingProved.add(proven);
-            if (!Memory.isSmall(proven.rowBytes())) {
+            boolean small = Memory.isSmall(proven.rowBytes());
+            if (!small) {
                 // Its proof needs the room that its rows took.
                 closeChain();
             }
             state = State.HANDED_ON;
-            reviewAt = Long.MAX_VALUE;
+            // A large proof is slow anywhere. A small one may be slow only over this node's links, so a peer gets it back.
+            reviewAt = small && sender == Sender.PEER ? reviewAt : Long.MAX_VALUE;
             lane.toReplica(() ->
                     reads.proofs.prove(proven, proved -> lane.post(() -> proved(proved, replied.onlyGroup()))));
         } else {
@@ -449,7 +451,7 @@ final class ReadTask extends Task {
         } else if (state == State.DEFERRED) {
             runAgain();
         }
-        boolean slow = state == State.AWAITING_FRAME || (state == State.RUNNING && isStuck(chain()));
+        boolean slow = state == State.AWAITING_FRAME || (state == State.RUNNING && isStuck(chain())) || (proving != null && isDueBack());
         if (slow
                 && (sender == Sender.PEER || (!offered && reads.fetches.budget().admitOffer(lane.now())))) {
             lookElsewhere();

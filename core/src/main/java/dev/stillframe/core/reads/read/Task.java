@@ -96,8 +96,12 @@ abstract sealed class Task permits ReadTask, InquiryTask {
      * whatever is wrong here. The exception is a call that has moved, which may be long wherever it is sent from.
      */
     final boolean isStuck(Chain chain) {
-        boolean late = lane.now() - arrivedAt > (deadlineAt - arrivedAt) / 4;
-        return chain.trouble() != null || (sender == Sender.PEER && late && !chain.hasCallsAway());
+        return chain.trouble() != null || (isDueBack() && !chain.hasCallsAway());
+    }
+
+    /** Whether it is a peer's, and has used a quarter of its time. */
+    final boolean isDueBack() {
+        return sender == Sender.PEER && lane.now() - arrivedAt > (deadlineAt - arrivedAt) / 4;
     }
 
     /** Has a slow lane do the work from its start, so that short reads need not wait behind it. */
