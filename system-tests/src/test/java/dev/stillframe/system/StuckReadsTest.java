@@ -105,28 +105,39 @@ class StuckReadsTest {
             // A call counts as stuck by its processor time, so a busy machine takes more calls to get there.
             Predicate<String> refused = message -> message.contains("3 other calls of shop.lower are stuck");
             for (int size = 32_000;
-                    size < 32_012 || (size < 32_200 && messages.stream().noneMatch(refused));
+                    size < 32_012
+                            || (size < 32_200
+                                    && (messages.stream().noneMatch(refused) || givenUpOnReader(cluster) < 3));
                     size++) {
                 messages.add(cluster.call(0, "read/shop/lower", "" + size, "Stillframe-Deadline-Ms", "500")
                         .message());
-                assertThat(cluster.admin()
-                                .status()
-                                .get(1)
-                                .json()
-                                .at("/gauges/slow_reads")
-                                .asInt())
-                        .isLessThanOrEqualTo(3);
+                // A reader that gets no core for 120 ms is rightly passed over, so the voter may run some too.
+                assertThat(cluster.admin().status())
+                        .map(node -> node.json().at("/gauges/slow_reads").asInt())
+                        .hasSize(2)
+                        .allMatch(threads -> threads <= 3);
             }
 
             assertThat(messages).anyMatch(refused);
             cluster.succeed(0, "read/cell-0/walk", "{\"keys\": [\"a\"]}");
-            assertThat(log(cluster)).doesNotContain("gave up on the thread");
+            assertThat(givenUpOnReader(cluster)).isGreaterThanOrEqualTo(3);
         }
     }
 
+    private static long givenUpOnReader(TestCluster cluster) {
+        return log(cluster, 1)
+                .lines()
+                .filter(line -> line.contains("gave up on the thread"))
+                .count();
+    }
+
     private static String log(TestCluster cluster) {
+        return log(cluster, 0);
+    }
+
+    private static String log(TestCluster cluster, int node) {
         try {
-            return Files.readString(cluster.nodes.logFile(0));
+            return Files.readString(cluster.nodes.logFile(node));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

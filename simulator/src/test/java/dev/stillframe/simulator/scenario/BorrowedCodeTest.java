@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /** How a shared node that has restarted gets the code with which it takes calls. */
 class BorrowedCodeTest {
-    private static final byte[] JAR = TestJars.service("@Exposed public static int one(Read cx, int any) { return 1; }");
+    private static final byte[] JAR =
+            TestJars.service("@Exposed public static int one(Read cx, int any) { return 1; }");
 
     private final Stage stage = new Stage(JAR, new Topology(1, 3).onSharedNodes(3), Limits.DEFAULTS, 64 << 20, 1);
     private final SimulatedCluster cluster = stage.cluster;

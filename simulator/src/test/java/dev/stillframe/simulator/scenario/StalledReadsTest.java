@@ -79,7 +79,10 @@ class StalledReadsTest {
     void oneMethodCannotTakeEveryThread() {
         price("hang", _ -> ENDLESS);
 
-        codes(start(20, i -> stage.startRead(door, "back.hang", i)));
+        // Only the reader's steps are endless, so any other node that ran one would answer it.
+        assertThat(codes(start(20, i -> stage.startRead(door, "back.hang", i)))).doesNotContain("ok");
+        stage.runFor(1_000);
+        assertThat(stage.read(door, "back.hang", 20).message()).contains("3 other calls of back.hang are stuck");
 
         assertThat(priced).hasSize(3);
         assertThat(reader.replica().status().gauges()).containsEntry("slow_reads", 3L);

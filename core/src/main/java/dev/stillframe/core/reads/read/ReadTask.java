@@ -388,7 +388,8 @@ final class ReadTask extends Task {
                 closeChain();
             }
             state = State.HANDED_ON;
-            // A large proof is slow anywhere. A small one may be slow only over this node's links, so a peer gets it back.
+            // A large proof is slow anywhere. A small one may be slow only over this node's links, so a peer gets it
+            // back.
             reviewAt = small && sender == Sender.PEER ? reviewAt : Long.MAX_VALUE;
             lane.toReplica(() ->
                     reads.proofs.prove(proven, proved -> lane.post(() -> proved(proved, replied.onlyGroup()))));
@@ -451,7 +452,9 @@ final class ReadTask extends Task {
         } else if (state == State.DEFERRED) {
             runAgain();
         }
-        boolean slow = state == State.AWAITING_FRAME || (state == State.RUNNING && isStuck(chain())) || (proving != null && isDueBack());
+        boolean slow = state == State.AWAITING_FRAME
+                || (state == State.RUNNING && isStuck(chain()))
+                || (proving != null && isDueBack());
         if (slow
                 && (sender == Sender.PEER || (!offered && reads.fetches.budget().admitOffer(lane.now())))) {
             lookElsewhere();
