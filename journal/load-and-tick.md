@@ -29,7 +29,7 @@ So one more block costs a group of 7 between 1.1 and 1.6 ms, and halving the blo
 | **The leader's node and the reproducer's** | They do most, and every block waits for both. Any other follower that is slow is passed over |
 
 `Strain` doubles the interval after a second at 62%, and halves it after a second under 40%. No promise rests on it, and a new leader starts without it. Jobs that the thread
-takes from workers do not count, since they would fill it to 50% at any interval. `StrainTest` catches five planted bugs named "Strain: ...".
+takes from workers do not count, since they would fill it to 50% at any interval. `StrainTest` catches six planted bugs named "Strain: ...".
 
 ## Where a round's CPU goes
 

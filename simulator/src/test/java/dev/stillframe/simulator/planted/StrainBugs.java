@@ -19,6 +19,12 @@ final class StrainBugs {
                     "(chosen & 1 << replica) != 0",
                     "true",
                     "aNodeThatNoBlockWaitsForSlowsNobody"),
+            bug(
+                    "each turn applies a sample's blocks again",
+                    "updates/reproduce/Reproducer",
+                    "jobs.submit(new ApplyJob(",
+                    "running = false; jobs.submit(new ApplyJob(",
+                    "aSlowFollowerAppliesWhatASampleNeedsOnlyOnce"),
             bug("the interval never shortens", "updates/propose/Strain", "asked.thinner()", "asked", INTERVAL),
             bug(
                     "a stalled leader gets every command again",

@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.link.Tag;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
@@ -59,6 +60,21 @@ class StrainTest {
         play(stage, 4, 3_000);
 
         assertThat(blocksInASecond(stage)).isGreaterThan(180);
+    }
+
+    @Test
+    void aSlowFollowerAppliesWhatASampleNeedsOnlyOnce() {
+        Stage stage = stageOf(new Topology(1, 3));
+        play(stage, 4, 3_000);
+        Machine sampled = stage.cluster.machine((stage.cluster.awaitLeader(0).node() + 2) % 3);
+        long before = sampled.replica().counters().get(Counter.BLOCKS_REPRODUCED);
+
+        sampled.processor().slowJobsBy(300_000);
+        play(stage, 4, 10_000);
+
+        assertThat(sampled.replica().counters().get(Counter.BLOCKS_REPRODUCED) - before)
+                .as("samples, of which it gets one every 2 s")
+                .isGreaterThanOrEqualTo(4);
     }
 
     @Test
