@@ -57,7 +57,7 @@ final class ConnectionPool {
     }
 
     void send(Exchange exchange, long now) {
-        if (exchange.isQuick() && !throttle.admits(now) && fleet.prefers(this)) {
+        if (exchange.isQuick() && !throttle.admits(now) && fleet.isReader(this)) {
             exchange.heldBack(now);
             return;
         }

@@ -62,6 +62,7 @@ public final class Fleet {
     private final int[] line;
 
     private final List<ConnectionPool> preferred;
+    private final boolean prefersReaders;
     private final SplittableRandom random = new SplittableRandom();
     private byte[] body = new byte[1 << 16];
     private long preferredAt = System.nanoTime();
@@ -81,6 +82,7 @@ public final class Fleet {
                         IntStream.generate(() -> server).limit(target.weights().get(server)))
                 .toArray();
         this.preferred = IntStream.of(line).distinct().mapToObj(nodes::get).toList();
+        this.prefersReaders = target.ofReaders();
     }
 
     /** Event loops of the kind that {@link Fleet} connects with. */
@@ -174,7 +176,11 @@ public final class Fleet {
                 + (node.hasIdleConnection() ? 0 : 1);
     }
 
-    boolean prefers(ConnectionPool node) {
+    boolean isReader(ConnectionPool node) {
+        return prefersReaders && prefers(node);
+    }
+
+    private boolean prefers(ConnectionPool node) {
         return preferred.contains(node);
     }
 

@@ -16,14 +16,16 @@ import org.jspecify.annotations.Nullable;
  * Where requests go, and the trust and the client key that they need, if any.
  *
  * @param weights each server's share. One with none is used only while all the others are shunned
+ * @param ofReaders whether the servers that have a share are known to be readers
  */
 public record Target(
         List<URI> urls,
         List<Integer> weights,
+        boolean ofReaders,
         @Nullable SslContext tls,
         @Nullable String key) {
     private Target(List<URI> urls, @Nullable SslContext tls, @Nullable String key) {
-        this(urls, Collections.nCopies(urls.size(), 1), tls, key);
+        this(urls, Collections.nCopies(urls.size(), 1), false, tls, key);
     }
 
     /** The same servers, of which only some readers take requests, unless none is among them. */
@@ -33,6 +35,7 @@ public record Target(
                 : new Target(
                         urls,
                         urls.stream().map(url -> readers.getOrDefault(url, 0)).toList(),
+                        true,
                         tls,
                         key);
     }
