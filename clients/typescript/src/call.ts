@@ -16,7 +16,7 @@ const MAX_PATIENCE_MS = 5_000;
 export const SLOWEST_BYTES_PER_MS = 8;
 /** A retry with less time than this would only get a healthy node blamed. */
 const MIN_RETRY_MS = 20;
-/** A busy node needs this long to refuse an update. A shorter attempt would turn its last refusal into a doubt. */
+/** A node that is busy, or waits for a leader, needs this long to refuse an update. Less would end in doubt. */
 const MIN_BUSY_RETRY_MS = 250;
 /** An attempt that takes this long to fail has stalled. */
 const STALL_MS = FIRST_PATIENCE_MS / 2;
@@ -119,7 +119,7 @@ export async function call(sender: Sender, isUpdate: boolean, deadlineMs: number
       patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS + Math.floor(sender.requestBytes / SLOWEST_BYTES_PER_MS));
     }
     const shortOfTime = attempt.code === "overloaded" || attempt.code === "deadline";
-    const busy = shortOfTime && attempt.kind === "refused";
+    const busy = attempt.kind === "refused" && attempt.code !== "conflict";
     // The last refusal through a proxy must leave time to settle it.
     const minRetryMs = unsettled ? 2 * minBusyRetryMs : busy && isUpdate && !inDoubt ? minBusyRetryMs : MIN_RETRY_MS;
     // Where the cluster is short of time, a retry also waits for the client's pace.

@@ -218,18 +218,8 @@ export class StillframeClient {
       nodes: this.#nodes,
       pace,
       requestBytes: Buffer.byteLength(text ?? ""),
-      send: (url, waitMs, mostMs, abandon) => {
-        // The node gets less than we wait, so that its own account of a delay can still reach us.
-        const allowed = { "Stillframe-Deadline-Ms": `${waitMs - Math.floor(waitMs / 10)}` };
-        return this.#transport.attempt(
-          url + path,
-          this.#aimed(url, { ...headers, ...allowed }),
-          text,
-          waitMs,
-          mostMs,
-          abandon,
-        );
-      },
+      send: (url, waitMs, mostMs, abandon) =>
+        this.#transport.attempt(url + path, this.#aimed(url, headers), text, waitMs, mostMs, abandon),
       heard: (url, token) => {
         if (path.startsWith(TABLES)) {
           this.#tokens.observe(token);

@@ -4,6 +4,7 @@ import type { Socket } from "node:net";
 const HEADER = "Stillframe-Ticket";
 /** For this long, an address that gave no ticket is asked for none. */
 const PROXY_MS = 600_000;
+const MISDIRECTED = 421;
 
 /**
  * The tickets that nodes have given. Each is good for one request on the connection that it came by, so a proxy cannot
@@ -26,14 +27,17 @@ export class Tickets {
   }
 
   /** Gives a request its connection's ticket, or has it ask for one. The result tells whether a node took a ticket. */
-  spend(origin: string, request: http.ClientRequest, socket: Socket): (response: http.IncomingMessage) => boolean {
+  spend(origin: string, request: http.ClientRequest, socket: Socket) {
     const spent = this.#held.get(socket)?.ticket;
     this.#held.delete(socket);
     request.setHeader(HEADER, spent ?? "new");
-    return ({ headers }) => {
+    return ({ headers, statusCode }: http.IncomingMessage, isVerdict: boolean): boolean => {
       const ticket = /^ticket=(.+)$/.exec(`${headers["keep-alive"]}`)?.[1];
       if (ticket === undefined) {
-        this.#proxyUntil.set(origin, performance.now() + PROXY_MS);
+        // A node gives none either for a head that it cannot read, such as one that is too long.
+        if (spent === undefined || !isVerdict || statusCode === MISDIRECTED) {
+          this.#proxyUntil.set(origin, performance.now() + PROXY_MS);
+        }
         return false;
       }
       this.#held.set(socket, { origin, ticket });

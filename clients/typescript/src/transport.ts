@@ -97,7 +97,7 @@ export class Transport {
     });
   }
 
-  /** With no body it is a GET. An answer that keeps arriving may take `mostMs`. */
+  /** With no body it is a GET. With the wait for a ticket, or for an answer that keeps arriving, it may take `mostMs`. */
   async attempt(
     url: string,
     headers: Record<string, string>,
@@ -117,8 +117,14 @@ export class Transport {
         return { ...asked, sent: false };
       }
       spentMs = Math.floor(performance.now() - began);
+      if (spentMs >= mostMs) {
+        return { kind: "lost", code: "deadline", message: `connecting took ${spentMs} ms`, sent: false };
+      }
     }
-    const reply = await this.#send(url, headers, body, ticketsOf(), waitMs - spentMs, mostMs - spentMs, abandon);
+    const leftMs = Math.max(1, Math.min(waitMs, Math.floor(mostMs - spentMs)));
+    // The node gets less than we wait, so that its own account of a delay can still reach us.
+    const timed = { ...headers, "Stillframe-Deadline-Ms": `${leftMs - Math.floor(leftMs / 10)}` };
+    const reply = await this.#send(url, timed, body, ticketsOf(), leftMs, mostMs - spentMs, abandon);
     return reply.kind === "lost" ? reply : interpret(reply.direct, reply.response, reply.json);
   }
 
@@ -135,7 +141,7 @@ export class Transport {
     const request = this.#request(url, { method: body === undefined ? "GET" : "POST", headers });
     return new Promise((resolve) => {
       let sent = false;
-      let tookTicket: ((response: http.IncomingMessage) => boolean) | undefined;
+      let tookTicket: ReturnType<Tickets["spend"]> | undefined;
       const end = performance.now() + mostMs;
       const expire = () => {
         if (request.reusedSocket) {
@@ -162,7 +168,7 @@ export class Transport {
       });
       request.on("error", (error) => lose("unavailable", String(error)));
       request.on("response", (response) => {
-        const direct = tookTicket?.(response) ?? false;
+        const direct = tookTicket?.(response, VERDICT in response.headers) ?? false;
         const chunks: Buffer[] = [];
         let size = 0;
         response.on("error", (error) => lose("unavailable", String(error)));

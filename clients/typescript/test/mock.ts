@@ -17,6 +17,8 @@ export interface MockNode {
   readonly nodes: object[];
   /** Whether it gives tickets, as a node does and a proxy does not. */
   direct: boolean;
+  /** How long it takes to give a connection's first ticket. */
+  ticketMs?: number;
   /** What it says when a client checks its key. */
   check: Step;
   /** One header of each request so far. */
@@ -54,7 +56,7 @@ export async function mockNode(t: TestContext, script: Step[], tls?: https.Serve
       response.setHeader("Keep-Alive", `ticket=${tickets++}`);
     }
     if (request.url?.endsWith("/v1/health")) {
-      response.end('{"ok":true}');
+      setTimeout(() => response.end('{"ok":true}'), node.ticketMs);
       return;
     }
     if (request.url?.endsWith("/v1/nodes")) {

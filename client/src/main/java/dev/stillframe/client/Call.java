@@ -22,7 +22,7 @@ final class Call {
     /** A retry with less time than this would only get a healthy node blamed. */
     private static final long MIN_RETRY_MS = 20;
 
-    /** A busy node needs this long to refuse an update. A shorter attempt would turn its last refusal into a doubt. */
+    /** A node that is busy, or waits for a leader, needs this long to refuse an update. A shorter attempt would end in doubt. */
     private static final long MIN_BUSY_RETRY_MS = 250;
 
     /** An attempt that takes this long to fail has stalled. */
@@ -33,7 +33,8 @@ final class Call {
 
     /** The client's side of a call. */
     interface Sender {
-        Flight send(Address node, long waitMs);
+        /** The wait begins anew once an update has its ticket, but never lasts beyond {@code mostMs} from now. */
+        Flight send(Address node, long waitMs, long mostMs);
 
         int requestBytes();
 
@@ -144,7 +145,7 @@ final class Call {
         if (newRead && !nodes.admitsRead(node)) {
             return new Ended(node, Attempt.Refused.HELD_BACK);
         }
-        Flight first = sender.send(node.address, Math.clamp(remainingMs(), 1, patienceMs));
+        Flight first = sender.send(node.address, Math.clamp(remainingMs(), 1, patienceMs), remainingMs());
         if (idempotencyKey != null) {
             return new Ended(node, await(first));
         }
@@ -161,7 +162,7 @@ final class Call {
     }
 
     private Ended race(Nodes.Node slow, Flight first, Nodes.Node spare) {
-        Flight second = sender.send(spare.address, first.remainingMs());
+        Flight second = sender.send(spare.address, first.remainingMs(), remainingMs());
         first.awaitEither(second, first.remainingMs());
         if (second.hasEnded() && !first.hasEnded() && await(second) instanceof Attempt.Answered answered) {
             first.abandon();
@@ -215,8 +216,7 @@ final class Call {
             // The last refusal must leave time to settle it.
             return 2 * minBusyRetryMs;
         }
-        boolean busy = last instanceof Attempt.Refused refused
-                && (refused.code() == Code.OVERLOADED || refused.code() == Code.DEADLINE);
+        boolean busy = last instanceof Attempt.Refused refused && refused.code() != Code.CONFLICT;
         return busy && idempotencyKey != null && !inDoubt ? minBusyRetryMs : MIN_RETRY_MS;
     }
 

@@ -36,9 +36,15 @@ final class Connection implements AutoCloseable {
 
     private static final String TICKET = "Stillframe-Ticket";
     private static final String NEXT_TICKET = "ticket=";
+    private static final int MISDIRECTED = 421;
 
     /** @param direct whether a node took the request's ticket, so that no other try of it can run */
-    record Reply(int status, String body, boolean isVerdict, boolean direct) {}
+    record Reply(int status, String body, boolean isVerdict, boolean direct) {
+        /** A node gives no next ticket either for a head that it cannot read, such as one that is too long. */
+        boolean mayShowAProxy() {
+            return !isVerdict || status == MISDIRECTED;
+        }
+    }
 
     private final SocketChannel channel = SocketChannel.open();
     private final DefaultBHttpClientConnection http = new DefaultBHttpClientConnection(null);

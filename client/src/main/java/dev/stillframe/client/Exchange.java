@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.apache.hc.core5.http.HttpException;
 import org.jspecify.annotations.Nullable;
@@ -13,15 +14,17 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
     private final CompletableFuture<Connection.Reply> reply = new CompletableFuture<>();
 
-    /** When it began, or the last part of its answer came. */
+    /** When it began, or its ticket or the last part of its answer came. */
     private volatile long heardNanos = System.nanoTime();
 
     private @Nullable Connection held;
     private boolean sent;
     private boolean abandoned;
 
-    void run(Connections pool, @Nullable SSLContext tls, HttpRequest head, byte @Nullable [] body) {
+    /** {@code headNow} gives the head with the time that the node may still have. */
+    void run(Connections pool, @Nullable SSLContext tls, Supplier<HttpRequest> headNow, byte @Nullable [] body) {
         try {
+            HttpRequest head = headNow.get();
             URI url = head.uri();
             Connection connection = connected(pool.take(url), url, tls);
             boolean wantsTicket = url.getRawPath().contains("/v1/update/") && !pool.isProxy(url);
@@ -29,11 +32,13 @@ final class Exchange {
                 connection.askForTicket(url);
                 pool.judge(url, connection);
                 connection = connection.isOpen() ? connection : connected(new Connection(), url, tls);
+                heardNanos = System.nanoTime();
+                head = headNow.get();
             }
             boolean withTicket = wantsTicket && connection.hasTicket();
             hold(connection, true);
             Connection.Reply answer = connection.exchange(head, body, withTicket, () -> heardNanos = System.nanoTime());
-            if (withTicket) {
+            if (withTicket && answer.mayShowAProxy()) {
                 pool.judge(url, connection);
             }
             if (release()) {

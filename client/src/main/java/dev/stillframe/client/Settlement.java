@@ -61,7 +61,7 @@ final class Settlement {
     /** A wrong key can settle nothing, so it must be found before any update is sent. No other reply stops the update. */
     private void checkKey(Call update, String service, Requests requests) {
         long waitMs = Math.clamp(update.remainingMs() / 2, 1, Call.FIRST_PATIENCE_MS);
-        if (requests.check().send(nodes.pick().address, waitMs).await(waitMs) instanceof Attempt.Refused refusal
+        if (requests.check().send(nodes.pick().address, waitMs, waitMs).await(waitMs) instanceof Attempt.Refused refusal
                 && refusal.code() == Code.UNAUTHORIZED) {
             update.conclude(refusal);
         }

@@ -190,11 +190,8 @@ public final class StillframeClient implements AutoCloseable {
     private Call.Sender sender(HttpRequest.Builder head, String path, byte @Nullable [] body) {
         return new Call.Sender() {
             @Override
-            public Flight send(Address node, long waitMs) {
-                // The node gets less than we wait, so that its own account of a delay can still reach us.
-                String allowedMs = Long.toString(Math.max(1, waitMs - waitMs / 10));
-                return transport.begin(
-                        aimed(head.copy(), node, path).header("Stillframe-Deadline-Ms", allowedMs), body, waitMs);
+            public Flight send(Address node, long waitMs, long mostMs) {
+                return transport.begin(aimed(head.copy(), node, path), body, waitMs, mostMs);
             }
 
             @Override

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +20,20 @@ final class Transport implements AutoCloseable {
     }
 
     /** With no argument it is a GET. */
-    Flight begin(HttpRequest.Builder request, byte @Nullable [] argument, long waitMs) {
-        return new Flight(start(request.build(), argument), waitMs, connections::wasSilent);
+    Flight begin(HttpRequest.Builder request, byte @Nullable [] argument, long waitMs, long mostMs) {
+        long beganNanos = System.nanoTime();
+        Supplier<HttpRequest> head = () -> {
+            long leftMs = Math.min(waitMs, mostMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
+            // The node gets less than we wait, so that its own account of a delay can still reach us.
+            String allowedMs = Long.toString(Math.max(1, leftMs - leftMs / 10));
+            return request.setHeader("Stillframe-Deadline-Ms", allowedMs).build();
+        };
+        return new Flight(start(head, argument), waitMs, connections::wasSilent);
     }
 
     /** Gives up after a second. */
     CompletableFuture<JsonNode> get(HttpRequest.Builder request) {
-        Exchange exchange = start(request.build(), null);
+        Exchange exchange = start(request::build, null);
         CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(exchange::abandon);
         return exchange.reply().thenApply(answer -> {
             try {
@@ -36,7 +44,7 @@ final class Transport implements AutoCloseable {
         });
     }
 
-    private Exchange start(HttpRequest head, byte @Nullable [] body) {
+    private Exchange start(Supplier<HttpRequest> head, byte @Nullable [] body) {
         var exchange = new Exchange();
         Thread.startVirtualThread(() -> exchange.run(connections, tls, head, body));
         return exchange;

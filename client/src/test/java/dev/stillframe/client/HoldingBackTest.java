@@ -37,7 +37,7 @@ class HoldingBackTest {
     private Call.Sender refusing(String reason) {
         return new Call.Sender() {
             @Override
-            public Flight send(Address node, long waitMs) {
+            public Flight send(Address node, long waitMs, long mostMs) {
                 sent++;
                 var exchange = new Exchange();
                 String body = "{\"error\":{\"code\":\"overloaded\",\"reason\":\"" + reason + "\"}}";

@@ -46,6 +46,9 @@ final class MockNode implements AutoCloseable {
     /** Whether it gives tickets, as a node does and a proxy does not. */
     volatile boolean direct = true;
 
+    /** How long it takes to give a connection's first ticket. */
+    volatile long ticketMs;
+
     /** What it says when a client checks its key. */
     volatile Step check = reply(200, "{\"ok\":true}");
 
@@ -66,6 +69,7 @@ final class MockNode implements AutoCloseable {
                     exchange.getResponseHeaders().add("Keep-Alive", "ticket=" + tickets.getAndIncrement());
                 }
                 if (exchange.getRequestURI().getPath().endsWith("/v1/health")) {
+                    Thread.sleep(ticketMs);
                     reply(200, "{\"ok\":true}").run(exchange);
                     return;
                 }
