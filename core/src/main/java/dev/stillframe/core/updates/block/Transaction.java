@@ -104,7 +104,7 @@ public final class Transaction implements WritableRows {
         return madeIds;
     }
 
-    /** Its shard, if the update has asked for the time. */
+    /** The shard where the update began, if it has asked for the time. */
     public @Nullable String timedShard() {
         return timedShard;
     }
@@ -285,9 +285,17 @@ public final class Transaction implements WritableRows {
     }
 
     long nextId(int group, Topology topology) {
-        madeIds = true;
         long fresh = Ids.nextCount(ids, group, topology);
-        long count = atomic == null ? fresh : atomic.nextIdCount(fresh);
+        return issue(atomic == null ? fresh : atomic.nextIdCount(fresh), group, topology);
+    }
+
+    /** It is never one that an earlier run has set aside, since a shard's new timers are found by their higher ids. */
+    long nextTimerId(int group, Topology topology) {
+        return issue(Ids.nextCount(ids, group, topology), group, topology);
+    }
+
+    private long issue(long count, int group, Topology topology) {
+        madeIds = true;
         ids = Math.max(ids, count);
         return Ids.of(count, group, topology);
     }

@@ -218,6 +218,11 @@ final class UpdateRun extends Run implements Update {
         return result;
     }
 
+    /** Where the update began. */
+    private Shard firstShard() {
+        return caller == null ? shard : caller.firstShard();
+    }
+
     private int depth() {
         return caller == null ? 1 : 1 + caller.depth();
     }
@@ -371,7 +376,8 @@ final class UpdateRun extends Run implements Update {
         requireFirst("sendAt");
         ServiceMethod target = ServiceMethod.of(handler);
         Shard to = Callees.byKey(shard, target, argument);
-        long id = newId();
+        proceed();
+        long id = transaction.nextTimerId(shard.group(), topology);
         Letter letter = letterOf(target, argument, null, new byte[0]);
         new Timer(
                         new Channel(shard.name(), to.name()),
@@ -406,7 +412,7 @@ final class UpdateRun extends Run implements Update {
     @Override
     public Instant now() {
         proceed();
-        transaction.noteTimeIn(shard.name());
+        transaction.noteTimeIn(firstShard().name());
         return instantOf(time);
     }
 

@@ -41,9 +41,13 @@ final class LoanWait {
         return run;
     }
 
-    /** The time to tell a run. One that has strayed keeps its last, since the rows that it needs may depend on that. */
-    long timeFor(long micros) {
-        lastMicros = waiter.hasStrayed() ? lastMicros : micros;
+    /** Whether the run that has just ended is atomic, and has no use for what the update has waited for. */
+    boolean strays() {
+        return run != null && waiter.straysIn(run);
+    }
+
+    /** The time of the last run that was judged. */
+    long lastMicros() {
         return lastMicros;
     }
 
@@ -51,6 +55,7 @@ final class LoanWait {
     UpdateAttempt.@Nullable Ready judge(BlockBuilder cut, Execution execution, AtomicRows rows, long time)
             throws Refusal {
         LoanRun last = Objects.requireNonNull(run);
+        lastMicros = time;
         if (rows.hasReadTooMuch()) {
             waiter.leave();
             throw new Refusal(AtomicRows.tooMuch(last.first().toString()));

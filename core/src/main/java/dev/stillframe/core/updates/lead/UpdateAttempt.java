@@ -285,8 +285,16 @@ public final class UpdateAttempt {
         }
         long time = Math.max(
                 earliestMicros, current == null || overtaken ? cut.timeAt(cut.stamp()) : current.rounds.timeMicros());
-        time = loans == null ? time : loans.timeFor(time);
         Ran ran = execute(cut, maker, time);
+        if (ran != null && loans != null && ran.execution().transaction().timedShard() != null && loans.strays()) {
+            // It keeps its last time only if that is what leads to the rows which it has waited for.
+            ran = execute(cut, maker, loans.lastMicros());
+            if (ran != null && loans.strays()) {
+                ran = execute(cut, maker, time);
+            } else {
+                time = loans.lastMicros();
+            }
+        }
         if (ran == null) {
             return null;
         }

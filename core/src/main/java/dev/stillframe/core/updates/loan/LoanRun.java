@@ -67,6 +67,7 @@ public final class LoanRun implements Borrowed {
         long leftBytes = maxBytes;
         for (Range rest = range; !rest.isEmpty() && leftBytes >= 0; ) {
             var need = new Need(shard, rest, false);
+            need.whole = range;
             needs.add(need);
             need.holding = borrower.find(rest, false);
             Holding holding = usable(need);

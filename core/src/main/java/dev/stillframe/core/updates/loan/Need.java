@@ -3,11 +3,15 @@ package dev.stillframe.core.updates.loan;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that an update reads, or one that it writes. */
 final class Need {
     final Range range;
+
+    /** All that its scan has asked for, of which other loans may hold the start. */
+    Range whole;
 
     /** Null if they are this group's own. */
     final @Nullable Shard shard;
@@ -25,6 +29,11 @@ final class Need {
     Need(@Nullable Shard shard, Range range, boolean exclusive) {
         this.shard = shard;
         this.range = range;
+        this.whole = range;
         this.exclusive = exclusive;
+    }
+
+    boolean isOfSameKeysAs(Need other) {
+        return Arrays.equals(whole.from(), other.whole.from()) && Arrays.equals(whole.to(), other.whole.to());
     }
 }

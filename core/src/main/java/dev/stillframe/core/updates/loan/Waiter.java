@@ -8,7 +8,6 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.AtomicRows;
 import dev.stillframe.core.updates.block.Transaction;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +73,12 @@ public final class Waiter {
 
     public boolean hasStrayed() {
         return strayed;
+    }
+
+    /** Whether a run does not make the get, scan or write that the last one missed first. */
+    public boolean straysIn(LoanRun run) {
+        Need awaited = missed;
+        return awaited != null && run.needs.stream().noneMatch(awaited::isOfSameKeysAs);
     }
 
     public long heldBytes() {
@@ -142,9 +147,7 @@ public final class Waiter {
             return true;
         }
         if (run != null) {
-            Need awaited = missed;
-            strayed |= awaited != null
-                    && run.needs.stream().noneMatch(need -> Arrays.equals(need.range.from(), awaited.range.from()));
+            strayed |= straysIn(run);
             missed = run.missed;
             own.addAll(run.needs);
         }
