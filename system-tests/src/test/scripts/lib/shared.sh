@@ -105,3 +105,6 @@ exits() {
 # prove FILE: saves a read with its proof, and `verified FILE...` checks those against the present cluster.toml
 prove() { sf call read kv get 1 --proof >"$WORK/$1" 2>"$WORK/out" || fail "no proof: $(cat "$WORK/out")"; }
 verified() { local file; for file in "$@"; do succeeds verify "$WORK/$file" --app "$WORK/kv.jar"; done; }
+
+# led_twice: each term of a group that the logs show two leaders of
+led_twice() { sed -n 's/.*"\(g[0-9]*\)-r[^ ]* leads term \([0-9]*\).*/\1 in term \2/p' "$WORK"/*.log | sort | uniq -d; }
