@@ -133,8 +133,10 @@ final class NodeLoop {
         newest = config;
         Settings whole = NodeSettings.of(folder, config, options);
         largeRuns = NodeSettings.largeRunsOf(whole);
+        storeBorrows = NodeSettings.storeBorrows(config, folder.member(), options);
         seats = new RealSeats(
                 whole,
+                storeBorrows ? Runtime.getRuntime().maxMemory() : 0,
                 data,
                 new RealSeats.Parts(
                         seat -> folder.replica(newest, seat),
@@ -211,7 +213,6 @@ final class NodeLoop {
         var keys = new KeyWatcher(folder.clusterFile(), access::replaceKeys);
         var ownKeys = new NodeKeys.Watcher(folder, nodeKeys, later -> loop.execute(() -> rotate(later)));
         heap = new HeapTarget(laneCount + held.size() / 2);
-        storeBorrows = NodeSettings.storeBorrows(config, self, options);
         lendToStore();
         chores = () -> {
             long snapshotBytes = storeBorrows

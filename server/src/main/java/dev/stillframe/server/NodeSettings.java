@@ -50,14 +50,16 @@ final class NodeSettings {
     /**
      * One seat's part of a process's memory. A shared node keeps a quarter of its heap for its clients' calls, or half if it is a
      * reader, and its replicas have equal budgets of the rest. Their stores serve only their updates' reads, while no reader does.
+     *
+     * @param borrowableBytes how much of the whole store's size the heap may take back, which all comes from the node's own store
      */
-    static Settings partOf(Settings whole, int seat, Topology topology) {
+    static Settings partOf(Settings whole, long borrowableBytes, int seat, Topology topology) {
         if (!topology.isShared(whole.self())) {
             return whole;
         }
         int replicas = topology.heldBy(whole.self()).size();
         long ownHeapBytes = whole.heapBytes() / (whole.isReader() ? 2 : 4);
-        long ownStoreBytes = whole.storeBytes() - whole.storeBytes() / (whole.isReader() ? 16 : 2);
+        long replicasStoreBytes = (whole.storeBytes() - borrowableBytes) / (whole.isReader() ? 16 : 2);
         boolean own = seat == whole.self();
         long heapBytes = own ? ownHeapBytes : MemoryLedger.budgetBytes(whole.heapBytes() - ownHeapBytes, replicas);
         return new Settings(
@@ -70,7 +72,7 @@ final class NodeSettings {
                 whole.foundingSecret(),
                 whole.signingKey(),
                 heapBytes,
-                own ? ownStoreBytes : MemoryLedger.budgetBytes(whole.storeBytes() - ownStoreBytes, replicas));
+                own ? whole.storeBytes() - replicasStoreBytes : MemoryLedger.budgetBytes(replicasStoreBytes, replicas));
     }
 
     /**

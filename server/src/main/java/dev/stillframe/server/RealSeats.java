@@ -46,14 +46,16 @@ final class RealSeats implements NodeHost {
             Consumer<HostedReplica> ending) {}
 
     private final Settings whole;
+    private final long borrowableBytes;
     private final DataFolder ownData;
     private final Parts parts;
     private final Map<Integer, Seat> seats = new LinkedHashMap<>();
     private long malformedBatches;
 
-    /** {@code whole} has all of the process's memory. */
-    RealSeats(Settings whole, DataFolder ownData, Parts parts) {
+    /** {@code whole} has all of the process's memory, and its store's size includes {@code borrowableBytes} of the heap's. */
+    RealSeats(Settings whole, long borrowableBytes, DataFolder ownData, Parts parts) {
         this.whole = whole;
+        this.borrowableBytes = borrowableBytes;
         this.parts = parts;
         this.ownData = ownData;
     }
@@ -98,7 +100,7 @@ final class RealSeats implements NodeHost {
 
     @Override
     public Settings settingsOf(int number, Topology topology) {
-        return NodeSettings.partOf(whole, number, topology);
+        return NodeSettings.partOf(whole, borrowableBytes, number, topology);
     }
 
     @Override
