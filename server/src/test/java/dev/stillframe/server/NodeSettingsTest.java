@@ -22,7 +22,8 @@ class NodeSettingsTest {
 
         long ownBytes = NodeSettings.partOf(whole, heapBytes, node, topology).storeBytes();
         long replicasBytes = topology.heldBy(node).stream()
-                .mapToLong(seat -> NodeSettings.partOf(whole, heapBytes, seat, topology).storeBytes())
+                .mapToLong(seat ->
+                        NodeSettings.partOf(whole, heapBytes, seat, topology).storeBytes())
                 .sum();
 
         assertThat(ownBytes - heapBytes).isEqualTo(keptMib << 20);
