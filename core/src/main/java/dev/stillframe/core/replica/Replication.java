@@ -17,6 +17,7 @@ import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.work.ServiceJobs;
 import dev.stillframe.core.legacy.Conversion;
 import dev.stillframe.core.reads.read.Inquiries;
+import dev.stillframe.core.runtime.frame.Crowd;
 import dev.stillframe.core.runtime.frame.Ask;
 import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.frame.Horizon;
@@ -252,6 +253,7 @@ final class Replication implements Raft.Events {
             raft.insistOn(horizon.isCrowded() ? proposer.reproducers() | certifier.eager() : Raft.EVERY_FOLLOWER);
         }
         raft.expectEntries(horizon.isCrowded());
+        raft.keepLead(horizon.crowd() == Crowd.JAMMED);
         raft.hearOfTerm(leaders.term(node.group()));
         node.timers().wakeIn(raft.turn());
         if (raft.isLeader() && raft.commitIndex() == raft.lastIndex()) {

@@ -249,6 +249,11 @@ public final class Raft {
         member.busy = busy;
     }
 
+    /** While on, a shared node keeps the leads that it has won. A node that has just returned is too cold for them. */
+    public void keepLead(boolean on) {
+        member.jammed = on;
+    }
+
     /** While on, it takes no entries. To its leader that is as if they were lost on the way. */
     public void ignoreEntries(boolean on) {
         member.full = on;

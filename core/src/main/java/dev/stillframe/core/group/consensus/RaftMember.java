@@ -37,6 +37,9 @@ final class RaftMember {
     /** Whether entries are expected to follow one another closely. */
     boolean busy;
 
+    /** Whether some node of the cluster can barely keep up. */
+    boolean jammed;
+
     /** Whether it has heard of any leader of its group. */
     boolean hasHadLeader;
 
