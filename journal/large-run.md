@@ -12,4 +12,3 @@ what starved nodes do: 50 terms in three minutes, and a crash on an era with no 
 3. **The whole size**, once a quarter passes: does anything grow with the number of groups?
    A quarter held its load with 21 nodes, so the whole run has four times its machines: 28 for voters and 25 for readers, which is 368 cores, and 32 generators. Only that size has 15,000
    logins a second in one shard, 60,000 updates a second in every reader, and hubs.
-4. **The whole size again**, with leads spread from the start: the first run was late only while leaders were cold, and a quarter does not show that, since its `auth` has a quarter of the logins.

@@ -109,7 +109,7 @@ class SharedNodesTest {
         ClusterConfig config = onHosts(groups, 7, hosts, nodes);
         Topology topology = config.topology();
 
-        assertThat(topology.groupNumbers().stream().limit(nodes / 7)
+        assertThat(topology.groupNumbers().stream()
                         .map(group -> config.membersOf(group)
                                 .get(topology.preferredLeader(group))
                                 .host())

@@ -21,10 +21,10 @@ public final class Topology {
     public static final int MOST_REPLICAS = 15;
 
     /**
-     * Groups that one node leads share each tick's sends and syncs. With more than this its thread fills long before its followers',
-     * so the next ones go to the node after the one that reproduces these. See journal/large-run.md.
+     * Groups that one node leads share each tick's sends and syncs. With more than this its thread would be their bottleneck,
+     * so the next node leads the next ones.
      */
-    private static final int MOST_LED_TOGETHER = 4;
+    public static final int MOST_LED_TOGETHER = 12;
 
     private final long epoch;
     private final int foundingGroups;
@@ -92,7 +92,7 @@ public final class Topology {
             if (seat.hasGroup() && seat.index() == 0) {
                 require(seat.holder() < seats.size(), seat.name() + " is held by no node of this cluster");
                 usual[seat.group()] =
-                        seat.isHeld() ? firstReplicasHeld[seat.holder()]++ / MOST_LED_TOGETHER * 2 : seat.group();
+                        seat.isHeld() ? firstReplicasHeld[seat.holder()]++ / MOST_LED_TOGETHER : seat.group();
             }
         }
         return usual;

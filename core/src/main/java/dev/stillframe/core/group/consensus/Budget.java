@@ -8,8 +8,6 @@ record Budget(Settings settings) {
     /** The windows of the groups that one node leads add up to this. A link drops what is far beyond that. */
     private static final long LINK_BYTES = 6 << 20;
 
-    private static final int MOST_SHARES = 12;
-
     /** The size at which the log starts a new file. */
     long segmentBytes() {
         return 8 * settings.logUnitBytes();
@@ -29,7 +27,7 @@ record Budget(Settings settings) {
     long windowBytes() {
         Topology topology = settings.topology();
         int groups =
-                Math.clamp(topology.heldBy(topology.holderOf(settings.self())).size(), 1, MOST_SHARES);
+                Math.clamp(topology.heldBy(topology.holderOf(settings.self())).size(), 1, Topology.MOST_LED_TOGETHER);
         return Math.min(4 * settings.logUnitBytes(), LINK_BYTES / groups);
     }
 

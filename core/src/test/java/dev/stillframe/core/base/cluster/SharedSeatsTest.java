@@ -28,11 +28,11 @@ class SharedSeatsTest {
     }
 
     @Test
-    void oneSharedNodeLeadsFourGroupsUnlessItIsAReader() {
+    void oneSharedNodeLeadsTwelveGroupsUnlessItIsAReader() {
         Topology topology = new Topology(14, 3).onSharedNodes(3);
 
         assertThat(topology.groupNumbers().stream().map(topology::preferredLeader))
-                .containsExactly(0, 0, 0, 0, 2, 2, 2, 2, 1, 1, 1, 1, 0, 0);
-        assertThat(topology.withReaders(List.of(42)).preferredLeader(3)).isEqualTo(1);
+                .containsExactly(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1);
+        assertThat(topology.withReaders(List.of(42)).preferredLeader(5)).isEqualTo(1);
     }
 }
