@@ -9,7 +9,6 @@ import dev.stillframe.bench.workload.Phase;
 import dev.stillframe.bench.workload.UpdateKind;
 import dev.stillframe.bench.workload.Workload;
 import dev.stillframe.core.runtime.call.Consistency;
-import dev.stillframe.cluster.Priority;
 import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -77,8 +76,7 @@ final class Lane {
 
     CompletableFuture<?> play() {
         loop.execute(() -> {
-            // With only a fair share of busy cores, it would send late and time its own wait for the scheduler.
-Priority.nice(-15);
+            Priority.raiseForThisThread();
             fleet.open();
             arriving = arrivals.advance();
             tick();

@@ -1,6 +1,5 @@
 package dev.stillframe.server.lane;
 
-import dev.stillframe.cluster.Priority;
 import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.reads.read.Lane;
 import dev.stillframe.core.runtime.call.Request;
@@ -91,12 +90,11 @@ public final class HttpLane implements Executor {
     }
 
     /** Starts its first thread. The replica starts another whenever a read has stalled the last. */
-    /** One that {@code yields} lets the node's own thread go first, since every page waits for the feed that it applies. */
-    void start(boolean slow, boolean yields) {
+    void start(boolean slow) {
         intake.complete(setup.replica()
                 .openIntake(
                         slow,
-                        lane -> new Shift(name, lane, loop, () -> serve(lane, yields), setup.stuck()),
+                        lane -> new Shift(name, lane, loop, () -> serve(lane), setup.stuck()),
                         setup.wakeReplica()));
     }
 
@@ -113,8 +111,7 @@ public final class HttpLane implements Executor {
      * Returns when it has stopped or has gone to another thread. Service code runs only in the lane's steps, which are
      * outside Netty and leave nothing here half done, so that thread can take up this loop from its top.
      */
-    private void serve(Lane lane, boolean yields) {
-if (yields) { Priority.nice(4); }
+    private void serve(Lane lane) {
         Intake reads = intake.join();
         if (parsing != null) {
             parsing.done().accept(null);

@@ -56,10 +56,10 @@ public final class Lanes {
                 .mapToObj(number -> new HttpLane("lane-" + number, setup, budget, inUse, stats))
                 .toList();
         listener = new HttpListener(address, lanes.stream().map(HttpLane::http).toList(), inUse::count, budget);
-        lanes.forEach(lane -> lane.start(false, count > 2));
+        lanes.forEach(lane -> lane.start(false));
         for (String name : List.of("slow-lane", "update-lane")) {
             new HttpLane(name, setup, budget, new LanesInUse(1, Compilers.ofThisProcess(), System.nanoTime()), stats)
-                    .start(true, false);
+                    .start(true);
         }
     }
 
