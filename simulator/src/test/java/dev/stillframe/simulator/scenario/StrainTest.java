@@ -52,6 +52,26 @@ class StrainTest {
     }
 
     @Test
+    void aNodeThatReturnsGetsItsLeadsBackOnlyOnceTheLoadHasEased() {
+        Stage stage = stageOf(new Topology(2, 3).onSharedNodes(3));
+        play(stage, 4, 1_000);
+        var usual = stage.cluster.machine(0).holder();
+        usual.pause();
+        play(stage, 4, 2_000);
+        var heir = stage.cluster.awaitLeader(0).holder();
+        heir.processor().slowTo(6_000, 0);
+        play(stage, 4, 6_000);
+
+        usual.resume();
+        play(stage, 4, 40_000);
+        assertThat(stage.cluster.awaitLeader(0).holder()).isEqualTo(heir);
+
+        heir.processor().slowTo(0, 0);
+        stage.runFor(10_000);
+        assertThat(stage.cluster.awaitLeader(0).holder()).isEqualTo(usual);
+    }
+
+    @Test
     void aNodeThatNoBlockWaitsForSlowsNobody() {
         Stage stage = stageOf(new Topology(2, 3).onSharedNodes(3));
         play(stage, 4, 1_000);
