@@ -1,19 +1,15 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 750.
+A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 970.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
-| 743 | The whole drill fails on shared nodes: 16 of 51,581 calls that P8 owed failed, and 4 of 2,090 in a rolling restart. No answer was wrong | Not diagnosed. It has run only on a busy machine, and the first failures were in the cold start | `drill-on-shared-nodes` |
-| 741 | With two groups whose round trip is 300 ms, every backup is refused as out of order. The hold allowed it | By the code, a leader that has gone alone enters again only after a round of under 219 ms (`OrderGate.probe`). Bug 604 is alike. No fix was tried | `final-backup-meets-changes` |
-| 661 | With far less than 128 MiB of heap for each replica, large updates in many groups at once can end a shared node | A call's limit of allocation follows the whole heap. Found by the tester of shared nodes (a model), in two runs of three with 12 groups in 512 MiB | None |
-| 742 | Just after `group add` on shared nodes, `replace` is refused, since too few nodes can be told | Seen once. Probably a node was restarting itself to divide its heap, which `group add` does not wait for | `shared-nodes-keys` |
-| 740 | A second jar whose constants are 22% of the heap is refused, though 0.3.0 took it | Bug 406's fix counts two bytes for each character that is allocated. The script stops in its set-up. No fix was tried | `rollback-loads-too-many-jars` |
-| 300, 320 | Queues stand still once large messages or outcomes fill their room on disk | Raising `data_mib` frees them. The scripts show it only with `CRAMPED=1` | `short-queues-fill-the-reserve`, `own-outcomes-fill-their-group` |
+| 743 | The whole drill fails P8 on shared nodes, mostly in its first seconds. No answer was wrong | Cold nodes on busy cores: see [its file](bug-743-drill-on-shared-nodes.md) | `drill-on-shared-nodes` |
+| 812 | Under scattered writes of about 110,000 rows a second, a starved reader loses track of groups and copies them again | Probably a replica serves the feed only from its window of snapshots. No fix was tried | `reader-keeps-up-with-feed`, with `WIDTH=12 NODES=2 RATE=210000 SPAN=22 HEAP=2500m` on four cores |
 | 408 | A `throw` that is never reached counts as allocation in each round of its loop, as in 0.2.0 | A loop's whole body is paid for. Found by the tester of the second fixes to types (a model). No fix was tried | `untaken-throw-is-charged` |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl | No fix was tried, since a shorter wait adds elections to bug 282 | `slow-successor-keeps-its-place` |
 | 105 | Messages wait while only the link between two leaders is cut | A detour (`a459f37b`) passed the script, and was undone: `BackupTest` holds messages in flight by that very cut, and failed now and then. It can return once that test holds them in another way | `cut-leaders-stop-messages` |
@@ -22,7 +18,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 280 | One row whose JSON takes over 4.5 s on a link between nodes stops a follower | Cutting rows would change what nodes exchange, and was not tried | `follower-stuck-on-one-row` |
 | 111 | A node that needs over 6 s to catch up takes calls before it is ready | With `proxy_next_upstream`, 5 of 1,690 calls still failed | `nginx-slow-start-fails-calls` |
 | 293 | A proof is `over_budget` if its keys, once for each replica, do not fit a small or full heap | [Its file](bug-293-long-key-proof-always-overloaded.md) weighs three fixes. None was built | `proof-keys-outgrow-heap` |
-| 409 | With several nodes, `load` fails at 10 to 14 KB/s | The fix of bug 373 left this, since the read is hedged. Found by the tester of the fixes to clients (a model). No fix was tried | `hedged-load-fails-on-slow-link` |
+| 409 | With several nodes, `load` can fail at 10 to 14 KB/s | A read that may still be uploading is no longer hedged. The script then passed once, and failed once on a busy machine | `hedged-load-fails-on-slow-link` |
 | 140 | Beside a flood of wide arguments, small calls take up to 5 s | Not traced. Shown by the tester of the unscripted remainders (a model) | `wide-flood-delays-small-calls` |
 | 80 | The first fivefold burst of long scans that nodes meet can halve the reads that are answered within 300 ms, while it lasts | One run in four. The script's old generator was mostly at fault: see [its file](bug-080-scan-burst.md). No fix was tried | `scan-burst` |
 
@@ -43,6 +39,8 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 275 | With 16 lanes on four cores and 100 long scans a second, replicas now live, but only about 200 of 4,500 updates were acknowledged. Reads probably starve consensus, which breaks P11 |
 | 560 | After an unfinished `backup --final`, a group that loses its majority cannot rejoin if it needs a jar that a stopped group does not run. It must have lost a move of a removed service, or a deployment's node must have died just as the groups stopped. Only an earlier backup helps |
 | 56 | A try that a proxy holds for longer than `idempotency_ms` outlives its bar. A bar does not reach a restored cluster if it was made after the backup, nor a new group if its service is not deployed |
+| 300, 320 | A queue that must grow before it shrinks stops at a sixteenth of the disk, and a multiplying ring at three quarters of the queues' room |
+| 870 | A replica with over 100 damaged ranges copies beside its uncleaned files. A full group under heavy overwrites may have every backup given up |
 | 38 | Four or six voters, of which half restart, wait for the first added replica |
 | 65, 95 | An update that passes an id or the time to calls of over 250 ms can get `conflict` under load |
 | 73, 74 | A change of leader can restart a copy. A rebuild after a differing digest is not paced. A checkpoint's pin is never given up |
@@ -79,15 +77,16 @@ None of these is known to lose data or to answer wrongly.
 
 | Part | What is left |
 |---|---|
-| Order | With no fault, a page with a new token is slower than under the hold. While any group is late, unrelated ones become fresh reads. If a late group holds a timekeeper, its token pages fail for a moment. A relay holds a round up to 10 ms for a late group |
-| Order, 602 to 604 | Under a partial partition, rival eras can take turns, and pages are refused (603). With two groups, one of them 400 ms late, most updates that read the late one fail (604). The drill's `slow-group` loses 65 of 891 pages (602). Random seeds miss the planted bug "work is stamped without regard to its round", which `SealsTest` catches. Timekeepers' rounds add 1.4 batches to each message in `RidesTest` |
-| Compiled reads | `files.open` of the permissions example takes 1.06 of the old time. A lane's first read after a move can name one more group's height than the other engine does. Voters seldom run compiled code |
-| Status | Its count of rows is far too high when most pages are on disk. Under a flood, `reshard` can give up with `bad_request` |
-| Shared nodes | An update that ends its node is kept from a second node only if it had run for 150 ms, with the same argument. One replica's I/O error or damaged page restarts the whole node, and its recovery runs on the node's thread. Handing leads back stalls updates for 230 to 390 ms. A cold cluster on starved cores held elections for over a minute. A failed replica leaves about ten files open |
-| Memory | Seven accountants still count beside the ledger |
-| Paged state | A group whose replicas are all damaged stays down, even in different pages. A blank replica's copy begins again if it is interrupted. On a disk at its limit, that copy or a slow backup may fill it. A job that runs inline can hold the replica's thread for 4 ms on a page. `upgrade --check` reads a whole state into memory. The simulator excuses every later recovery of a replica that once had a damaged page |
+| Order | With no fault, a page with a new token is slower than under the hold, and so is an update that calls reads. While a group is in trouble, unrelated pages with a new token take about twice as long |
+| Order, 603 | A detour to the timekeepers has one step, so eras still change repeatedly in 6 of 48 partial partitions. No page failed |
+| Atomic updates, 890 to 893 | A forced election that loses an atomic update may leave its other half in other groups, and nothing says which. A callee cannot send messages or set timers. Lent rows wait while the one link between two leaders is cut. A follower gets a borrowed row's change twice |
+| Compiled reads | Scans are no quicker than in 0.3.0. Voters seldom run compiled code. Reused calls do not count as reads of their tables, so a reader that is short of room may put those on disk |
+| Resharding | Under a flood, `reshard` can give up with `bad_request` |
+| Shared nodes | Nothing warms a successor's code, so a kill can stop updates for over 500 ms, and a hand-back for 250 to 300. Starved nodes fail over in up to 4 s. A failed write to one log ends the node. Two vast allocations with different arguments, or a death within 40 ms, can end two nodes. A bulk load still changes leaders. A cold cluster on starved cores answered 87% of its updates, late, and had not caught up after 70 s |
+| Memory | `KeyRoom`, `HeapAccount` and `DecodingRoom` still count beside the ledger, and a reader's stamps and pages in flight are not counted. A group's room for idempotency keys follows its equal share of a shared heap, however idle its neighbours are |
+| Paged state | A group whose replicas are all damaged stays down, even in different pages. A blank replica's copy begins again if it is interrupted. `upgrade --check` reads a whole state into memory |
 | Cold rows | An update that is put off four times makes its block wait for the disk. A voter's read that scans over 16 MiB of cold rows is `unavailable`. Expiry and limits are in scenarios, but not in random seeds |
-| Readers | A cluster's only reader takes 23 s to come back on two busy cores, against 15 to 19 |
+| Readers | A cluster's only reader takes 23 s to come back on two busy cores, against 15 to 19. A damaged page on its disk has it copy the whole table again, and its file never shrinks |
 
 ## Suspected, or excused by the manual, and not yet shown
 
