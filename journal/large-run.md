@@ -12,3 +12,61 @@ what starved nodes do: 50 terms in three minutes, and a crash on an era with no 
 3. **The whole size**, once a quarter passes: does anything grow with the number of groups?
    A quarter held its load with 21 nodes, so the whole run has four times its machines: 28 for voters and 25 for readers, which is 368 cores, and 32 generators. Only that size has 15,000
    logins a second in one shard, 60,000 updates a second in every reader, and hubs.
+5. **`surge.toml` again**, with leads passed on and with leads spread, in turn on the machines of question 2. It had failed there while one machine led every group, which one large machine hides.
+
+## The runs
+
+Each ran once. Voters' machines had 6 cores and readers' 8, with a round trip of 2 to 3 ms. Their hosts withheld up to 3.6 of a machine's cores, so compare rows with care.
+
+| Run | Build | Result | What it led to |
+|---|---|---|---|
+| A quarter on 7 nodes, scale 1 | `6b950abb` | The fill reached 16% in a minute, with 30 terms in each group | [Timeouts that follow lateness](failover.md) |
+| The same at scale 0.1 | `6b950abb` | One node crashed at its start, and the rest collapsed at about 100,000 pages a second | The changes below |
+| The peak on 12 groups, scale 0.1 | `6b950abb` | 167 µs a page, and a p99 of 99 ms. Void | |
+| A quarter on 21 nodes, scale 0.3 | `46bcb431` | 157,000 pages a second, with a p99 of 31 to 65 ms at one generator. **Unchecked:** `auth`'s log had left its replicas' heaps before it was copied, so the model lacked 2,668 blocks and called most pages wrong | `--logs-after` follows that one log during the load |
+| `faults.toml` and `readers.toml` at 60,000, scale 0.1 | `46bcb431` | Both pass, at 171 and 180 µs. No call failed in the first | |
+| All seven voters' machines lose power at 60,000 | `46bcb431` | Pages were good again after 16 s. No acknowledged update was lost, and none of 3.5 million pages was wrong | |
+| The whole size | `395e7238` | The fill stalled at 91%, with followers five minutes behind. A refactoring had dropped one line, so each turn queued the same job again | `46eb2df0` |
+| **The whole size** | `46eb2df0`, less the ten minutes of commits before it | [The manual](../docs/scale.md#on-120-groups) has the figures | No lead goes back while the cluster is jammed |
+| The whole size, on other machines and with 40 generators | That change, and the two that lost | 573,000 and 595,000 pages a second in the two phases, at 299 and 256 µs, with medians of 79 and 184 ms. None of 70 million was wrong. Void | |
+
+In the last run, the tunnel that carries a reader's traffic took 0.93 of its one core on average, against 0.78 before. That alone may explain its medians, so it says little about the changes.
+More and smaller readers would avoid that limit.
+
+## The first collapse
+
+A shared node's one thread was 80% busy at 3,000 updates a second, on a machine that was half idle. Its cost is for each block and replica, not for each update. Once it was full, four loops kept it so.
+
+| Loop | Seen | Change |
+|---|---|---|
+| The thread itself | 30 groups on a node | At most 12 by default, and [a tick that follows the load](load-and-tick.md) |
+| A late feed had readers fetch from the same busy replicas | 300,000 rows and 124,000 repeats a second | A reader waits for its feed, and fetches 200 rows a second in its place. Going round the replicas again is rationed |
+| Every slow read was offered to another node | Up to 1,700 a second from one reader | 200 a second |
+| Each turn went through all that waited | 70% of a reader's thread | Frames, submissions and held lookups are no longer all gone through in each turn |
+
+They were tried together on machines. By itself, the ration takes `LateFeedTest`'s reader from 8,000 fetched rows to under 831.
+
+## What limits the whole size
+
+- **Cold leaders.** From second 25 to second 65 of the load, leaders' threads ran 55% of the time and waited for a core 40%, while compilers took 12 cores. Feeds were over 1 s late, and about a fifth of
+  the pages waited for a frame. The first three measured seconds still show that.
+- **`auth`.** Most pages touch it, so its group's lateness is everybody's. The last two seconds were bad as leads of its set went back to a node that had started 11 s before.
+- **A reader's own thread** ran half of the time, and over half of that was the feed. It would be full at about twice the updates.
+- **Idempotency keys.** `auth` needs about 260 MB for them in three minutes, and gets only its equal share of a shared heap. The run raised `idempotency_heap_percent` to 80.
+
+The reports give a staleness of up to 2.1 and 2.3 s, where the limit is 2. Generators date each other's updates by their stamps, not their replies, and updates took over 1 s then. The check found no page too old by its rules.
+
+## What lost
+
+Both commits are in the history, each with its revert.
+
+| Commit | Result |
+|---|---|
+| "Let a reader's feed go before its lanes", by four steps of `nice` | The thread still waited 0.16 to 0.27 cores, against 0.15 to 0.22 |
+| "Lead a set's groups from three of its nodes" | Voters took 57 cores, against 49 on other machines. In `surge.toml`'s last phase, 53% of product pages were good, against 47% in turn |
+
+## `surge.toml` still collapses
+
+In three runs, 98% of pages were good at twice the peak, where 99% must be, and most of the rest were in its first second. The last phase has 15,000 updates a second, of which 3,000 are checkouts of a few
+products. There 47 to 72% of product pages were good, and almost none in some seconds. In the first run a leader's node went from 200 fetched rows a second to 104,000, and readers' from 200 to 17,000. Our reading is that
+an update's reads which a busy reader is slow to answer are run again on the leader, which fetches for them without any ration. That has not been shown, and no fix was tried.

@@ -1,13 +1,14 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 970.
+A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 980.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
+| 970 | On separate machines, `surge.toml` at 60,000 collapses in its last phase | [Probably](large-run.md#surgetoml-still-collapses) leaders fetch for their updates' reads without a ration. Spreading the leads did not help | None |
 | 743 | The whole drill fails P8 on shared nodes, mostly in its first seconds. No answer was wrong | Cold nodes on busy cores: see [its file](bug-743-drill-on-shared-nodes.md) | `drill-on-shared-nodes` |
 | 812 | Under scattered writes of about 110,000 rows a second, a starved reader loses track of groups and copies them again | Probably a replica serves the feed only from its window of snapshots. No fix was tried | `reader-keeps-up-with-feed`, with `WIDTH=12 NODES=2 RATE=210000 SPAN=22 HEAP=2500m` on four cores |
 | 408 | A `throw` that is never reached counts as allocation in each round of its loop, as in 0.2.0 | A loop's whole body is paid for. Found by the tester of the second fixes to types (a model). No fix was tried | `untaken-throw-is-charged` |
@@ -41,6 +42,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 56 | A try that a proxy holds for longer than `idempotency_ms` outlives its bar. A bar does not reach a restored cluster if it was made after the backup, nor a new group if its service is not deployed |
 | 300, 320 | A queue that must grow before it shrinks stops at a sixteenth of the disk, and a multiplying ring at three quarters of the queues' room |
 | 870 | A replica with over 100 damaged ranges copies beside its uncleaned files. A full group under heavy overwrites may have every backup given up |
+| 960 | With no leader and hundreds of calls at once on a starved machine, the TypeScript client ends an eighth of them in `outcome_unknown` |
 | 38 | Four or six voters, of which half restart, wait for the first added replica |
 | 65, 95 | An update that passes an id or the time to calls of over 250 ms can get `conflict` under load |
 | 73, 74 | A change of leader can restart a copy. A rebuild after a differing digest is not paced. A checkpoint's pin is never given up |
