@@ -50,6 +50,11 @@ class AtomicTimeTest {
                     clock(cx, n);
                 }
 
+                @Exposed @Atomic public static void chase(Update cx, int n) {
+                    if (cx.get(LAST, 0).orElse(0L) % 3 == 0) { cx.call(Back::has, (long) n); }
+                    clock(cx, n);
+                }
+
                 @Exposed @Atomic public static int due(Update cx, int n) { return cx.call(Back::due, n); }
 
                 @Exposed public static List<Long> ask(Update cx, int n) {
@@ -78,6 +83,8 @@ class AtomicTimeTest {
                     long now = cx.now().toEpochMilli();
                     return (n % 2 == 0 ? cx.scan(QUEUE, null, now, 9) : cx.scanBackward(QUEUE, null, now, 9)).size();
                 }
+
+                public static boolean has(Read cx, long job) { return cx.get(QUEUE, job).isPresent(); }
 
                 public static int echo(Read cx, int n) { return cx.get(QUEUE, 0L).orElse(n + 1); }
             }
@@ -109,6 +116,7 @@ class AtomicTimeTest {
     @Test
     void oneWhoseRowsKeepChangingIsToldThePresentTime() {
         var _ = race("front.work", "sink.work", "front.clock");
+        var _ = race("front.chase", "front.clock");
     }
 
     @Test
