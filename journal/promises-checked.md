@@ -78,6 +78,77 @@ Each seed below ran once, on twelve cores of a machine with 32. No breach was ex
 
 One flood of updates without a breach does not show that bug 259 is gone. No run changed the layout, or had compiled reads with shared nodes or a small cache.
 
+## With reuse, readers' disks and atomic updates
+
+Each seed below ran once on `12147c39`, and none showed a loss or a wrong answer. The machine's 32 cores were saturated, at a load average of up to 210, and all runs but 7405 had a low priority.
+So they say little about time (P7's deadlines, P8 and P11).
+
+| | Seed 7401 | Seed 7402 | Seed 7403 | Seed 7404 | Seed 7405 |
+|---|--:|--:|--:|--:|--:|
+| Groups, and time under load | 4 of 3, 300 s | 3 of 3, 100 s | 2 of 5, 300 s | 4 of 3, 280 s | 3 of 3, 200 s |
+| Nodes | 6 shared | Separate | Separate | 6 shared | Separate |
+| `page_cache_kib`; `checkpoint_bytes` | 256; 512 KiB | Defaults | Defaults | 256; 512 KiB | Defaults |
+| `--store-mb` of the small readers | 2 | 4 | 4 | 4 | 4 |
+| Floods | One of updates | One of updates | One of reads | One of reads | None |
+| Faults | 23 | 4 | 11 | 17 | 15 |
+| P1. Updates last, and run once, also behind a proxy | 775,053 / 0 | 482,512 / 0 | 689,895 / 0 | 659,792 / 0 | 606,121 / 0 |
+| P2. Answers are exact | 959,848 / 0 | 268,300 / 0 | 576,741 / 0 | 713,490 / 0 | 346,140 / 0 |
+| P3. States really existed | 265,691 / 0 | 81,796 / 0 | 206,907 / 0 | 195,324 / 0 | 118,147 / 0 |
+| P4. Time does not run backward | 180,107 / 0 | 59,875 / 0 | 155,783 / 0 | 151,451 / 0 | 86,441 / 0 |
+| P5. No row that nobody wrote (whole tables) | 25 / 0 | 20 / 0 | 25 / 0 | 25 / 0 | 25 / 0 |
+| P6. Replicas agree | 1,468 / 0 | 397 / 0 | 796 / 0 | 531 / 0 | 292 / 0 |
+| P7. Whole or refused, and in time | 232,072 / 0 (+41) | 74,927 / 0 (+20) | 185,281 / 0 (+208) | 172,938 / 0 (+221) | 96,589 / 0 |
+| P8. Groups are independent | 25,581 / **5** (+277) | 5,046 / 0 (+5) | 8,472 / 0 (+12) | 14,467 / 0 (+238) | 17,414 / 0 (+43) |
+| P9. A follower's copy is exact | 39,022 / 0 | 14,676 / 0 | 26,579 / 0 | 15,626 / 0 | 15,393 / 0 |
+| P10. Messages and timers run once | 108,075 / 0 (+2) | 28,414 / 0 | 88,803 / 0 | 76,016 / 0 | 38,635 / 0 |
+| P11. Overload | 10,574 / 0 | 5,780 / **386** (+797) | 5,095 / 0 | 5,707 / 0 (+55) | Not tried |
+| P12. Atomic updates are serializable | Not tried | 37,960 / 0 | 101,038 / 0 | 81,092 / 0 | 135,073 / 0 |
+| Stored fields and `--erase` | 8,347 / 0 | 3,073 / 0 | 8,203 / 0 | 5,312 / 0 | 4,341 / 0 |
+| Declared tables | 688 / 0 | 118 / 0 | 417 / 0 | 397 / 0 | 293 / 0 |
+| Backups, final ones too | 11,166 / 0 | 9,877 / 0 | 9,242 / 0 | 10,335 / 0 | 7,500 / 0 |
+| Proofs and their epochs | 426 / 0 | 222 / **4** | 699 / 0 | 633 / 0 | 363 / 0 |
+| Moves, reshardings and changes of nodes | 127,538 / 0 | 87,950 / 0 | 117,794 / 0 | 113,237 / 0 | 106,353 / 0 |
+| Callbacks, failed messages and cancels | 54,386 / 0 | 11,255 / 0 | 45,377 / 0 | 36,111 / 0 | 19,608 / 0 |
+| Updates' reads, and ids | 26,566 / 0 | 8,724 / 0 | 16,933 / 0 | 10,704 / 0 | 7,082 / 0 |
+| Only the documented refusals | 101,021 / 0 | 44,832 / 0 | 84,195 / 0 | 79,135 / 0 | 57,590 / 0 |
+| Rows that expire | 7,880 / 0 | 1,673 / 0 | 4,321 / 0 | 2,709 / 0 | 3,893 / 0 |
+
+The new paths did run. The first two rows below come from the record, and the others from the nodes' counters, which miss what a process did just before it was killed.
+The counters cover all applications together. The shared nodes also counted 270,181 and 147,159 `page_misses`.
+
+| | Seed 7401 | Seed 7402 | Seed 7403 | Seed 7404 | Seed 7405 |
+|---|--:|--:|--:|--:|--:|
+| Transfers acknowledged | Not tried | 1,072 | 2,078 | 595 | 5,976 |
+| Sums read over several groups | Not tried | 7,362 | 20,694 | 21,514 | 16,851 |
+| `reads_compiled` | 90,072 | 26,207 | 79,500 | 79,086 | 38,020 |
+| `calls_reused` | 80,956 | 24,009 | 78,304 | 58,477 | 24,155 |
+| `results_outdated` | 56,990 | 21,308 | 51,183 | 59,916 | 26,482 |
+| `store_disk_reads` | 10,973 | 12,759 | 24,802 | 25,836 | 25,866 |
+| `loans_recalled` | Not tried | 408 | 600 | 472 | 6,450 |
+| `general_reads_lent_rows` | Not tried | 861 | 2,418 | 2,379 | 3,749 |
+
+For P12, clients moved money within 1,000 families of eight accounts, which lay in several groups and outgrew the small readers' stores. Two families got nearly half of the transfers.
+A transfer read one account and a range of its entries, and then changed two or four others. Some threw after their writes, or caught a callee that did. Plain updates changed the same rows.
+The accounts' shards were moved in every run that had them, and resharded in 7403 and 7405. Seed 7402's record was then damaged in 13 ways, and each was caught by the rule meant for it.
+
+| Rule | The damage that it caught |
+|---|---|
+| Every read finds a family's sum whole | Half a transfer |
+| Balances are those of the read's frame | Wrong balances with the right sum |
+| A read misses no transfer that is due, in whichever group that began | A `fresh` read that is 1 s old |
+| Each change sees exactly the changes before it | A wrong earlier balance |
+| A row and a range that were only read hold until the commit | A true state that is one version old |
+| One serial order explains all updates | A cycle |
+| A retry gets the first reply | Another frame |
+| A transfer ends as its code says | A caught refusal that reaches the client |
+| Each acknowledged transfer is applied once, also after a restart and in backups | An entry twice; an entry missing from a backup |
+| Any other transfer leaves nothing | A refusal of one that committed |
+| All balances are right in the end | A wrong one after a restart |
+| A follower's balances are those of its frame | A lost batch |
+
+Every transfer had a key. None was a message's handler or ran during the final backup, and their application was deployed only once. No reader's file of rows was damaged.
+Seed 7404 acknowledged only two transfers a second, and its record was not kept, so the cause is not known. In 7405, which had 32 such clients instead of 8, they stalled only after a whole group was killed.
+
 ## The faults
 
 Nodes were killed, paused, cut off (also one way, or in part), delayed, flooded, given wrong clocks and slow or failing disks, and restarted on empty, old or damaged disks.
@@ -93,6 +164,10 @@ Some clients were behind a proxy that resent their updates unannounced. Each run
 | 276 cancels were too late, at a stamp before their timer's time | The machine's own wall clock leapt ahead several times, by at least 30 s under load, and this rule takes stamps for the time of day. By the clients' clock 269 of those timers were due, and the other 7 were waiting during a leap. Timers follow a majority's clocks, so no promise broke. The leaps also blunted that run's check for early timers |
 | Seed 7302: 3 restored clusters refused the connection that was to try an old token | [Bug 720](bug-720-removed-groups-take-the-first-ports.md), which is fixed: no node listened on `--port`. Restored again with the fix, all three answered `bad_token` there |
 | Excused: 2 late replies; 5 refusals after 1.0 to 1.1 s; 1 timer 0.18 s early | That node was frozen; the machine was saturated; a whole group had started unheard, with wrong clocks |
+| Seed 7401, P8: 5 updates of a group that no fault struck took over 750 ms | The two that were examined took 0.9 and 1.0 s, while that group changed its own leader. The cores were 93 to 96% busy, and the excuse begins at 95% |
+| Seed 7402, P11: 384 refusals in a flood of updates took 2.0 to 3.3 s, and in two of its seconds none of the flood was served | Probably [bug 259](bug-259-sustained-flood-refused-late.md), on starved nodes. It was not repeated on a quiet machine |
+| Seed 7402: 4 forged proofs held | The recorder's forgery left those four answers unchanged. With that mended, all 74 forgeries of the same record failed |
+| Excused in seeds from 7401: late or refused calls; 2 early timers | The machine was saturated; a whole group had started unheard, with wrong clocks |
 
 A trial on four saturated cores, with a flood just after the upgrade, also broke P11: 14 updates that were sent 3.0 to 3.5 s after the flood took up to 1.2 s.
 
