@@ -54,15 +54,15 @@ final class Records {
         return marked && !(work.size() == 2 && work.getFirst().getOpcode() == Opcodes.GETFIELD);
     }
 
-    /** Whether a record's canonical constructor does more than keep its arguments, call its parent's and return. */
+    /** Whether a record's canonical constructor does more than keep each argument in its own field, call its parent's and return. */
     static boolean hasOwnConstructor(ClassNode type) {
-        return canonicalConstructor(type)
-                        .flatMap(method -> work(method).stream())
-                        .map(AbstractInsnNode::getOpcode)
-                        .filter(opcode ->
-                                opcode != Opcodes.PUTFIELD && (opcode < Opcodes.ILOAD || opcode > Opcodes.ALOAD))
-                        .count()
-                > 2;
+        long otherInstructions = canonicalConstructor(type)
+                .flatMap(method -> work(method).stream())
+                .map(AbstractInsnNode::getOpcode)
+                .filter(opcode -> opcode != Opcodes.PUTFIELD && (opcode < Opcodes.ILOAD || opcode > Opcodes.ALOAD))
+                .count();
+        return otherInstructions > 2
+                || (type.recordComponents != null && !assignedComponents(type).isEmpty());
     }
 
     /** The components of which that constructor may keep other values than it is given. One that only checks them has none. */

@@ -75,6 +75,13 @@ final class ReuseBugs {
                             "&& (methods & stack.methodsAbove(depth)) == 0",
                             "")),
             inCase(
+                    "aResultFromLentStateIsNotKeptSinceTheFeedHasNotStampedIt",
+                    bug(
+                            "a result from lent state is kept",
+                            "chain/Reuser",
+                            "source.lentLookups() != lent",
+                            "source.lentLookups() < lent")),
+            inCase(
                     "aCallByKeyIsRefusedWhatACallByNumberWasLetOff",
                     bug("a call by key has the result of one by number", "chain/Reusable", "(byNumber ? 1 : 0)", "0")),
             inCase(

@@ -27,6 +27,10 @@ import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.metrics.Counters;
 import java.util.List;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.reads.store.Cursor;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** The rare reasons not to reuse a result, which {@link CompiledReadsTest} seldom comes upon. */
@@ -34,6 +38,7 @@ class ReuserTest {
     private static final long HEAP_BYTES = 1 << 30;
     private static final byte[] JAR = TestJars.compile("""
             @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
+            record Way(int from, int to) { Way(int from, int to) { this.from = to; this.to = from; } }
             @Service(name = "front") class Front {
                 @Exposed public static int plain(Read cx, int n) { return cx.call(Front::middle, 0); }
                 @Exposed public static int round(Read cx, int n) { return n <= 0 ? 7 : cx.call(Front::middle, 0); }
@@ -44,6 +49,13 @@ class ReuserTest {
                 @Exposed public static int search(Read cx, int n) { return TEXT.indexOf('a', n); }
                 @Exposed public static int large(Read cx, int n) { return cx.call(Front::text, Math.abs(n)).length(); }
                 @Exposed public static String text(Read cx, int n) { return TEXT.substring(0, n); }
+                static final Table<Integer, Long> STOPS = Table.of("stops", Integer.class, Long.class);
+                @Exposed public static int start(Read cx, int n) { return cx.call(Front::way, 2).from(); }
+                public static Way way(Read cx, int to) {
+                    for (int stop = 0; stop < 50; stop++) cx.get(STOPS, stop);
+                    return new Way(1, to);
+                }
+                @Exposed public static boolean has(Read cx, int n) { return cx.get(STOPS, n).isPresent(); }
             }
             @Service(name = "back", shards = 2) class Back {
                 static final Table<Integer, Long> OWNED = Table.of("owned", Integer.class, Long.class).shardedByKey();
@@ -55,10 +67,11 @@ class ReuserTest {
             """);
 
     private final Counters counters = new Counters();
+    private final Store store = new Store(64 << 20, HEAP_BYTES);
     private final Chains chains;
+    private long frame = 1;
 
     ReuserTest() throws InvalidApplication {
-        var store = new Store(64 << 20, HEAP_BYTES);
         var catalog =
                 new Catalog(List.of(new Placement(new Release("shop", "", 1), Program.load(JAR, 1), 1)), Homes.NONE);
         GroupRows held = store.group(0);
@@ -70,7 +83,7 @@ class ReuserTest {
             }
         }
         var settings = new Settings(new Topology(1, 1), 0, Limits.DEFAULTS, new byte[32], new byte[32], HEAP_BYTES);
-        Source source = new StoreSource(store.cursor(), catalog, true, new Reuse(store));
+        Source source = new LendingSource(new StoreSource(store.cursor(), catalog, true, new Reuse(store)));
         chains = new Chains(settings, source, new Memory(settings), counters, () -> 0, ServiceLog.STANDARD);
     }
 
@@ -116,6 +129,23 @@ class ReuserTest {
         assertThat(counters.get(Counter.CALLS_REUSED)).isBetween(150L, 350L);
     }
 
+    @Test
+    void aRecordWhoseConstructorCrossesItsArgumentsIsNotBuiltTwice() throws Refusal {
+        for (int n = 0; n < 100; n++) {
+            assertThat(read("start", n)).isEqualTo("{\"result\":2}");
+        }
+    }
+
+    @Test
+    void aResultFromLentStateIsNotKeptSinceTheFeedHasNotStampedIt() throws Refusal {
+        frame = LendingSource.LENT_FRAME;
+        assertThat(read("has", 7)).isEqualTo("{\"result\":true}");
+        assertThat(counters.get(Counter.READS_COMPILED)).isOne();
+
+        frame = 1;
+        assertThat(read("has", 7)).isEqualTo("{\"result\":false}");
+    }
+
     private String read(String method, int argument) throws Refusal {
         return read(method, argument, Budget.of(Limits.DEFAULTS));
     }
@@ -123,7 +153,7 @@ class ReuserTest {
     private String read(String method, int argument, Budget budget) throws Refusal {
         Request request =
                 Request.read("front", method, Integer.toString(argument).getBytes(UTF_8), null);
-        Terms terms = new Terms(1, Long.MAX_VALUE, Trail.outside(""), budget);
+        Terms terms = new Terms(frame, Long.MAX_VALUE, Trail.outside(""), budget);
         Chain chain =
                 chains.start(terms, Extras.NONE, code -> Arguments.bind(request, code, Limits.DEFAULTS, 0), () -> {});
         chain.advance();
@@ -131,5 +161,82 @@ class ReuserTest {
                 chain.failure() != null ? chain.failure().code().label() : new String(chain.toJson(_ -> {}), UTF_8);
         chain.close();
         return outcome;
+    }
+
+    /** A store, and a replica that is ahead of it and lends a state in which every row is there. */
+    private static final class LendingSource implements Source {
+        static final long LENT_FRAME = 2;
+        private static final byte[] ZERO = {1};
+
+        private final StoreSource store;
+        private long lentLookups;
+
+        LendingSource(StoreSource store) {
+            this.store = store;
+        }
+
+        @Override
+        public GroupState stateOf(int group, long frame) {
+            return new GroupState(frame, likelyCatalog());
+        }
+
+        @Override
+        public Decoder find(int group, byte[] key, int length, long frame) {
+            if (frame != LENT_FRAME) {
+                return store.find(group, key, length, frame);
+            }
+            lentLookups++;
+            return new Decoder(ZERO);
+        }
+
+        @Override
+        public long lentLookups() {
+            return lentLookups;
+        }
+
+        @Override
+        public boolean scan(int group, Range range, long frame, long maxBytes, ScannedRows into) {
+            throw new AssertionError("nothing scans");
+        }
+
+        @Override
+        public Cursor cursor() {
+            return store.cursor();
+        }
+
+        @Override
+        public Reuse reuse() {
+            return store.reuse();
+        }
+
+        @Override
+        public Catalog likelyCatalog() {
+            return store.likelyCatalog();
+        }
+
+        @Override
+        public Catalog catalog(byte[] deployment) {
+            return store.catalog(deployment);
+        }
+
+        @Override
+        public void fetch(Lookup lookup) {
+            store.fetch(lookup);
+        }
+
+        @Override
+        public void load(byte[] deployment, long deadlineAt, Runnable lacking, Runnable loaded) {
+            store.load(deployment, deadlineAt, lacking, loaded);
+        }
+
+        @Override
+        public void move(int group, Question question, Terms terms, Extras extras, Consumer<Conclusion> done) {
+            store.move(group, question, terms, extras, done);
+        }
+
+        @Override
+        public String trouble(int group) {
+            return store.trouble(group);
+        }
     }
 }
