@@ -92,7 +92,8 @@ tables' stamps, and had a plan written for Quillmarket. It also checked no sizes
 ## Tests
 
 `CompiledReadsTest` compares two lanes that share results with the general engine, on random applications, at old and new frames, and across gaps in the feed.
-`BothEnginesTest` does so in a cluster, through updates, moves, a resharding and deployments. All 22 bugs of `ReuseBugs` were seen caught.
+`BothEnginesTest` does so in a cluster, through updates, moves, a resharding and deployments. All 23 bugs of `ReuseBugs` were seen caught.
+The script `p4-time/reuse-changes-no-answer` compares on real processes, with rows on disk, lent rows, expiry, a gap in the feed and a forced election.
 
 ## The first attempt, before there were readers
 
