@@ -54,7 +54,7 @@ They were tried together on machines. By itself, the ration takes `LateFeedTest`
 - **A reader's own thread** ran half of the time, and over half of that was the feed. It would be full at about twice the updates.
 - **Idempotency keys.** `auth` needs about 260 MB for them in three minutes, and gets only its equal share of a shared heap. The run raised `idempotency_heap_percent` to 80.
 
-The reports give a staleness of up to 2.1 and 2.3 s, where the limit is 2. Generators date each other's updates by their stamps, not their replies, and updates took over 1 s then. The check found no page too old by its rules.
+The reports give a staleness of up to 2.1 and 2.3 s, where the limit is 2. Generators date each other's updates by their stamps, not their replies, and updates took over 1 s then. So these runs neither show a breach nor rule one out.
 
 ## What lost
 

@@ -11,6 +11,7 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | 970 | On separate machines, `surge.toml` at 60,000 collapses in its last phase | [Probably](large-run.md#surgetoml-still-collapses) leaders fetch for their updates' reads without a ration. Spreading the leads did not help | None |
 | 743 | The whole drill fails P8 on shared nodes, mostly in its first seconds. No answer was wrong | Cold nodes on busy cores: see [its file](bug-743-drill-on-shared-nodes.md) | `drill-on-shared-nodes` |
 | 812 | Under scattered writes of about 110,000 rows a second, a starved reader loses track of groups and copies them again | Probably a replica serves the feed only from its window of snapshots. No fix was tried | `reader-keeps-up-with-feed`, with `WIDTH=12 NODES=2 RATE=210000 SPAN=22 HEAP=2500m` on four cores |
+| 941 | A read that moves to its group is `unavailable` once each replica has been silent for 120 ms, whatever its deadline, as in 0.3.0 | No fix was tried, since it would change how cut-off groups are refused | `moved-read-gives-up-early` |
 | 408 | A `throw` that is never reached counts as allocation in each round of its loop, as in 0.2.0 | A loop's whole body is paid for. Found by the tester of the second fixes to types (a model). No fix was tried | `untaken-throw-is-charged` |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl | No fix was tried, since a shorter wait adds elections to bug 282 | `slow-successor-keeps-its-place` |
 | 105 | Messages wait while only the link between two leaders is cut | A detour (`a459f37b`) passed the script, and was undone: `BackupTest` holds messages in flight by that very cut, and failed now and then. It can return once that test holds them in another way | `cut-leaders-stop-messages` |
@@ -82,6 +83,10 @@ None of these is known to lose data or to answer wrongly.
 | Order | With no fault, a page with a new token is slower than under the hold, and so is an update that calls reads. While a group is in trouble, unrelated pages with a new token take about twice as long |
 | Order, 603 | A detour to the timekeepers has one step, so eras still change repeatedly in 6 of 48 partial partitions. No page failed |
 | Atomic updates, 890 to 893 | A forced election that loses an atomic update may leave its other half in other groups, and nothing says which. A callee cannot send messages or set timers. Lent rows wait while the one link between two leaders is cut. A follower gets a borrowed row's change twice |
+| Atomic updates, 954 and 955 | Using a new timer's id as a key in another group may run into the deadline. In a callee's shard, `cx.now()` need not be in order with other updates |
+| Order, 910 | In simulation, two groups that reach only each other still refused a read of both 1.1 s after their link had healed |
+| Fetches, 903 | Reads that lose their deposits while groups pause have a node refuse cheap reads afterwards. Seed 8700192 shows it at `a47dd142d`, and 850281 gives the same refusal |
+| Deadlines | An update that waits in `Parser` is not refused at its deadline. A reader with no vote can wait 3.2 s for a jar after an outage |
 | Compiled reads | Scans are no quicker than in 0.3.0. Voters seldom run compiled code. Reused calls do not count as reads of their tables, so a reader that is short of room may put those on disk |
 | Resharding | Under a flood, `reshard` can give up with `bad_request` |
 | Shared nodes | Nothing warms a successor's code, so a kill can stop updates for over 500 ms, and a hand-back for 250 to 300. Starved nodes fail over in up to 4 s. A failed write to one log ends the node. Two vast allocations with different arguments, or a death within 40 ms, can end two nodes. A bulk load still changes leaders. A cold cluster on starved cores answered 87% of its updates, late, and had not caught up after 70 s |
