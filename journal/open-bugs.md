@@ -87,6 +87,8 @@ None of these is known to lose data or to answer wrongly.
 | Order, 910 | In simulation, two groups that reach only each other still refused a read of both 1.1 s after their link had healed |
 | Fetches, 903 | Reads that lose their deposits while groups pause have a node refuse cheap reads afterwards. Seed 8700192 shows it at `a47dd142d`, and 850281 gives the same refusal |
 | Deadlines | An update that waits in `Parser` is not refused at its deadline. A reader with no vote can wait 3.2 s for a jar after an outage |
+| Lanes | `LanesInUseTest` no longer holds that a surge has all 32 lanes within 100 ms. Since lanes now double, it has 16 by then, and the test allows 120 ms |
+| Slow readers | In simulation, `Run.changingEras(1126, null)` fails the rule for P8: an update that calls a read ends in `deadline` while both readers' messages reach its group 352 ms late. It was not traced. No seed of `simulate` runs that cluster |
 | Compiled reads | Scans are no quicker than in 0.3.0. Voters seldom run compiled code. Reused calls do not count as reads of their tables, so a reader that is short of room may put those on disk |
 | Resharding | Under a flood, `reshard` can give up with `bad_request` |
 | Shared nodes | Nothing warms a successor's code, so a kill can stop updates for over 500 ms, and a hand-back for 250 to 300. Starved nodes fail over in up to 4 s. A failed write to one log ends the node. Two vast allocations with different arguments, or a death within 40 ms, can end two nodes. A bulk load still changes leaders. A cold cluster on starved cores answered 87% of its updates, late, and had not caught up after 70 s |

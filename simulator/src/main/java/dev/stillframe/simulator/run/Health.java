@@ -195,8 +195,7 @@ final class Health implements Observer {
     private boolean isSound(Machine machine) {
         return machine.isRunning()
                 && joined.contains(machine)
-                && machine.drive().slownessMicros() == 0
-                && machine.settings().limits().equals(cluster.limits());
+                && machine.drive().slownessMicros() == 0;
     }
 
     /** During a resizing, under the epoch before as well, which some replica may still go by. */

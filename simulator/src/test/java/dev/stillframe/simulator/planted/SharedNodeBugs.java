@@ -104,7 +104,7 @@ final class SharedNodeBugs {
                     "+ 2 * lateMicros",
                     "+ 100_000",
                     "dev.stillframe.core.group.consensus.ElectionTest",
-                    "starvedMachinesSoonStopElecting"),
+                    "starvedMachinesSoonStopElectingThoughEachLeaderPausesLongest"),
             bug(
                     "a busy link hides a leader",
                     "replica/NodeReplicas",

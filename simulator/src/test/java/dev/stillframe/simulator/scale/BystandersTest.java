@@ -21,6 +21,8 @@ class BystandersTest {
         var figures = Bystanders.measure(new Topology(4, 3).withReadersApart(1), trouble, HUB, 3_000_000, 1);
 
         assertThat(figures).allSatisfy((_, each) -> assertThat(each.failures()).isZero());
+        assertThat(figures.get(Bystanders.Kind.TOKEN_PAGE).latency().medianMicros())
+                .isBetween(1L, 900_000L);
         assertThat(figures.get(Bystanders.Kind.UNRELATED_UPDATE).latency().p99Micros())
                 .isBetween(1L, 30_000L);
         assertThat(figures.get(Bystanders.Kind.UNRELATED_TOKEN_PAGE).latency().medianMicros())

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -52,10 +53,17 @@ class ElectionTest {
 
     @Test
     void starvedMachinesSoonStopElecting() {
-        IntStream.of(60, 250, 1_000).forEach(ElectionTest::checkStarvation);
+        IntStream.of(60, 250, 1_000).forEach(millis -> checkStarvation(_ -> millis));
     }
 
-    private static void checkStarvation(int longestPauseMillis) {
+    /** Whoever leads has most to do. */
+    @Test
+    void starvedMachinesSoonStopElectingThoughEachLeaderPausesLongest() {
+        IntStream.of(60, 250, 1_000)
+                .forEach(millis -> checkStarvation(machine -> machine.raft.isLeader() ? millis : millis / 8));
+    }
+
+    private static void checkStarvation(ToIntFunction<Machine> longestPauseMillis) {
         Group group = busy(7, 1);
         starve(group, longestPauseMillis, 5_000);
         long elections = group.referee.elections();
@@ -93,14 +101,13 @@ class ElectionTest {
         return group;
     }
 
-    /** Each machine runs for a moment, and then pauses again. Whoever leads has most to do, and pauses longest. */
-    private static void starve(Group group, int longestPauseMillis, long millis) {
+    /** Each machine runs for a moment, and then pauses again. */
+    private static void starve(Group group, ToIntFunction<Machine> longestPauseMillis, long millis) {
         long[] resumesAt = new long[group.machines.size()];
         for (long now = 0; now < millis; now += 5) {
             for (Machine each : group.machines) {
                 if (now > resumesAt[each.index] + 5) {
-                    resumesAt[each.index] = now
-                            + group.random.nextInt(each.raft.isLeader() ? longestPauseMillis : longestPauseMillis / 8);
+                    resumesAt[each.index] = now + group.random.nextInt(longestPauseMillis.applyAsInt(each));
                     each.pause(resumesAt[each.index] - now);
                 }
             }

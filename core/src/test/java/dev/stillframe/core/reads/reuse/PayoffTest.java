@@ -24,7 +24,7 @@ class PayoffTest {
 
     @Test
     void aMethodWithManyIsKeptOnceItsSampleRepays() {
-        assertThat(shareSought(() -> random.nextInt(200_000), 1000)).isBetween(0.6, 0.95);
+        assertThat(shareSought(() -> random.nextInt(200_000), 1000)).isBetween(0.7, 0.95);
         assertThat(shareSought(() -> random.nextInt(200_000), 1000)).isEqualTo(1);
     }
 
