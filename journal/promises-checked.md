@@ -177,3 +177,6 @@ A trial on four saturated cores, with a flood just after the upgrade, also broke
 - `kill -9` leaves the page cache, so a missing sync cannot show. `cx.now()` in an answer is not judged.
 - Only a minority's disks were ever old, so messages' names were not tried against a whole group's loss, nor was `force-election`.
 - It has no TLS, no revoked keys, no TypeScript client, no data of 0.1.0 or 0.2.0, and no more than five groups.
+
+Three more runs followed, and none had a loss or a wrong answer. Seed 7406, on shared nodes, failed P8: four updates took 0.79 to 0.95 s while three other nodes were paused. Seed 7407 passed with three floods.
+Seed 7408 passed on `0cf03c54`, with 16 faults on shared nodes.
