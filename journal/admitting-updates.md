@@ -1,7 +1,7 @@
 # Admitting updates
 
-P11 wants the excess refused at once, and the rest served. Three misses were known: [late refusals](bug-259-sustained-flood-refused-late.md), [updates left in doubt](bug-386-relayed-overload-leaves-doubt.md),
-and [a flood that shut out every method](bug-248-cheap-updates-shed-behind-costly.md).
+P11 wants the excess refused at once, and the rest served. Three misses were known: [late refusals](bugs/bug-259-sustained-flood-refused-late.md), [updates left in doubt](bugs/bug-386-relayed-overload-leaves-doubt.md),
+and [a flood that shut out every method](bugs/bug-248-cheap-updates-shed-behind-costly.md).
 
 Nothing but a run tells what an update costs. So a leader that keeps an update for over a second has made a promise on an estimate.
 

@@ -49,7 +49,7 @@ That also settles a restored backup and a forced election, with no code of their
 | Deployments | Only equal releases lend to each other. A group calls its loans in before it raises a fence, and before it activates. In between, a loan is usable only behind the same fence |
 
 An update finds out what it needs by running. A missing row seems absent, and the run goes on, so that one round asks for all. Three things can make each run need other rows. Its ids are
-therefore set aside at the first. It [keeps its time](bug-951-time-of-atomic-updates.md) if its rows depend on that. If it strays all the same, younger updates leave what it has read alone.
+therefore set aside at the first. It [keeps its time](bugs/bug-951-time-of-atomic-updates.md) if its rows depend on that. If it strays all the same, younger updates leave what it has read alone.
 
 ## The model
 

@@ -3,8 +3,8 @@
 ## The problem
 
 Release 0.3.0 read bytecode to learn three things: a table's shard key, what a constructor makes of a shard key, and whether code depends on the numbers of
-shards. That took 13 classes and 2,032 lines, which 15 bug entries name, and bugs [6](bug-006-put-in-wrong-shard.md),
-[209](bug-209-retry-after-component-shard-key.md), [407](bug-407-dropped-service-bound-by-old-jar.md) and [460](bug-460-returning-method-misses-rows.md) were still open.
+shards. That took 13 classes and 2,032 lines, which 15 bug entries name, and bugs [6](bugs/bug-006-put-in-wrong-shard.md),
+[209](bugs/bug-209-retry-after-component-shard-key.md), [407](bugs/bug-407-dropped-service-bound-by-old-jar.md) and [460](bugs/bug-460-returning-method-misses-rows.md) were still open.
 
 ## The rules
 
@@ -23,7 +23,7 @@ None of these adds state, so a crash between two steps has nothing to leave half
 |---|---|---|
 | When to check a `get` | Always | A hash for each of a page's lookups |
 | | Only if it finds nothing | Chosen. By rule 1, a row that is found was sought in the right shard |
-| A routed scan that fixes no shard key | Return the shard's rows | Built first. It gave parts of answers ([bug 520](bug-520-keyed-scan-misses-rows.md)) |
+| A routed scan that fixes no shard key | Return the shard's rows | Built first. It gave parts of answers ([bug 520](bugs/bug-520-keyed-scan-misses-rows.md)) |
 | | Judge it by its prefix, or the key that it starts at | Chosen. That entry has the other options |
 | A routed read of a `perShard` table | Refuse it | Breaks a shard's own counters and indexes |
 | | Allow it | Chosen |
@@ -42,7 +42,7 @@ None of these adds state, so a crash between two steps has nothing to leave half
 | | Keep `Rerouting` | Chosen. It compares no code, and acts only where a constructor assigns to a shard key. It can go with the last data that 0.3.0 wrote |
 
 The verifier does not apply rule 3, so proofs of 0.3.0 with a computed key still verify. It applies rule 2 only to proofs of format 3
-([bug 522](bug-522-old-proof-of-refused-read.md)).
+([bug 522](bugs/bug-522-old-proof-of-refused-read.md)).
 
 ## Cost
 

@@ -26,7 +26,7 @@ that this one skips (`Evolution.mayRefuse`). It runs on a snapshot on the bulk w
 - A row that the running version cannot read either is no obstacle, or a bad deployment could never be mended.
 - A key holds an enum's place, not its name. So a table that a rollback removes leaves its constants behind (`LeftKeys`). Tables that
   `5b61dd7` left have no such note, so they return only in a jar that has run before.
-- Bytes that decode can still be misread, so a history of shapes [was built after all](bug-008-returning-table-zeroes.md). The
+- Bytes that decode can still be misread, so a history of shapes [was built after all](bugs/bug-008-returning-table-zeroes.md). The
   reading consults it, so it refuses only while such a row is there.
 
 ## Writes during the check

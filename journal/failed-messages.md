@@ -25,7 +25,7 @@ A growing message was retried for ever, and the delete behind it never ran.
 | Give handlers a reserve above the limit | A steady sender uses it up, and the limit has merely moved |
 | Set growing messages aside, and run them when there is room | The same reordering, only later and unseen |
 | Fail any message that has waited some seconds | A group that is full for a minute would turn a queue that heals by itself into thousands of failures |
-| Try the messages behind without committing them. Only if one would make room, let those in front use a reserve | Chosen. The rest failed at first, which broke the order. [Now they wait](bug-017-full-group-fails-messages.md) |
+| Try the messages behind without committing them. Only if one would make room, let those in front use a reserve | Chosen. The rest failed at first, which broke the order. [Now they wait](bugs/bug-017-full-group-fails-messages.md) |
 
 The search must see past the sender's window of 1,024, so the receiver asks for further slices. That request also carries the
 reason for the stall, which is how the sender's `status` can give depth, age and cause together.

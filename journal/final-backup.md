@@ -4,8 +4,8 @@
 
 A group's old disks, with their `cluster.toml`, are exactly those of an honest power cut at the old size. Nothing that `replicas` writes later
 reaches a copy that was made earlier. So if all of them return and no newer node reaches them, they serve, and what they acknowledge is lost.
-The promises allow a minority's disks to be old copies. [Bug 40](bug-040-old-sole-disk.md) showed that for 1 of 3, and
-[bug 480](bug-480-old-disks-of-an-earlier-size.md) for 3 of 7.
+The promises allow a minority's disks to be old copies. [Bug 40](bugs/bug-040-old-sole-disk.md) showed that for 1 of 3, and
+[bug 480](bugs/bug-480-old-disks-of-an-earlier-size.md) for 3 of 7.
 
 ## The rules
 
@@ -20,7 +20,7 @@ The promises allow a minority's disks to be old copies. [Bug 40](bug-040-old-sol
 The stop cannot be undone, so the command first takes, checks and deletes an ordinary backup. A full disk then shows while the cluster still runs.
 
 Stopped groups cannot finish a deployment, so they must all stop on the same releases. The command waits for that, and a group does not stop while it is reserved for
-a deployment or a drop ([bug 560](bug-560-stopped-cluster-cannot-rejoin.md)).
+a deployment or a drop ([bug 560](bugs/bug-560-stopped-cluster-cannot-rejoin.md)).
 
 An update is refused as `stopped` only after its receipt has been looked for, so the refusal is final and a retry gets its first reply.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 `key revoke` edited `cluster.toml` and exited with 0. Nothing checked that any node read the result. Bugs
-[500](bug-500-revoked-key-kept-working.md) and [501](bug-501-revoke-deleted-neighbour.md) showed two ways in which that went wrong. A copy that
+[500](bugs/bug-500-revoked-key-kept-working.md) and [501](bugs/bug-501-revoke-deleted-neighbour.md) showed two ways in which that went wrong. A copy that
 never reached a host, or a file that a node could not parse, gave the same silent result.
 
 ## The rules

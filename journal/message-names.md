@@ -8,7 +8,7 @@ while `status` says healthy. Such a group has the bytes of one that was stopped 
 
 ## The rule
 
-Each leader draws a **run** for its term. A message's name is its run, its number and a [digest](bug-570-message-swallowed-after-a-snapshot.md), and never changes.
+Each leader draws a **run** for its term. A message's name is its run, its number and a [digest](bugs/bug-570-message-swallowed-after-a-snapshot.md), and never changes.
 
 | Who | Does | Only if |
 |---|---|---|
@@ -48,7 +48,7 @@ bulletins kept crossing ended one term after another (`LeadersTest`).
 
 ## What is left
 
-- A message [waits for the operator](bug-570-message-swallowed-after-a-snapshot.md) if neither end can tell whether it has run. In the same cases, an outcome
+- A message [waits for the operator](bugs/bug-570-message-swallowed-after-a-snapshot.md) if neither end can tell whether it has run. In the same cases, an outcome
   that is still on its way can reach the callback of a message that its sender has forgotten.
 - A loss shows only when a message crosses it. Ids can repeat, and a lost move, resharding or deployment is not mended.
 

@@ -38,7 +38,7 @@ An empty disk beside an old `cluster.toml` waits too. Otherwise it would run at 
 
 ## What it costs
 
-These runs came before the fix of [bug 510](bug-510-upgrade-reads-part-of-log.md), since which a preparation replays the whole log. The pause may be longer now.
+These runs came before the fix of [bug 510](bugs/bug-510-upgrade-reads-part-of-log.md), since which a preparation replays the whole log. The pause may be longer now.
 
 Two groups of three under TLS held 1.6 million rows, or about 100 MB on each disk. All nodes and the clients shared four cores of a busy
 machine. Clients sent keyed updates throughout, and each got every count right. Those that read the rows back found all of theirs. Each figure is of one run.

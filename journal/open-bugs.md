@@ -1,7 +1,7 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 980.
+A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 980.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
@@ -9,27 +9,27 @@ A bug with a file `bug-NNN-*.md` is fixed, except for what stands here. New bugs
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
 | 970 | On separate machines, `surge.toml` at 60,000 collapses in its last phase | [Probably](large-run.md#surgetoml-still-collapses) leaders fetch for their updates' reads without a ration. Spreading the leads did not help | None |
-| 743 | The whole drill fails P8 on shared nodes, mostly in its first seconds. No answer was wrong | Cold nodes on busy cores: see [its file](bug-743-drill-on-shared-nodes.md) | `drill-on-shared-nodes` |
+| 743 | The whole drill fails P8 on shared nodes, mostly in its first seconds. No answer was wrong | Cold nodes on busy cores: see [its file](bugs/bug-743-drill-on-shared-nodes.md) | `drill-on-shared-nodes` |
 | 812 | Under scattered writes of about 110,000 rows a second, a starved reader loses track of groups and copies them again | Probably a replica serves the feed only from its window of snapshots. No fix was tried | `reader-keeps-up-with-feed`, with `WIDTH=12 NODES=2 RATE=210000 SPAN=22 HEAP=2500m` on four cores |
 | 941 | A read that moves to its group is `unavailable` once each replica has been silent for 120 ms, whatever its deadline, as in 0.3.0 | No fix was tried, since it would change how cut-off groups are refused | `moved-read-gives-up-early` |
 | 408 | A `throw` that is never reached counts as allocation in each round of its loop, as in 0.2.0 | A loop's whole body is paid for. Found by the tester of the second fixes to types (a model). No fix was tried | `untaken-throw-is-charged` |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl | No fix was tried, since a shorter wait adds elections to bug 282 | `slow-successor-keeps-its-place` |
 | 105 | Messages wait while only the link between two leaders is cut | A detour (`a459f37b`) passed the script, and was undone: `BackupTest` holds messages in flight by that very cut, and failed now and then. It can return once that test holds them in another way | `cut-leaders-stop-messages` |
-| 282 | Where all links are slow, one large write stops its group's updates for 20 to 42 s | The fix of bug 251 doubled it, and stays since that bug was worse. Spacing out the write's copies was tried: [its file](bug-282-one-large-write-on-slow-links.md) says why it was dropped | `one-large-write-on-slow-links` |
+| 282 | Where all links are slow, one large write stops its group's updates for 20 to 42 s | The fix of bug 251 doubled it, and stays since that bug was worse. Spacing out the write's copies was tried: [its file](bugs/bug-282-one-large-write-on-slow-links.md) says why it was dropped | `one-large-write-on-slow-links` |
 | 137 | If the group that decides a resharding fails at its end, the service takes no updates in other groups | It is an atomic commit. A timeout was tried, and lost an acknowledged update | `reshard-outlives-coordinator` |
 | 280 | One row whose JSON takes over 4.5 s on a link between nodes stops a follower | Cutting rows would change what nodes exchange, and was not tried | `follower-stuck-on-one-row` |
 | 111 | A node that needs over 6 s to catch up takes calls before it is ready | With `proxy_next_upstream`, 5 of 1,690 calls still failed | `nginx-slow-start-fails-calls` |
-| 293 | A proof is `over_budget` if its keys, once for each replica, do not fit a small or full heap | [Its file](bug-293-long-key-proof-always-overloaded.md) weighs three fixes. None was built | `proof-keys-outgrow-heap` |
+| 293 | A proof is `over_budget` if its keys, once for each replica, do not fit a small or full heap | [Its file](bugs/bug-293-long-key-proof-always-overloaded.md) weighs three fixes. None was built | `proof-keys-outgrow-heap` |
 | 409 | With several nodes, `load` can fail at 10 to 14 KB/s | A read that may still be uploading is no longer hedged. The script then passed once, and failed once on a busy machine | `hedged-load-fails-on-slow-link` |
 | 140 | Beside a flood of wide arguments, small calls take up to 5 s | Not traced. Shown by the tester of the unscripted remainders (a model) | `wide-flood-delays-small-calls` |
-| 80 | The first fivefold burst of long scans that nodes meet can halve the reads that are answered within 300 ms, while it lasts | One run in four. The script's old generator was mostly at fault: see [its file](bug-080-scan-burst.md). No fix was tried | `scan-burst` |
+| 80 | The first fivefold burst of long scans that nodes meet can halve the reads that are answered within 300 ms, while it lasts | One run in four. The script's old generator was mostly at fault: see [its file](bugs/bug-080-scan-burst.md). No fix was tried | `scan-burst` |
 
 ## Left by a fix, with no script
 
 | | What may happen |
 |--:|---|
 | 18 | An added group's `cx.now()` ran 250 ms ahead, which is the manual's limit. With two groups of one replica, a new group's fast clock may stay ahead |
-| 24 | Old copies of all of a group's disks are outside the promises, and show only when a message crosses the loss. Ids can then repeat, tokens are taken, and a lost move, resharding or deployment is not mended. After a snapshot with memory, an outcome that is still on its way can reach the callback of a message that its sender has forgotten. [No rule can decide every message](bug-570-message-swallowed-after-a-snapshot.md#what-no-rule-can-do) |
+| 24 | Old copies of all of a group's disks are outside the promises, and show only when a message crosses the loss. Ids can then repeat, tokens are taken, and a lost move, resharding or deployment is not mended. After a snapshot with memory, an outcome that is still on its way can reach the callback of a message that its sender has forgotten. [No rule can decide every message](bugs/bug-570-message-swallowed-after-a-snapshot.md#what-no-rule-can-do) |
 | 44 | After a lost majority, a client may not be told that its token is of the lost history, if it got the token from another client or makes concurrent calls |
 | 530 | After an `--erase` that was cut short, the values that other groups still hold cannot be kept. Only finishing the erasure is accepted |
 | 580 | A jar that is refused for a stored enum constant is given no remedy. The advice for an erasure whose jar no longer fits was tried only in the simulator |

@@ -3,7 +3,7 @@
 ## The problem
 
 Messages whose handlers waited for room could hold all of the queues' room, and then nothing ran. With 64 MiB for about 200 MB, the scripts of
-[bug 300](bug-300-swollen-queues-wait-for-good.md) and [bug 320](bug-320-own-outcomes-fill-their-group.md) both stood still. In the first, the group also refused its own clients.
+[bug 300](bugs/bug-300-swollen-queues-wait-for-good.md) and [bug 320](bugs/bug-320-own-outcomes-fill-their-group.md) both stood still. In the first, the group also refused its own clients.
 
 ## The rule
 

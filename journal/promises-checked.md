@@ -159,13 +159,13 @@ Some clients were behind a proxy that resent their updates unannounced. Each run
 
 | Rule | Cause |
 |---|---|
-| 13 honest proofs failed | [Bug 510](bug-510-upgrade-reads-part-of-log.md), which is fixed. In the last run all 175 proofs held |
-| P11: 35 refusals in a flood of updates came after over 1 s | [Bug 259](bug-259-sustained-flood-refused-late.md), which is open |
+| 13 honest proofs failed | [Bug 510](bugs/bug-510-upgrade-reads-part-of-log.md), which is fixed. In the last run all 175 proofs held |
+| P11: 35 refusals in a flood of updates came after over 1 s | [Bug 259](bugs/bug-259-sustained-flood-refused-late.md), which is open |
 | 276 cancels were too late, at a stamp before their timer's time | The machine's own wall clock leapt ahead several times, by at least 30 s under load, and this rule takes stamps for the time of day. By the clients' clock 269 of those timers were due, and the other 7 were waiting during a leap. Timers follow a majority's clocks, so no promise broke. The leaps also blunted that run's check for early timers |
-| Seed 7302: 3 restored clusters refused the connection that was to try an old token | [Bug 720](bug-720-removed-groups-take-the-first-ports.md), which is fixed: no node listened on `--port`. Restored again with the fix, all three answered `bad_token` there |
+| Seed 7302: 3 restored clusters refused the connection that was to try an old token | [Bug 720](bugs/bug-720-removed-groups-take-the-first-ports.md), which is fixed: no node listened on `--port`. Restored again with the fix, all three answered `bad_token` there |
 | Excused: 2 late replies; 5 refusals after 1.0 to 1.1 s; 1 timer 0.18 s early | That node was frozen; the machine was saturated; a whole group had started unheard, with wrong clocks |
 | Seed 7401, P8: 5 updates of a group that no fault struck took over 750 ms | The two that were examined took 0.9 and 1.0 s, while that group changed its own leader. The cores were 93 to 96% busy, and the excuse begins at 95% |
-| Seed 7402, P11: 384 refusals in a flood of updates took 2.0 to 3.3 s, and in two of its seconds none of the flood was served | Probably [bug 259](bug-259-sustained-flood-refused-late.md), on starved nodes. It was not repeated on a quiet machine |
+| Seed 7402, P11: 384 refusals in a flood of updates took 2.0 to 3.3 s, and in two of its seconds none of the flood was served | Probably [bug 259](bugs/bug-259-sustained-flood-refused-late.md), on starved nodes. It was not repeated on a quiet machine |
 | Seed 7402: 4 forged proofs held | The recorder's forgery left those four answers unchanged. With that mended, all 74 forgeries of the same record failed |
 | Excused in seeds from 7401: late or refused calls; 2 early timers | The machine was saturated; a whole group had started unheard, with wrong clocks |
 

@@ -22,7 +22,7 @@ Rows are proved after the chain has ended, and not as they are fetched. So the c
 each group sends one tree with its upper levels shared, and the whole proof costs one more round trip.
 
 That was format 1. Its trees showed the neighbours of what was read, so in format 2 the replicas sign the rows themselves:
-see [bug 135](bug-135-proof-shows-neighbours.md).
+see [bug 135](bugs/bug-135-proof-shows-neighbours.md).
 
 ## Sign on demand
 

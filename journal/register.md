@@ -37,7 +37,7 @@ with a new token waits for each group that it touches.
   Without those, a follower's first read of several groups ran twice.
 - **A shared node, or above 32 groups a hub, makes one round for many leaders.** It begins after their requests arrive.
 - **A leader tries a higher era before it moves there.** It names one after 200 ms of silence and a random wait, if most of a sample of nodes answer.
-  A minority waits longer, so a slow group does not draw the cluster to itself. Against a rival that it cannot reach, it first looks for a [detour](bug-603-rival-eras-refuse-pages.md).
+  A minority waits longer, so a slow group does not draw the cluster to itself. Against a rival that it cannot reach, it first looks for a [detour](bugs/bug-603-rival-eras-refuse-pages.md).
 - **A frame is judged once, when it becomes stable** (`Vantage`). A page then compares a few numbers. One that touches a group outside it may run again, lower.
 - **An update no longer reads at a block that was cut before it arrived.** That frame was fresh only under the hold.
 

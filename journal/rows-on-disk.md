@@ -19,7 +19,7 @@ The rule is that only a worker's job may wait for a page. Anywhere else a miss t
 ## Room
 
 Rows and queues have separate rooms, so neither waits for the other, and only clients are held back by one queue's limits. A handler waits only when the queues' room
-[runs short](bug-700-outage-fails-relayed-messages.md). That deleted the clients', the swelling, the lent and the deletes' reserve, and the rule for stuck handlers.
+[runs short](bugs/bug-700-outage-fails-relayed-messages.md). That deleted the clients', the swelling, the lent and the deletes' reserve, and the rule for stuck handlers.
 
 The margin of a tenth stays, with its search for a message that deletes. Without it a delete that is sent behind an insert would wait for an operator, which
 0.3.0 did not need.

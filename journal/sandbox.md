@@ -90,7 +90,7 @@ is why calls have a time limit too.
 | Kind | What was done | Set aside |
 |---|---|---|
 | Moves inside an `ArrayList`, through iterators, sublists and reversed views | Lists are made as a subclass that pays, since all of those end in the list's own methods | Wrapping iterators, which misses the views and slows every loop |
-| Colliding hashes, also `List.of(x, y)` and `Map.entry(x, x)` | Maps and sets are subclasses that gather every key of the hash, and pay for each if there are more than 8. They then [compare them in order](bug-141-equals-order-differs.md) | Metering the JDK's calls of `equals`: it orders a crowded bin by identity hashes, so a hit's count varies. Numbering plain objects: it changes hashes that old logs have stored, and mends one case only |
+| Colliding hashes, also `List.of(x, y)` and `Map.entry(x, x)` | Maps and sets are subclasses that gather every key of the hash, and pay for each if there are more than 8. They then [compare them in order](bugs/bug-141-equals-order-differs.md) | Metering the JDK's calls of `equals`: it orders a crowded bin by identity hashes, so a hit's count varies. Numbering plain objects: it changes hashes that old logs have stored, and mends one case only |
 | `toUpperCase` of `ß`, which copies the result for each one | Done in pieces, so it is linear | |
 | `toLowerCase` of `Σ` and `İ` | Priced by the word and by the copy | Our own rule for a final sigma, which would differ from the JDK's in old logs |
 | Short lambdas, which were free so that accessors could be | Metered. A stream of 5,000 filters, or an endless iterator, ran no metered code at all | |

@@ -3,13 +3,13 @@
 ## The problem
 
 A proxy may send a POST to a second node without saying so. That node's refusal is byte for byte that of a first try, so a client
-reported committed updates as refused ([bug 56](bug-056-committed-but-denied.md)). The first try may also still be on its way.
+reported committed updates as refused ([bug 56](bugs/bug-056-committed-but-denied.md)). The first try may also still be on its way.
 
 ## Options
 
 | Option | Result |
 |---|---|
-| Doubt every refusal that comes through a proxy | Built. Every bad request was `outcome_unknown` ([bug 241](bug-241-old-proxy-hides-refusals.md)) |
+| Doubt every refusal that comes through a proxy | Built. Every bad request was `outcome_unknown` ([bug 241](bugs/bug-241-old-proxy-hides-refusals.md)) |
 | Have the proxy list its tries | Built, and removed. A proxy that does not is wrong silently, and so is an outer proxy of a chain |
 | Give each try an expiry on the cluster clock, wait for it, and look for the receipt | Not built. It stores nothing, but each refusal would wait out a try's time, which is a second at first, and each update would need the client to know that clock |
 | Bar the idempotency key | Not built. A user could not repeat a refused update under its key |
@@ -28,8 +28,8 @@ bars the call in each of its shards. A service that does not exist is barred in 
 
 | Question | Answer |
 |---|---|
-| Was there a proxy? | Yes, unless the refusal names [both ends of the client's own connection](bug-553-proxy-at-a-nodes-address.md) and [the URL that it called](bug-640-equal-ends-on-two-machines.md) |
-| A wrong key cannot settle | A client checks its key before its first update of a service. A key that is revoked later gives `outcome_unknown` once, and is then checked again. So does one that [a proxy adds](bug-551-proxys-key-denies-commit.md) |
+| Was there a proxy? | Yes, unless the refusal names [both ends of the client's own connection](bugs/bug-553-proxy-at-a-nodes-address.md) and [the URL that it called](bugs/bug-640-equal-ends-on-two-machines.md) |
+| A wrong key cannot settle | A client checks its key before its first update of a service. A key that is revoked later gives `outcome_unknown` once, and is then checked again. So does one that [a proxy adds](bugs/bug-551-proxys-key-denies-commit.md) |
 | A malformed request cannot either | If the settle request gets the same 400, 404, 414 or 431, every node refuses every try alike |
 | A body that is too large | It is settled without the body, since nodes' limits can differ during a restart |
 | Overload | One settle request follows a call's last refusal, and not each one. A leader that sheds updates takes 2,000 a second, and a node an eighth more than its limit of updates |

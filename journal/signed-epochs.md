@@ -3,7 +3,7 @@
 ## The problem
 
 A verifier took any replicas of a group, and as few as had made a majority at any time since the frame. Notes of when a larger majority was binding had to
-leave 9 s for reads under way. So the two keys that `replicas 3` removed certified those 9 s ([bug 134](bug-134-former-keys-sign-proofs.md)).
+leave 9 s for reads under way. So the two keys that `replicas 3` removed certified those 9 s ([bug 134](bugs/bug-134-former-keys-sign-proofs.md)).
 
 ## The rule
 

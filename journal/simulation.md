@@ -32,9 +32,9 @@ At `82b76288` all 149 scripted ones were caught. At `6f8bdd46` seeds from 1 caug
 | A word claims a seal that was not heard | 1,286 | `FRESH_IS_FRESH` |
 | A replica with no vote counts toward a majority | 3,348 | `COPY_IS_EXACT` |
 
-A seed that fails is no proof that the edit was caught. Seed 1090 failed without any edit, which was [bug 361](bug-361-resizing-group-cannot-elect.md).
+A seed that fails is no proof that the edit was caught. Seed 1090 failed without any edit, which was [bug 361](bugs/bug-361-resizing-group-cannot-elect.md).
 Seed 1252 failed under one only because the notes' operator never deployed again when `drop` told it to. It does so now, if a deployment's outcome is unknown, and unless its
-only faults are moves and deployments, so that [bug 360](bug-360-refused-deployment-halves-another.md) would still show.
+only faults are moves and deployments, so that [bug 360](bugs/bug-360-refused-deployment-halves-another.md) would still show.
 
 ## What it found
 

@@ -3,8 +3,8 @@
 ## The problem
 
 Up to 0.3.0 a jar could run without a field that was stored, as after a rollback, and its updates carried that field along. To do so
-they had to tell which new record stood for which old one. About 30 bugs came of that, and [10](bug-010-rollback-drops-field.md),
-[379](bug-379-zeroed-field-outlives-second-rollback.md) and [405](bug-405-changed-rows-mispaired.md) stayed open. The question has no answer:
+they had to tell which new record stood for which old one. About 30 bugs came of that, and [10](bugs/bug-010-rollback-drops-field.md),
+[379](bugs/bug-379-zeroed-field-outlives-second-rollback.md) and [405](bugs/bug-405-changed-rows-mispaired.md) stayed open. The question has no answer:
 old code is the same for a change of mail, which must keep a credit, as for a new user, which must not.
 
 ## The options
@@ -35,7 +35,7 @@ So safety rests on the check that every deployment passes, and not on the sweep.
 - **An erasure names places in a type,** and not a class or a bare tag. Classes may be renamed, and `Till.credit` has the tag of `User.credit`.
 - **Queues are not rewritten.** A receiver drops the field as it handles a message. It does not while it has agreed to a release that it has yet to
   activate, since the sender may run that one, with the field back and a new value in it. The message waits then.
-- **A field returns only once all groups have erased it.** The groups compare that [in the first round](bug-530-half-erased-field-returns.md).
+- **A field returns only once all groups have erased it.** The groups compare that [in the first round](bugs/bug-530-half-erased-field-returns.md).
 - **Moves and reshardings wait for the sweep,** since they would carry rows behind it.
 - **A verdict holds for one set of erased names.** Otherwise a try with `--erase` would vouch for a try without. At first a try raised
   the release's one fence anew if the names differed, and a random seed had two tries do that to each other for 30 s. Each now has its own.

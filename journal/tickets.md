@@ -1,7 +1,7 @@
 # Tickets, in place of telling a proxy from a node
 
 A client may report a refusal unsettled only if no other try of its request can run. Two fixes tried to tell that from the connection:
-[its ends](bug-553-proxy-at-a-nodes-address.md), and then [the node's URL too](bug-640-equal-ends-on-two-machines.md). A transparent proxy that has both still made a client report
+[its ends](bugs/bug-553-proxy-at-a-nodes-address.md), and then [the node's URL too](bugs/bug-640-equal-ends-on-two-machines.md). A transparent proxy that has both still made a client report
 a refusal for an update that ran. And a container's published port counted as a proxy, so a group with no leader gave `outcome_unknown` there.
 
 | Option | |

@@ -32,7 +32,7 @@ pulled hours ahead shows in no update or read. A timer also waits for the leader
 That was not enough. Between polls the leader's time runs with one monotonic clock, and about 1 seed in 100 fired a timer 30 to 110 ms
 early when that clock gained. Excusing the gain in the checker hid a breach of P10. So a timer that seems due has the clocks read again,
 at most every 10 ms, and goes only up to a time that a majority's have shown. Where no majority agrees, a clock that shows less than was
-vouched for is passed over, or it would stop all timers ([bug 301](bug-301-one-clock-and-one-down.md)). A group of one goes by its own wall clock, plus what that was last seen to be behind.
+vouched for is passed over, or it would stop all timers ([bug 301](bugs/bug-301-one-clock-and-one-down.md)). A group of one goes by its own wall clock, plus what that was last seen to be behind.
 
 A group of one has no majority to ask, and its clock alone would move its timers. It asks the next four groups, and goes by those that it
 has heard if it has to start without them. While it hears no majority, it goes by the slower of its monotonic and wall clocks: by the

@@ -1,26 +1,0 @@
-# Bug 960: with no leader, updates that could not run ended as `outcome_unknown`
-
-## Cause
-
-A node waits for a leader until the attempt's time is up, which is nine tenths of the client's wait. Its refusal has the last tenth to arrive in. Connecting and asking for a
-[ticket](tickets.md) came out of that tenth. And a call's last retry could be as short as 20 ms, which left 2.
-
-## Fix
-
-The wait begins anew once the ticket has come, within the call's deadline, and the node's time is worked out then. After `unavailable`, as after `overloaded`, an update
-that is not in doubt is not retried in its last 250 ms.
-
-## Test
-
-`NoLeaderTest` and `no-leader.test.ts`. On real processes, with two of three replicas killed, new clients made calls at once with a deadline of 2.5 s.
-These ended in doubt, in one run each on a crowded machine:
-
-| Calls at once | Java, before | After | TypeScript, before | After |
-|--:|--:|--:|--:|--:|
-| 20 | 9 | 0 | 20 | 0 |
-| 200 | 163 | 0 | 200 | 24 |
-| 600 | 119 | 0 | 600 | 81 |
-
-## What remains
-
-A last retry's refusal may have only 25 ms to arrive in. A client that is slower than that, or further away, still reports `outcome_unknown`, which is safe.
