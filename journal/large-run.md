@@ -12,7 +12,9 @@ what starved nodes do: 50 terms in three minutes, and a crash on an era with no 
 3. **The whole size**, once a quarter passes: does anything grow with the number of groups?
    A quarter held its load with 21 nodes, so the whole run has four times its machines: 28 for voters and 25 for readers, which is 368 cores, and 32 generators. Only that size has 15,000
    logins a second in one shard, 60,000 updates a second in every reader, and hubs.
-5. **`surge.toml` again**, with leads passed on and with leads spread, in turn on the machines of question 2. It had failed there while one machine led every group, which one large machine hides.
+4. **`surge.toml` again**, with leads passed on and with leads spread, in turn on the machines of question 2. It had failed there while one machine led every group, which one large machine hides.
+5. **Which loop makes `surge.toml` collapse?** Three are suspected: leaders that run their updates' reads themselves, leads that move, and blocks that all six followers are asked to reproduce.
+   Each is switched off in turn, on the machines of question 2, with a profile and each group's figures for every second. Fewer machines cannot hold groups of 7 apart, or carry twice the peak.
 
 ## The runs
 
