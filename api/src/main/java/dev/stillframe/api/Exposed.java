@@ -13,4 +13,7 @@ import java.lang.annotation.Target;
 public @interface Exposed {
     /** Whether the caller needs the admin key. */
     boolean admin() default false;
+
+    /** Whether end users may call it too. Any of them can send any argument, so decide what it may touch by {@link Caller#user}. */
+    boolean users() default false;
 }

@@ -1,5 +1,7 @@
 package dev.stillframe.testkit;
 
+import dev.stillframe.api.Caller;
+import dev.stillframe.api.User;
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
@@ -65,6 +67,16 @@ public final class TestCluster extends TestClient {
     /** Another client, with no token yet and no admin key. Services see {@code key} as their caller. */
     public TestClient client(String key) {
         return new TestClient(simulation, new Session(key, false), null);
+    }
+
+    /** Another client, which calls as this end user, and so reaches only the methods that are for users. */
+    public TestClient user(User user) {
+        return client(Caller.of(user).key());
+    }
+
+    /** The same for a user with no claims, of a key named {@code users}. */
+    public TestClient user(String subject) {
+        return user(new User("users", subject, Map.of()));
     }
 
     /**

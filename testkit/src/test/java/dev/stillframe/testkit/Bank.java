@@ -10,6 +10,7 @@ import dev.stillframe.api.Service;
 import dev.stillframe.api.ShardKey;
 import dev.stillframe.api.Table;
 import dev.stillframe.api.Update;
+import dev.stillframe.api.User;
 import java.time.Instant;
 import java.util.List;
 
@@ -39,9 +40,26 @@ final class Bank {
             var _ = cx.sendAt(cx.now().plusSeconds(seconds), Fees::setFee, 5L);
         }
 
-        @Exposed
+        @Exposed(users = true)
         public static Caller caller(Read cx) {
             return cx.caller();
+        }
+
+        @Exposed(users = true)
+        public static User enrol(Update cx) {
+            User user = cx.caller().user().orElseThrow(() -> new Rejected("only for users"));
+            cx.put(FEES, user.subject() + user.claim("role").orElse(""), (long)
+                    user.claims("role").size());
+            return user;
+        }
+
+        @Exposed(users = true)
+        public static String describeUser(Read cx, int times) {
+            String text = "";
+            for (int i = 1; i < times; i++) {
+                text = cx.caller().user().orElseThrow().subject();
+            }
+            return text + cx.caller().user().orElseThrow();
         }
 
         public static long fee(Read cx, String kind) {

@@ -54,6 +54,7 @@ public final class ServiceMethod {
     private final Kind kind;
     private final boolean exposed;
     private final boolean adminOnly;
+    private final boolean forUsers;
     private final boolean recursive;
     private final boolean readsOwnService;
     private final boolean atomic;
@@ -79,6 +80,7 @@ public final class ServiceMethod {
         this.kind = signature.kind();
         this.exposed = exposure != null;
         this.adminOnly = exposure != null && exposure.admin();
+        this.forUsers = exposure != null && exposure.users();
         this.recursive = signature.method().isAnnotationPresent(Recursive.class);
         this.readsOwnService = signature.method().isAnnotationPresent(ReadsOwnService.class);
         this.atomic = signature.method().isAnnotationPresent(Atomic.class);
@@ -177,6 +179,10 @@ public final class ServiceMethod {
 
     public boolean adminOnly() {
         return adminOnly;
+    }
+
+    public boolean forUsers() {
+        return forUsers;
     }
 
     public boolean recursive() {

@@ -100,12 +100,15 @@ record Signature(Method method, Kind kind) {
 
     private @Nullable String problem() {
         int count = method.getParameterCount();
+        Exposed exposure = method.getAnnotation(Exposed.class);
         if (kind == Kind.CALLBACK ? method.getParameterTypes()[2] != Outcome.class : count > 2) {
             return "has too many parameters; gather them in a record, or make the method private if it is a helper";
         } else if (kind == Kind.CALLBACK && !(method.getGenericParameterTypes()[2] instanceof ParameterizedType)) {
             return "must say what its Outcome holds, as in Outcome<Receipt>";
-        } else if (kind == Kind.CALLBACK && method.isAnnotationPresent(Exposed.class)) {
+        } else if (kind == Kind.CALLBACK && exposure != null) {
             return "is a callback, which cannot be @Exposed";
+        } else if (exposure != null && exposure.admin() && exposure.users()) {
+            return "cannot both need the admin key and be for users";
         } else if (kind == Kind.READ && method.getReturnType() == void.class) {
             return "is a read, so it must return something";
         } else if (kind != Kind.READ && method.isAnnotationPresent(Recursive.class)) {

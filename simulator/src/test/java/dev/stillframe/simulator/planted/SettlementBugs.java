@@ -23,7 +23,7 @@ final class SettlementBugs {
                     "newest.add(bar);",
                     "",
                     "aTryInTheSameBlockIsBarredOrAnswered"),
-            bug("a bar does not name its caller", "block/Bar", "+ call.caller()", "", "nobodyCanBarAnothersCall"),
+            bug("a bar does not name its caller", "block/Bar", "+ call.owner()", "", "nobodyCanBarAnothersCall"),
             bug(
                     "a merge doubles the bars of every shard",
                     "block/KeyInheritance",

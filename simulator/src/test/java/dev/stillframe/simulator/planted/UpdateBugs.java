@@ -57,7 +57,7 @@ final class UpdateBugs {
                     new PlantedBug(
                             "Keys answer any caller",
                             "updates/block/Fingerprint.java",
-                            "caller.equals(request.caller()) &&",
+                            "caller.equals(request.owner()) &&",
                             ""),
                     "IdempotencyKeysTest",
                     "onlyTheSameCallersSameMethodIsARetry"),

@@ -128,6 +128,9 @@ public final class Arguments {
         if (method == null || !method.exposed()) {
             throw new Refusal(Code.NOT_FOUND, "no exposed method is named " + name);
         }
+        if (!method.forUsers() && request.byUser()) {
+            throw new Refusal(Code.UNAUTHORIZED, name + " is not for end users: it lacks @Exposed(users = true)");
+        }
         if (method.kind() != (request.update() ? ServiceMethod.Kind.UPDATE : ServiceMethod.Kind.READ)
                 && !asksForShards(method, request)) {
             throw new Refusal(

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param argument JSON, as the client sent it
  * @param deadlineMs the time allowed, or 0 for the default
- * @param caller the name of the client's key
+ * @param caller the name of the client's key, or an end user with their claims, as {@link dev.stillframe.api.Caller#of} writes them
  * @param admin whether the caller may call methods that are exposed to the admin only
  * @param traceparent the W3C trace context that its trace should name
  * @param callId what the client calls this one call of a keyed update, however many tries it or a proxy makes of it
@@ -126,6 +126,25 @@ public record Request(
                 .optionalString(traceparent)
                 .optionalString(callId)
                 .bool(settles);
+    }
+
+    public boolean byUser() {
+        return caller.indexOf('?') >= 0;
+    }
+
+    /** Whose call it is. A user's claims are left out, since a retry may bring a newer token. */
+    public String owner() {
+        return ownerOf(caller);
+    }
+
+    public static String ownerOf(String caller) {
+        int claims = caller.indexOf('&');
+        return claims < 0 ? caller : caller.substring(0, claims);
+    }
+
+    /** What its receipt is filed under. Each user's keys lie apart from all others, behind a character that no header can hold. */
+    public @Nullable String receiptKey() {
+        return idempotencyKey != null && byUser() ? "\0\0" + owner() + "\0" + idempotencyKey : idempotencyKey;
     }
 
     /** The time allowed, in microseconds. A client cannot know the cluster's limit, so it may ask for more. */

@@ -1,5 +1,6 @@
 package dev.stillframe.core.sandbox.guest;
 
+import dev.stillframe.api.Caller;
 import dev.stillframe.core.sandbox.Meter;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
@@ -106,7 +107,8 @@ public final class Costs {
     }
 
     public static void split(@Nullable Object text) {
-        Meter.charge(length(text), length(text) * ELEMENT_BYTES / 2);
+        long chars = length(text instanceof Caller.Outside caller ? caller.key() : text);
+        Meter.charge(chars, chars * ELEMENT_BYTES / 2);
     }
 
     public static void searchBack(@Nullable Object within, @Nullable Object sought) {

@@ -34,7 +34,7 @@ public final class Bar {
 
     /** No header can hold this key, so no update has it. It names the caller, so nobody can bar another's call. */
     public static Identity.Key identityOf(Request call) {
-        return new Identity.Key("\0" + call.caller() + "\0" + call.callId() + "\0" + call.idempotencyKey());
+        return new Identity.Key("\0" + call.owner() + "\0" + call.callId() + "\0" + call.idempotencyKey());
     }
 
     /** For the one shard that a call can run in. A resharding treats it as it would that call's receipt. */

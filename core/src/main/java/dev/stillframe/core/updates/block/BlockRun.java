@@ -368,7 +368,12 @@ public final class BlockRun {
     public Receipt receiptOf(Item.Call call, @Nullable Execution execution, Result result) {
         return new Receipt(
                 call.identity() instanceof Identity.Key key
-                        ? new Fingerprint(call.caller(), call.method(), key.salt(), key.typed(), key.understood())
+                        ? new Fingerprint(
+                                Request.ownerOf(call.caller()),
+                                call.method(),
+                                key.salt(),
+                                key.typed(),
+                                key.understood())
                         : Fingerprint.NONE,
                 execution == null ? OptionalLong.empty() : execution.shardKeyHash(),
                 settings.group(),

@@ -10,7 +10,7 @@ import java.security.MessageDigest;
  * What a call must match to be the retry of a {@link Receipt}'s. The caller and the method are kept whole. The key and the
  * argument are hashed with a salt that no client learns, so nobody can work out a collision.
  *
- * @param caller the name of the client's key, which outlasts a change of its secret
+ * @param caller the name of the client's key, which outlasts a change of its secret, or a user without their claims
  * @param salt {@link #UNSALTED} for a stored call of which only two hashes are known. Its caller and method are then part of each
  * @param typed the hash with the argument as it came
  * @param understood the hash with the argument as its codec stores it
@@ -40,7 +40,7 @@ public record Fingerprint(String caller, String method, long salt, long typed, l
 
     static long hash(long salt, Request request, byte[] argument, MessageDigest sha256) {
         Encoder start = salt == UNSALTED
-                ? new Encoder().string(request.caller()).string(request.method())
+                ? new Encoder().string(request.owner()).string(request.method())
                 : new Encoder().i64(salt).optionalString(request.idempotencyKey());
         sha256.update(start.buffer(), 0, start.size());
         long hash = new Decoder(sha256.digest(argument)).i64();
@@ -68,6 +68,6 @@ public record Fingerprint(String caller, String method, long salt, long typed, l
         if (salt == UNSALTED) {
             return (int) kept == (int) hash;
         }
-        return caller.equals(request.caller()) && method.equals(request.method()) && kept == hash;
+        return caller.equals(request.owner()) && method.equals(request.method()) && kept == hash;
     }
 }

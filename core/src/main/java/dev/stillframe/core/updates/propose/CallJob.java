@@ -168,7 +168,7 @@ final class CallJob implements Job {
 
     private boolean advance(BlockBuilder cut) throws Refusal {
         // The receipt comes first. Until it is known to be missing, a refusal could deny what an earlier copy did.
-        String key = request.idempotencyKey();
+        String key = request.receiptKey();
         Receipt receipt = findReceipt(cut);
         if (receipt == null && key == null && mayHaveRun && !neverRan) {
             receipt = findAttemptInAnyShard(cut);
@@ -188,7 +188,7 @@ final class CallJob implements Job {
 
     /** For a call that has no receipt here. */
     private boolean proceed(BlockBuilder cut) throws Refusal {
-        String key = request.idempotencyKey();
+        String key = request.receiptKey();
         if (key == null && ticket.attempt().expires() <= cut.run().expiredUpTo() && mayHaveRun) {
             throw new Refusal(Replies.expired());
         }
@@ -310,7 +310,7 @@ final class CallJob implements Job {
     }
 
     private @Nullable Receipt findReceipt(BlockBuilder cut) {
-        String key = request.idempotencyKey();
+        String key = request.receiptKey();
         return cut.findReceipt(request.service(), key == null ? ticket.attempt() : new Identity.Key(key));
     }
 
@@ -339,7 +339,7 @@ final class CallJob implements Job {
             return false;
         }
         // An upgrade may change how one text is understood, and a client may type one value in several ways.
-        String key = request.idempotencyKey();
+        String key = request.receiptKey();
         if (key != null && !receipt.fingerprint().wasTypedAs(request)) {
             Parsed call = parse(cut);
             if (call == null) {

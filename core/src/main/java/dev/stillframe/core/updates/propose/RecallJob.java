@@ -60,7 +60,7 @@ record RecallJob(
         if (layout != null && !layout.equals(Recall.layoutOf(catalog, Recall.serviceOf(catalog, request)))) {
             throw new Refusal(Code.UNAVAILABLE, "the groups differ on " + request.service());
         }
-        var key = new Identity.Key(Objects.requireNonNullElse(request.idempotencyKey(), ""));
+        var key = new Identity.Key(Objects.requireNonNullElse(request.receiptKey(), ""));
         boolean alike = false;
         // A shard's first receipt may be of this very block, and a shard that is gone may have left some.
         SortedSet<String> shards = new TreeSet<>(shardsHere(catalog));
@@ -146,6 +146,6 @@ record RecallJob(
     /** An old one keeps neither its caller nor its method. */
     private boolean isAlike(Fingerprint first) {
         return isOld(first)
-                || (first.caller().equals(request.caller()) && first.method().equals(request.method()));
+                || (first.caller().equals(request.owner()) && first.method().equals(request.method()));
     }
 }
