@@ -67,7 +67,8 @@ export function conclude({ attempt, inDoubt, unsettled }: Ending, idempotencyKey
   if (attempt.kind === "answered") {
     return attempt;
   }
-  const last = new CallError(attempt.code, attempt.message, idempotencyKey);
+  const rejectionCode = attempt.kind === "refused" ? attempt.rejectionCode : undefined;
+  const last = new CallError(attempt.code, attempt.message, idempotencyKey, { rejectionCode });
   if (idempotencyKey === undefined || !(inDoubt || unsettled) || last.code === "outcome_unknown") {
     throw last;
   }

@@ -20,6 +20,9 @@ export type Code =
 export class CallError extends Error {
   override readonly name = "CallError";
 
+  /** The code that the application gave its `Rejected`, such as `sold_out`. */
+  readonly rejectionCode: string | undefined;
+
   /**
    * @param code a newer cluster may send one that is not listed
    * @param reason the message without the code. For `rejected`, it is what the application said
@@ -29,8 +32,9 @@ export class CallError extends Error {
     readonly code: Code,
     readonly reason: string,
     readonly idempotencyKey?: string,
-    options?: ErrorOptions,
+    options?: ErrorOptions & { rejectionCode?: string | undefined },
   ) {
     super(`${code}: ${reason}`, options);
+    this.rejectionCode = options?.rejectionCode;
   }
 }

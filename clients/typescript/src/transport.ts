@@ -47,6 +47,8 @@ export interface Refused {
   readonly proxied: boolean;
   /** Which limit an overloaded node has met. */
   readonly reason?: string | undefined;
+  /** The code that a service gave its refusal. */
+  readonly rejectionCode?: string | undefined;
 }
 
 /** A group's word that no try of an update has run, and that none can. */
@@ -227,8 +229,8 @@ function interpret(direct: boolean, { statusCode, headers }: http.IncomingMessag
     return NOT_RUN;
   }
   if (VERDICT in headers && typeof body.error?.code === "string") {
-    const { code, reason, message = "" } = body.error;
-    return { kind: "refused", code, reason, message, token, status: statusCode, proxied: !direct };
+    const { code, reason, rejection_code: rejectionCode, message = "" } = body.error;
+    return { kind: "refused", code, reason, rejectionCode, message, token, status: statusCode, proxied: !direct };
   }
   // Such as a gateway's error, which says nothing of what the node did.
   return {
@@ -239,9 +241,10 @@ function interpret(direct: boolean, { statusCode, headers }: http.IncomingMessag
   };
 }
 
-function tryParse(
-  json: string,
-): Partial<AnswerBody> & { ran?: unknown; error?: { code?: Code; reason?: string; message?: string } } {
+function tryParse(json: string): Partial<AnswerBody> & {
+  ran?: unknown;
+  error?: { code?: Code; reason?: string; rejection_code?: string; message?: string };
+} {
   try {
     return parse(json) ?? {};
   } catch {

@@ -204,9 +204,13 @@ test("follows its authority's file through a rotation", async (t) => {
 });
 
 test("a service's refusal advances the token, and settles any doubt", async (t) => {
-  const taken = verdict({ error: { code: "rejected", message: "taken" }, frame: "12", token: "t12" });
+  const taken = verdict({
+    error: { code: "rejected", rejection_code: "in_use", message: "taken" },
+    frame: "12",
+    token: "t12",
+  });
   const client = clientOf(await mockNode(t, [hangUp, taken]));
-  await assert.rejects(client.update("cell-0", "put"), { code: "rejected" });
+  await assert.rejects(client.update("cell-0", "put"), { code: "rejected", rejectionCode: "in_use" });
   assert.deepEqual(client.token, { frame: "12", text: "t12" });
 });
 

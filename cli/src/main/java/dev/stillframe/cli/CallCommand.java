@@ -195,6 +195,9 @@ final class CallCommand implements Callable<Integer> {
         } else if (code.equals(Code.BAD_TOKEN.label())) {
             advice = ". Delete " + tokenFile.path() + " to start without one";
         }
-        return new ClusterException(code + ": " + error.path("message").asText() + advice);
+        String rejection =
+                error.has("rejection_code") ? ":" + error.path("rejection_code").asText() : "";
+        return new ClusterException(
+                code + rejection + ": " + error.path("message").asText() + advice);
     }
 }

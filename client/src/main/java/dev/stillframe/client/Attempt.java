@@ -12,15 +12,23 @@ sealed interface Attempt {
      * @param status that of HTTP, or 0 if no node said this
      * @param proxied whether it may have come through a proxy, which may have sent the request more than once
      * @param reason which limit an overloaded node has met, or else empty
+     * @param rejectionCode the code that a service gave its refusal, or else empty
      */
-    record Refused(Code code, String message, @Nullable Token token, int status, boolean proxied, String reason)
+    record Refused(
+            Code code,
+            String message,
+            @Nullable Token token,
+            int status,
+            boolean proxied,
+            String reason,
+            String rejectionCode)
             implements Attempt {
         /** The client's own refusal of a read. */
-        static final Refused HELD_BACK =
-                new Refused(Code.OVERLOADED, "the reader is too busy, so the read was not sent", null, 0, false, "");
+        static final Refused HELD_BACK = new Refused(
+                Code.OVERLOADED, "the reader is too busy, so the read was not sent", null, 0, false, "", "");
 
         /** A group's word that no try of an update has run, and that none can. */
-        static final Refused NOT_RUN = new Refused(Code.OTHER, "the update has not run", null, 200, false, "");
+        static final Refused NOT_RUN = new Refused(Code.OTHER, "the update has not run", null, 200, false, "", "");
     }
 
     /**

@@ -193,7 +193,7 @@ final class BulkLoad {
     }
 
     private static CallException reworded(CallException e, String reason) {
-        return new CallException(e.code(), reason, e.idempotencyKey(), e.getCause());
+        return new CallException(e.code(), e.rejectionCode(), reason, e.idempotencyKey(), e.getCause());
     }
 
     private static List<RawValue> jsonOf(List<Row> rows) {

@@ -208,6 +208,7 @@ final class Call {
                 null,
                 0,
                 false,
+                "",
                 "");
     }
 
@@ -256,7 +257,8 @@ final class Call {
     }
 
     private CallException exception(Attempt.Refused last) {
-        CallException plain = new CallException(last.code(), last.message(), idempotencyKey, null);
+        CallException plain =
+                new CallException(last.code(), last.rejectionCode(), last.message(), idempotencyKey, null);
         if (idempotencyKey == null || !(inDoubt || unsettled) || last.code() == Code.OUTCOME_UNKNOWN) {
             return plain;
         }

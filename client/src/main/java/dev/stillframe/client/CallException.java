@@ -5,11 +5,22 @@ import org.jspecify.annotations.Nullable;
 /** A call that has no result, after any retries. */
 public final class CallException extends RuntimeException {
     private final Code code;
+    private final String rejectionCode;
     private final String reason;
     private final @Nullable String idempotencyKey;
 
     CallException(Code code, String reason, @Nullable String idempotencyKey, @Nullable Throwable cause) {
+        this(code, "", reason, idempotencyKey, cause);
+    }
+
+    CallException(
+            Code code,
+            String rejectionCode,
+            String reason,
+            @Nullable String idempotencyKey,
+            @Nullable Throwable cause) {
         super(code.label() + ": " + reason, cause);
+        this.rejectionCode = rejectionCode;
         this.code = code;
         this.reason = reason;
         this.idempotencyKey = idempotencyKey;
@@ -17,6 +28,11 @@ public final class CallException extends RuntimeException {
 
     public Code code() {
         return code;
+    }
+
+    /** The code that the application gave its {@code Rejected}, such as {@code sold_out}, or else the empty string. */
+    public String rejectionCode() {
+        return rejectionCode;
     }
 
     /** The message without the code. For {@link Code#REJECTED}, it is what the application said. */

@@ -106,7 +106,8 @@ final class Flight {
                         token,
                         response.status(),
                         !response.direct(),
-                        error.path("reason").asText());
+                        error.path("reason").asText(),
+                        tree.at("/error/rejection_code").asText());
             }
             return foreign(response);
         } catch (JsonProcessingException | NumberFormatException e) {

@@ -26,7 +26,7 @@ final class Transcript implements ServiceLog {
 
     @Override
     public void unheard(String method, Failure failure) {
-        line(method, "a message ended in " + failure.code().label() + ": " + failure.message());
+        line(method, "a message ended in " + failure.label() + ": " + failure.message());
         if (firstBug == null && failure.code() != Code.REJECTED) {
             firstBug = new Failure(failure.code(), "a message to " + method + " failed: " + failure.message());
         }

@@ -65,6 +65,7 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
                         failure.overload() == null
                                 ? ""
                                 : "\",\"reason\":\"" + failure.overload().label())
+                .append(failure.rejectionCode().isEmpty() ? "" : "\",\"rejection_code\":\"" + failure.rejectionCode())
                 .append("\",\"message\":\"");
         JsonStringEncoder.getInstance().quoteAsString(failure.message(), body);
         String position = failure.position();

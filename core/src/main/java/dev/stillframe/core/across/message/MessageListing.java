@@ -34,7 +34,7 @@ public final class MessageListing {
                 }
                 begin(failed.id(), message.channel(), message.letter().method(), stamp - failed.stamp(), out);
                 out.writeStringField("sender", message.letter().sender());
-                out.writeStringField("code", failed.failure().code().label());
+                out.writeStringField("code", failed.failure().label());
                 out.writeStringField("cause", failed.failure().message());
                 out.writeEndObject();
             }

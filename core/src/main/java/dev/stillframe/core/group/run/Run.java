@@ -2,7 +2,6 @@ package dev.stillframe.core.group.run;
 
 import dev.stillframe.api.Pending;
 import dev.stillframe.api.ReadMethod;
-import dev.stillframe.api.Rejected;
 import dev.stillframe.api.Row;
 import dev.stillframe.api.ServiceError;
 import dev.stillframe.api.Table;
@@ -191,7 +190,7 @@ public abstract class Run {
     /** The exception for a callee's failure. Only its first line is the same on every node, so the code sees no more. */
     protected final RuntimeException raise(Failure failure) {
         RuntimeException exception = failure.code() == Code.REJECTED
-                ? new Rejected(failure.message())
+                ? Thrown.rejectedOf(failure)
                 : new ServiceError(failure.message().lines().findFirst().orElse(""));
         raised = new Raised(failure, exception);
         return exception;

@@ -21,8 +21,8 @@ final class Thrown {
         if (thrown instanceof DamagedPage damaged) {
             throw damaged;
         }
-        if (thrown instanceof Rejected) {
-            return new Failure(Code.REJECTED, clip(String.valueOf(thrown.getMessage())));
+        if (thrown instanceof Rejected rejected) {
+            return Failure.rejected(rejected.code(), clip(String.valueOf(thrown.getMessage())));
         }
         StringBuilder text = new StringBuilder(
                 run.shard.name() + "." + run.method.name() + " threw " + clip(ServiceMethod.describe(thrown)));
@@ -32,6 +32,12 @@ final class Thrown {
                 .limit(MOST_STACK_LINES)
                 .forEach(frame -> text.append("\n\tat ").append(withoutLoader(frame)));
         return new Failure(Code.SERVICE_ERROR, text.toString());
+    }
+
+    static Rejected rejectedOf(Failure failure) {
+        return failure.rejectionCode().isEmpty()
+                ? new Rejected(failure.message())
+                : new Rejected(failure.rejectionCode(), failure.message());
     }
 
     private static StackTraceElement withoutLoader(StackTraceElement frame) {

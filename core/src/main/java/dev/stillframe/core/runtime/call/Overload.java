@@ -32,7 +32,7 @@ public enum Overload {
     }
 
     public Failure failure(String message) {
-        return new Failure(Code.OVERLOADED, message, null, this);
+        return new Failure(Code.OVERLOADED, message, null, this, "");
     }
 
     public Refusal refusal(String message) {

@@ -10,7 +10,8 @@ public sealed interface Response permits Answer, Failure {
             return new Answer(in.bytes());
         }
         Failure failure = Failure.read(in);
-        return new Failure(failure.code(), failure.message(), in.optionalString(), failure.overload());
+        return new Failure(
+                failure.code(), failure.message(), in.optionalString(), failure.overload(), failure.rejectionCode());
     }
 
     static void write(Response response, Encoder out) {

@@ -14,7 +14,9 @@ public sealed interface Result permits Result.Value, Failure {
     default int size() {
         return switch (this) {
             case Value value -> value.bytes().length;
-            case Failure failure -> failure.message().getBytes(UTF_8).length;
+            case Failure failure ->
+                failure.message().getBytes(UTF_8).length
+                        + failure.rejectionCode().length();
         };
     }
 

@@ -17,7 +17,7 @@ public interface ServiceLog {
 
         @Override
         public void unheard(String method, Failure failure) {
-            LOG.warn("{}: a message ended in {}: {}", method, failure.code().label(), failure.message());
+            LOG.warn("{}: a message ended in {}: {}", method, failure.label(), failure.message());
         }
     };
 

@@ -38,6 +38,7 @@ public record Execution(
             }
             case Failure failure -> {
                 crc.update(failure.code().ordinal());
+                crc.update(failure.rejectionCode().getBytes(UTF_8));
                 // An error's text has a stack trace, which may differ.
                 crc.update(failure.code() == Code.REJECTED ? failure.message().getBytes(UTF_8) : new byte[0]);
             }

@@ -124,7 +124,7 @@ public record Recorded(long height, long stamp, byte[] digest, byte[] updates, b
         };
         switch (line.effect().result()) {
             case Failure failure -> {
-                out.writeStringField("outcome", failure.code().label());
+                out.writeStringField("outcome", failure.label());
                 out.writeStringField("error", failure.message());
             }
             case Result.Value value -> {
@@ -166,7 +166,7 @@ public record Recorded(long height, long stamp, byte[] digest, byte[] updates, b
                 case Result.Value value ->
                     values.write("value", values.json(target, ServiceMethod::reply, value.bytes()), out);
                 case Failure failure -> {
-                    out.writeStringField("code", failure.code().label());
+                    out.writeStringField("code", failure.label());
                     out.writeStringField("message", failure.message());
                 }
             }

@@ -128,7 +128,7 @@ public record Task(
     private static @Nullable Outcome<?> outcomeOf(@Nullable Result reply, ServiceMethod callback) {
         return switch (reply) {
             case null -> null;
-            case Failure failure -> new Outcome.Failed<>(failure.code().label(), failure.message());
+            case Failure failure -> new Outcome.Failed<>(failure.label(), failure.message());
             case Result.Value value -> new Outcome.Done<>(callback.reply().fromBytes(value.bytes()));
         };
     }
