@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleSerializers;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a record by its fields and a constant by its name, as a node does. */
@@ -42,8 +43,12 @@ final class OwnTypeWriters extends SimpleSerializers {
             if (variant) {
                 out.writeStringField(Shapes.DISCRIMINATOR, record.getClass().getSimpleName());
             }
+            Set<String> added = Shapes.addedTo(record.getClass());
             for (Field field : Shapes.fieldsOf(record.getClass())) {
-                provider.defaultSerializeField(field.getName(), Shapes.valueOf(field, record), out);
+                Object value = Shapes.valueOf(field, record);
+                if (!added.contains(field.getName()) || !Shapes.isDefault(field, value)) {
+                    provider.defaultSerializeField(field.getName(), value, out);
+                }
             }
             out.writeEndObject();
         }

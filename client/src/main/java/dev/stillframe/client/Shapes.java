@@ -1,8 +1,15 @@
 package dev.stillframe.client;
 
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +27,38 @@ final class Shapes {
         }
     };
 
+    /** The client does not depend on the services' API, so it knows the mark by its name. */
+    private static final String ADDED_MARK = "dev.stillframe.api.Added";
+
+    private static final ClassValue<Set<String>> ADDED = new ClassValue<>() {
+        @Override
+        protected Set<String> computeValue(Class<?> record) {
+            return Arrays.stream(record.getRecordComponents())
+                    .filter(component -> Arrays.stream(component.getAnnotations())
+                            .anyMatch(mark -> mark.annotationType().getName().equals(ADDED_MARK)))
+                    .map(RecordComponent::getName)
+                    .collect(Collectors.toUnmodifiableSet());
+        }
+    };
+
     private Shapes() {}
+
+    /** The names of the fields that a version of the application may lack. */
+    static Set<String> addedTo(Class<?> record) {
+        return ADDED.get(record);
+    }
+
+    /** Whether a node gives a field this very value if it is left out. */
+    static boolean isDefault(Field field, @Nullable Object value) {
+        Class<?> type = field.getType();
+        return switch (value) {
+            case null -> type != Optional.class && type != Map.class && !Collection.class.isAssignableFrom(type);
+            case Optional<?> optional -> optional.isEmpty();
+            case Collection<?> collection -> collection.isEmpty();
+            case Map<?, ?> map -> map.isEmpty();
+            default -> type.isPrimitive() && value.equals(Array.get(Array.newInstance(type, 1), 0));
+        };
+    }
 
     static boolean isOwn(Class<?> type) {
         return type.isRecord() || isEnum(type) || isFamily(type);

@@ -1,7 +1,9 @@
 package dev.stillframe.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.api.Added;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.UnsupportedTypeException;
@@ -55,6 +57,22 @@ class JsonTest {
         public BigDecimal getTotal() {
             return BigDecimal.ZERO;
         }
+    }
+
+    record Grown(
+            int id,
+            @Added long rank,
+            @Added boolean gift,
+            @Added Integer limit,
+            @Added List<String> tags) {}
+
+    @Test
+    void anAddedFieldIsSentOnlyIfItHoldsSomething() throws UnsupportedTypeException {
+        var plain = new Grown(0, 0, false, null, List.of());
+
+        assertThat(Json.write(plain)).asString(UTF_8).isEqualTo("{\"id\":0}");
+        assertAgreement(Grown.class, plain);
+        assertAgreement(Grown.class, new Grown(0, 1, true, 0, null));
     }
 
     private static <T> void assertAgreement(Class<T> type, T value) throws UnsupportedTypeException {

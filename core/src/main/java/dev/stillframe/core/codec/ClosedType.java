@@ -1,5 +1,9 @@
 package dev.stillframe.core.codec;
 
+import dev.stillframe.api.WasInt;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.AnnotatedWildcardType;
 import java.lang.reflect.GenericArrayType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -10,10 +14,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** A type with no variables left in it. Unlike reflection's types, it can be built, and compared whoever made it. */
-record ClosedType(Class<?> raw, List<ClosedType> arguments) {
+/**
+ * A type with no variables left in it. Unlike reflection's types, it can be built, and compared whoever made it.
+ *
+ * @param wasInt whether it is marked {@link WasInt}
+ */
+record ClosedType(Class<?> raw, List<ClosedType> arguments, boolean wasInt) {
     /** Stops a record such as {@code Nest<T>(Nest<List<T>> next)}, which would need a new codec at every level. */
     private static final int MAX_CLASSES = 32;
+
+    ClosedType(Class<?> raw, List<ClosedType> arguments) {
+        this(raw, arguments, false);
+    }
 
     static ClosedType of(Class<?> raw, ClosedType... arguments) {
         return new ClosedType(raw, List.of(arguments));
@@ -44,6 +56,21 @@ record ClosedType(Class<?> raw, List<ClosedType> arguments) {
                     type.getTypeName(), path, "a type may name " + MAX_CLASSES + " classes at most");
         }
         return closed;
+    }
+
+    /** This type, with the marks that it has where it is declared. */
+    ClosedType markedAs(AnnotatedType declared) {
+        if (declared instanceof AnnotatedWildcardType wildcard) {
+            return markedAs(wildcard.getAnnotatedUpperBounds()[0]);
+        }
+        List<ClosedType> marked = new ArrayList<>(arguments);
+        if (declared instanceof AnnotatedParameterizedType generic) {
+            AnnotatedType[] inside = generic.getAnnotatedActualTypeArguments();
+            for (int i = 0; i < inside.length; i++) {
+                marked.set(i, arguments.get(i).markedAs(inside[i]));
+            }
+        }
+        return new ClosedType(raw, marked, wasInt || declared.isAnnotationPresent(WasInt.class));
     }
 
     private int classes() {

@@ -1,7 +1,9 @@
 package dev.stillframe.core.codec;
 
+import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Type;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -10,9 +12,23 @@ public final class Codecs {
     private final Map<ClosedType, Codec> known = new HashMap<>();
     private final Map<Class<?>, KeyCodec> keys = new ConcurrentHashMap<>();
 
-    public synchronized Codec of(Type type) throws UnsupportedTypeException {
+    public Codec of(Type type) throws UnsupportedTypeException {
+        return derive(ClosedType.of(type, Map.of(), ""));
+    }
+
+    /** For a type with the marks that it has where it is declared. */
+    public Codec ofDeclared(AnnotatedType type) throws UnsupportedTypeException {
+        return derive(ClosedType.of(type.getType(), Map.of(), "").markedAs(type));
+    }
+
+    /** For a class as if it were marked {@code @WasInt}. */
+    public Codec ofFormerInt(Class<?> type) throws UnsupportedTypeException {
+        return derive(new ClosedType(type, List.of(), true));
+    }
+
+    private synchronized Codec derive(ClosedType type) throws UnsupportedTypeException {
         Derivation derivation = new Derivation(known);
-        Codec codec = derivation.of(ClosedType.of(type, Map.of(), ""), "");
+        Codec codec = derivation.of(type, "");
         known.putAll(derivation.finish());
         return codec;
     }

@@ -4,9 +4,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Collects the reasons why one version of a type cannot read what another wrote. */
 final class Comparison {
+    private static final Pattern INT = Pattern.compile("\\b(int|Integer)\\b");
+
     /** A record to which the reader has added fields. */
     record Change(String path, RecordCodec reader, RecordCodec writer, List<Component> added) {}
 
@@ -37,7 +40,18 @@ final class Comparison {
     }
 
     static String retyping(String from, String to) {
-        return "the type changed from " + from + " to " + to;
+        String change = "the type changed from " + from + " to " + to;
+        if (!asLongs(from).equals(asLongs(to))) {
+            return change;
+        }
+        return INT.matcher(from).results().count() >= INT.matcher(to).results().count()
+                ? change
+                        + "; mark each long that was an int as @WasInt, or use keyWasInt() or valueWasInt() on its table"
+                : change + "; a long that was never an int can neither become one nor be marked @WasInt";
+    }
+
+    private static String asLongs(String kind) {
+        return INT.matcher(kind).replaceAll(found -> found.group().equals("int") ? "long" : "Long");
     }
 
     static String renaming(List<String> removed, List<String> added) {

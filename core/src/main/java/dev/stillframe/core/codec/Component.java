@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param tag what stands for it in bytes: a hash of its name and kind, so that no version has to number its fields, and
  *     a name that returns with another type does not pick up old data
  * @param absent its value when stored data lacks it
+ * @param required whether JSON must have it
  */
 record Component(
         int index,
@@ -18,11 +19,13 @@ record Component(
 
         int tag,
         Codec codec,
-        @Nullable Object absent) {
+        @Nullable Object absent,
+        boolean required) {
     static final int TAG_BYTES = 3;
 
-    static Component of(int index, String name, Codec codec) {
-        return new Component(index, name, tagOf(name, codec.kind), codec, codec.absent());
+    static Component of(int index, String name, Codec codec, boolean added) {
+        return new Component(
+                index, name, tagOf(name, codec.kind), codec, codec.absent(), codec.isPrimitive() && !added);
     }
 
     static int tagOf(String name, String kind) {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.codec;
 
+import dev.stillframe.api.Added;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +56,13 @@ final class Derivation {
 
     private Codec derive(ClosedType type, String path) throws UnsupportedTypeException {
         Class<?> raw = type.raw();
+        if (type.wasInt()) {
+            if (raw != long.class && raw != Long.class) {
+                throw new UnsupportedTypeException(
+                        "@WasInt " + type, path, "put the mark on a long or a Long, as in List<@WasInt Long>");
+            }
+            return IntegerCodec.widened(raw);
+        }
         if (raw.isRecord()) {
             return record(type, path);
         }
@@ -118,8 +126,10 @@ final class Derivation {
         for (RecordComponent component : type.raw().getRecordComponents()) {
             String name = component.getName();
             String fieldPath = (path.isEmpty() ? type.toString() : path) + "." + name;
-            ClosedType fieldType = ClosedType.of(component.getGenericType(), type.variables(), fieldPath);
-            Component field = Component.of(fields.size(), name, of(fieldType, fieldPath));
+            ClosedType fieldType = ClosedType.of(component.getGenericType(), type.variables(), fieldPath)
+                    .markedAs(component.getAnnotatedType());
+            Component field = Component.of(
+                    fields.size(), name, of(fieldType, fieldPath), component.isAnnotationPresent(Added.class));
             String rival = tags.put(field.tag(), name);
             if (rival != null) {
                 throw unsupported(

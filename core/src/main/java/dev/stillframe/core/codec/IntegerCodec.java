@@ -17,12 +17,23 @@ final class IntegerCodec extends ScalarCodec implements Textual {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     final int width;
+    final boolean widened;
     private final long max;
 
     IntegerCodec(Class<?> declared, int width) {
-        super(declared, width);
+        this(declared, declared, width);
+    }
+
+    private IntegerCodec(Class<?> declared, Class<?> storedAs, int width) {
+        super(declared, storedAs.getSimpleName(), width);
+        this.widened = declared != storedAs;
         this.width = width;
         this.max = Long.MAX_VALUE >> (64 - 8 * width);
+    }
+
+    /** A number's bytes do not depend on its width, so a long of an int's {@link #kind} has all of that int's tags, keys and values. */
+    static IntegerCodec widened(Class<?> declared) {
+        return new IntegerCodec(declared, declared.isPrimitive() ? int.class : Integer.class, Long.BYTES);
     }
 
     static int lengthOf(long number) {
@@ -64,7 +75,7 @@ final class IntegerCodec extends ScalarCodec implements Textual {
 
     long fitting(long number) {
         if (!fits(number)) {
-            throw new MalformedException(number + " is out of range for " + kind);
+            throw new UnknownNameException(number + " is out of range for " + kind);
         }
         return number;
     }
@@ -155,6 +166,13 @@ final class IntegerCodec extends ScalarCodec implements Textual {
 
     private BadValueException outOfRange() {
         return new BadValueException("out of range: expected a whole number from " + ~max + " to " + max);
+    }
+
+    @Override
+    void compare(Codec writer, String path, Comparison comparison) {
+        if (writer instanceof IntegerCodec written && written.width > width) {
+            comparison.lacks(path, "an int cannot hold every long");
+        }
     }
 
     @Override

@@ -109,6 +109,20 @@ abstract class NumberKey extends KeyCodec {
         }
 
         @Override
+        public String layout() {
+            return integer.widened ? Integer.class.getSimpleName() : super.layout();
+        }
+
+        @Override
+        void compare(KeyCodec writer, String path, Comparison comparison) {
+            if (layout().equals(writer.layout())) {
+                integer.compare(writer.value, path, comparison);
+            } else {
+                comparison.sameKind(value, writer.value, path);
+            }
+        }
+
+        @Override
         boolean areApart(Object low, Object high) {
             return ((Number) high).longValue() != ((Number) low).longValue() + 1;
         }

@@ -238,7 +238,7 @@ final class RecordCodec extends Codec {
     private Object complete(@Nullable Object[] components, boolean[] given, int inside) {
         for (Component field : fields) {
             if (!given[field.index()]) {
-                if (field.codec().isPrimitive()) {
+                if (field.required()) {
                     throw new BadValueException("missing: a primitive field has no default").inField(field.name());
                 }
                 components[field.index()] = field.absent();

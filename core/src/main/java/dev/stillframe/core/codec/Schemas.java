@@ -41,7 +41,7 @@ public final class Schemas {
         }
         for (Component field : definition.codec().fields()) {
             writeMember(field.name(), field.codec(), out);
-            if (field.codec().isPrimitive()) {
+            if (field.required()) {
                 required.add(field.name());
             }
         }

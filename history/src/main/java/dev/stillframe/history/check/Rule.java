@@ -6,6 +6,7 @@ public enum Rule {
     LOGGED_WAS_SENT("P1", "a logged update was sent by a client, who was not told that it failed"),
     KEY_RUNS_ONCE("P1", "an idempotency key runs once"),
     ROWS_FOLLOW_THEIR_KEY("P1", "through any resharding, each acknowledged row is in its key's shard, and only there"),
+    BACKFILL_VISITS_ONCE("P1", "a backfill visits each row once, through any fault, move and resharding"),
     IDS_ARE_UNIQUE("P1", "no id is given twice, by a cluster or by any that is restored from it"),
     MESSAGES_IN_ORDER("P1", "messages are handled once each, in the order of their sending"),
     NO_FIELD_IS_LOST(

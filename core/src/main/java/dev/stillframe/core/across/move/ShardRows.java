@@ -14,7 +14,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Which rows of a group's state are one shard's: its tables, idempotency keys, queues, failed messages and timers. */
+/** Which rows of a group's state are one shard's: its tables, idempotency keys, queues, failed messages, backfills and timers. */
 public final class ShardRows {
     /** Spaces whose keys go on with the shard's name. */
     private static final List<StateKeys.Space> OWN_SPACES = List.of(
@@ -24,6 +24,7 @@ public final class ShardRows {
             StateKeys.Space.MERGED_QUEUES,
             StateKeys.Space.FAILED,
             StateKeys.Space.FAILED_TOTALS,
+            StateKeys.Space.BACKFILLS,
             StateKeys.Space.TIMERS,
             StateKeys.Space.TIMER_IDS);
 

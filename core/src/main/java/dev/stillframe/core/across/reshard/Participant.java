@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.reshard;
 
+import dev.stillframe.core.across.backfill.VisitedRows;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.across.message.TimerSorting;
@@ -105,6 +106,8 @@ final class Participant {
                 if (done) {
                     Plan plan = own.plan();
                     MergedQueues.settle(
+                            edit.state(), plan.service(), plan.holders().size(), plan.shards());
+                    VisitedRows.bequeath(
                             edit.state(), plan.service(), plan.holders().size(), plan.shards());
                     TimerSorting.begin(
                             edit.state(), plan.service(), plan.holders().size(), plan.shards());

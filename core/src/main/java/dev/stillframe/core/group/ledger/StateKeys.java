@@ -52,7 +52,8 @@ public final class StateKeys {
         SWEEP,
         DISCARDS,
         SHARED_LOANS,
-        BORROWERS;
+        BORROWERS,
+        BACKFILLS;
 
         /** The start of a key in this space. */
         public Encoder key() {
@@ -80,6 +81,7 @@ public final class StateKeys {
             Space.FAILED_TOTALS,
             Space.MERGED_QUEUES,
             Space.SHARED_LOANS,
+            Space.BACKFILLS,
             Space.TIMERS,
             Space.TIMER_IDS);
 

@@ -1,0 +1,42 @@
+package dev.stillframe.core.app;
+
+import dev.stillframe.core.codec.JsonComparison;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a new version does to the clients of the deployed one. That is no obstacle by itself, since only the operator knows who calls what. */
+public final class BrokenCallers {
+    private BrokenCallers() {}
+
+    /** A sentence for each change that could fail such a client. */
+    public static List<String> between(Program deployed, Program next) {
+        List<String> breaks = new ArrayList<>();
+        for (ServiceType service : deployed.services()) {
+            ServiceType successor = next.service(service.name());
+            for (ServiceMethod method : service.methods()) {
+                if (method.exposed()) {
+                    changesOf(method, successor == null ? null : successor.method(method.name()))
+                            .forEach(change -> breaks.add(method + ": " + change));
+                }
+            }
+        }
+        return breaks;
+    }
+
+    private static List<String> changesOf(ServiceMethod old, @Nullable ServiceMethod next) {
+        if (next == null || !next.exposed()) {
+            return List.of(next == null ? "was removed" : "is no longer @Exposed");
+        }
+        if (old.kind() != next.kind()) {
+            return List.of(next.kind() == ServiceMethod.Kind.READ ? "is now a read" : "is now an update");
+        }
+        List<String> changes = new ArrayList<>();
+        if (next.adminOnly() && !old.adminOnly()) {
+            changes.add("now needs the admin key");
+        }
+        changes.addAll(JsonComparison.ofArgument(old.argument(), next.argument()));
+        changes.addAll(JsonComparison.ofResult(old.result(), next.result()));
+        return changes;
+    }
+}
