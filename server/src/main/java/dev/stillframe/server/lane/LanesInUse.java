@@ -21,6 +21,9 @@ final class LanesInUse {
     /** Of one lane. Less work than this gives the compilers too little to do for their rest to mean anything. */
     private static final double LOADED = 0.25;
 
+    /** A load that has outgrown three doublings in a row is a surge, and waits for no more of them. */
+    private static final int SURGE_ROUNDS = 5;
+
     private static final int MOST_COLD = 3;
     /** Compilers that have a queue keep at least one core busy. */
     private static final double CAUGHT_UP_CORES = 0.75;
@@ -83,12 +86,15 @@ final class LanesInUse {
 
     /**
      * One full round is usually a pause of the collector, and one full lane among easy ones has usually lost its core for a moment.
-     * From the second round in which all are full, their number doubles.
+     * From the second round in which all are full, their number doubles, and a surge gets them all.
      */
     private void endRound(long nowNanos) {
         fullRounds = roundBusyNanos > FULL * roundSpanNanos ? fullRounds + 1 : 0;
         if (fullRounds > 1) {
-            use(2L * count, nowNanos);
+            int before = count;
+            use(fullRounds < SURGE_ROUNDS ? 2L * count : lanes, nowNanos);
+            // Lanes that were full while they could not grow say nothing of how many are needed.
+            fullRounds = count > before ? fullRounds : 1;
         }
         roundBeganNanos = nowNanos;
         roundBusyNanos = 0;

@@ -36,10 +36,10 @@ class LanesInUseTest {
     }
 
     @Test
-    void aSurgeHasEveryLaneWithinSixRounds() {
+    void aSurgeHasEveryLaneWithinATenthOfASecond() {
         work(0.5, 2_000);
 
-        work(40, 120);
+        work(40, 100);
 
         assertThat(inUse.count()).isEqualTo(32);
     }
