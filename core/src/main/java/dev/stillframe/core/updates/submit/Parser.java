@@ -15,6 +15,7 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the updates that no lane has, on the service worker, and as many at a time as have gathered. */
@@ -22,7 +23,13 @@ final class Parser {
     /** One update, and what its parsing came to. */
     static final class Parsing {
         final Request request;
+        final long deadlineAt;
         final Consumer<Parsing> done;
+        final Runnable late;
+
+        /** Whether {@link #late} has run. The replica's thread owns this, and the worker the fields below. */
+        boolean expired;
+
         Catalog catalog = Catalog.EMPTY;
 
         @Nullable
@@ -31,17 +38,23 @@ final class Parser {
         @Nullable
         Failure failure;
 
-        Parsing(Request request, Consumer<Parsing> done) {
+        Parsing(Request request, long deadlineAt, Consumer<Parsing> done, Runnable late) {
             this.request = request;
+            this.deadlineAt = deadlineAt;
             this.done = done;
+            this.late = late;
         }
     }
+
+    /** A sweep for late updates looks at all of them, so two are this far apart. */
+    private static final long SWEEP_MICROS = 4_000;
 
     private final Node node;
     private final ServiceJobs jobs;
     private final Catalogs catalogs;
     private List<Parsing> waiting = new ArrayList<>();
-    private int running;
+    private List<Parsing> running = List.of();
+    private long firstDeadlineAt = Long.MAX_VALUE;
     private long bytes;
 
     Parser(Node node, ServiceJobs jobs, Catalogs catalogs) {
@@ -50,13 +63,15 @@ final class Parser {
         this.catalogs = catalogs;
     }
 
-    void add(Request request, Consumer<Parsing> done) {
+    /** Calls {@code done}, or else {@code late} at the deadline, however long the worker is held up. */
+    void add(Request request, long deadlineAt, Consumer<Parsing> done, Runnable late) {
         hold(HeapBytes.of(request.argument().length));
-        waiting.add(new Parsing(request, done));
+        waiting.add(new Parsing(request, deadlineAt, done, late));
+        firstDeadlineAt = Math.min(firstDeadlineAt, deadlineAt);
     }
 
     int count() {
-        return waiting.size() + running;
+        return waiting.size() + running.size();
     }
 
     long bytes() {
@@ -64,11 +79,36 @@ final class Parser {
     }
 
     void turn() {
-        if (running == 0 && !waiting.isEmpty()) {
-            running = waiting.size();
+        if (count() == 0) {
+            firstDeadlineAt = Long.MAX_VALUE;
+        } else if (node.timers().isDue(firstDeadlineAt)) {
+            expire();
+        }
+        if (running.isEmpty() && !waiting.isEmpty()) {
+            running = waiting;
             jobs.submit(new Batch(waiting, catalogs.newest()));
             waiting = new ArrayList<>();
         }
+    }
+
+    /** Those that the worker has keep their room until it lets go of them. */
+    private void expire() {
+        firstDeadlineAt = Long.MAX_VALUE;
+        for (Parsing update : Stream.concat(running.stream(), waiting.stream()).toList()) {
+            if (update.deadlineAt > node.now()) {
+                firstDeadlineAt = Math.min(firstDeadlineAt, Math.max(update.deadlineAt, node.now() + SWEEP_MICROS));
+            } else if (!update.expired) {
+                update.expired = true;
+                update.late.run();
+            }
+        }
+        waiting.stream().filter(update -> update.expired).forEach(this::release);
+        waiting.removeIf(update -> update.expired);
+        node.timers().wakeAt(firstDeadlineAt);
+    }
+
+    private void release(Parsing update) {
+        hold(-HeapBytes.of(update.request.argument().length));
     }
 
     private void hold(long moreBytes) {
@@ -111,10 +151,12 @@ final class Parser {
 
         @Override
         public void done(List<Parsing> parsed) {
-            running = 0;
+            running = List.of();
             for (Parsing update : parsed) {
-                hold(-HeapBytes.of(update.request.argument().length));
-                update.done.accept(update);
+                release(update);
+                if (!update.expired) {
+                    update.done.accept(update);
+                }
             }
         }
 

@@ -130,13 +130,20 @@ public final class Updates {
     }
 
     private void parse(Open update) {
-        parser.add(update.request(), parsing -> {
-            if (parsing.parsed != null) {
-                forward(update, parsing.parsed);
-            } else {
-                reconsider(new Unplaced(update, parsing.catalog, Objects.requireNonNull(parsing.failure)));
-            }
-        });
+        parser.add(update.request(), update.deadlineAt(), parsing -> place(update, parsing), () -> refuseAsLate(update));
+    }
+
+    private void place(Open update, Parser.Parsing parsing) {
+        if (parsing.parsed != null) {
+            forward(update, parsing.parsed);
+        } else {
+            reconsider(new Unplaced(update, parsing.catalog, Objects.requireNonNull(parsing.failure)));
+        }
+    }
+
+    private void refuseAsLate(Open update) {
+        String name = node.topology().nodeName(node.self());
+        update.done().accept(new Failure(Code.DEADLINE, name + " was too busy to take this update up by its deadline: send it again"));
     }
 
     private void forward(Open update, Parsed parsed) {
