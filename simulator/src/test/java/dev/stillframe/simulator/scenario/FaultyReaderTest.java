@@ -27,6 +27,12 @@ class FaultyReaderTest {
 
                 @Exposed public static void set(Update cx, int value) { cx.put(LAST, 0, value); }
 
+                @Exposed public static int chase(Update cx, int hops) {
+                    int key = 0;
+                    for (int hop = 0; hop < hops; hop++) { key += 1 + cx.call(Back::get, key); }
+                    return key;
+                }
+
                 @Exposed public static int page(Read cx, int key) { return cx.get(LAST, key).orElse(0) + cx.call(Back::get, key); }
             }
 
@@ -97,6 +103,37 @@ class FaultyReaderTest {
         assertThat(small.count(Counter.READS_RELAYED)).isGreaterThan(relayed);
         assertThat(reply.code()).isEqualTo("ok");
         assertThat(reply.tookMicros()).as("of its deadline of 1 s").isLessThan(500_000);
+    }
+
+    @Test
+    void oneThatHearsItsLeaderAndTooFewOthersGivesARelayedProofBack() {
+        var small = new Stage(JAR, new Topology(1, 5).withReaders(List.of(1)), Limits.DEFAULTS, 256 << 20, 1);
+        small.runFor(3_000);
+        assertThat(small.cluster.awaitLeader(0).node()).isZero();
+        small.cluster.network().add(LinkFault.cut(Set.of(0), Set.of(3, 4)));
+        small.cluster.network().add(LinkFault.cut(Set.of(1), Set.of(2, 4)));
+        small.runFor(1_500);
+
+        Stage.Reply reply = small.read(0, "front.page", 0, Consistency.FRESH, true);
+
+        assertThat(small.count(Counter.READS_RELAYED)).isPositive();
+        assertThat(reply.code()).isEqualTo("ok");
+        assertThat(reply.tookMicros()).as("of its deadline of 1 s").isLessThan(500_000);
+    }
+
+    @Test
+    void anUpdateWaitsForReadersThatAreHeardLateInOnlyOneOfItsRounds() {
+        var small = new Stage(JAR, new Topology(2, 1).withReadersApart(2), Limits.DEFAULTS, 256 << 20, 1);
+        small.runFor(3_000);
+        small.cluster.network().add(LinkFault.lag(Set.of(2, 3), Set.of(0), 350_000));
+        List<Stage.Reply> updates = new ArrayList<>();
+
+        for (int ms = 0; ms < 2_000; ms += 20) {
+            updates.add(small.startUpdateWithin(1_000, 0, "front.chase", 4));
+            small.runFor(20);
+        }
+
+        assertThat(updates).map(update -> small.await(update).outcome()).containsOnly("4");
     }
 
     /** Gives each reader a page every 5 ms, and returns those of the readers that are well. */

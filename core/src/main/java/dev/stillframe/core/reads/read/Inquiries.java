@@ -30,10 +30,17 @@ public final class Inquiries {
 
         private final long askedAt = node.now();
         private boolean concluded;
+        private boolean atReader;
+        private boolean metSilentReader;
 
         private Asked(Terms terms, boolean watched) {
             this.watched = watched;
             this.terms = terms;
+        }
+
+        /** Whether it has lost time to a reader that did not answer. Its update cannot afford that in every round and try. */
+        public boolean hasMetSilentReader() {
+            return atReader ? reads.targets.hasMetSilence(askedAt) : metSilentReader;
         }
 
         /**
@@ -105,7 +112,10 @@ public final class Inquiries {
             runHere(asked, inquiry);
             return;
         }
+        asked.atReader = true;
         reads.toReader(inquiry, terms.deadlineAt(), outcome -> {
+            asked.metSilentReader = asked.hasMetSilentReader();
+            asked.atReader = false;
             // No update is refused for a reader's sake.
             if (outcome instanceof Outcome.Declined
                     || (outcome instanceof Outcome.Replied(Failure failure, int _)

@@ -203,7 +203,9 @@ final class LaneSource implements Source {
 
     @Override
     public @Nullable String trouble(int group) {
-        return reads.fetches.trouble(group);
+        return reads.relays.isUnheard(group)
+                ? "no replica of " + Topology.groupName(group) + " that could run the call answers"
+                : reads.fetches.trouble(group);
     }
 
     /** Ends a turn: sends the misses of all its chains, one batch for each group. Returns when it needs another. */

@@ -83,8 +83,8 @@ public final class Reads {
     final Watchdog watchdog;
     final Rehearsal rehearsal;
     final Barriers barriers;
-    private final RelayTargets targets;
-    private final Relays relays;
+    final RelayTargets targets;
+    final Relays relays;
     private final RelayServer server;
     private final Inquiries inquiries;
     private final Mailbox mailbox;
@@ -265,7 +265,7 @@ public final class Reads {
     }
 
     void toGroup(int group, Work work, long deadlineAt, Consumer<Outcome> done) {
-        relays.send(work, deadlineAt, targets.replicasOf(group, fetches.steadyReplica(group)), done);
+        relays.sendToGroup(group, work, deadlineAt, targets.replicasOf(group, fetches.steadyReplica(group)), done);
     }
 
     void load(byte @Nullable [] deployment, long deadlineAt, Runnable lacking, Runnable loaded) {

@@ -68,6 +68,7 @@ final class RelayTargets {
 
     private long recruitAt = Long.MIN_VALUE;
     private long waryUntil;
+    private long readerFellSilentAt = Long.MIN_VALUE;
     private volatile long readersRestUntil;
 
     RelayTargets(Node node) {
@@ -143,8 +144,16 @@ final class RelayTargets {
         if (node.peers().isWell(peer)) {
             doubtedAt[peer] = mayBeAlive ? node.now() : 0;
         }
+        if (mayBeAlive && node.topology().isReader(peer)) {
+            readerFellSilentAt = node.now();
+        }
         node.peers().failed(peer);
         rest(peer);
+    }
+
+    /** Whether work that went to the readers at this time, and was there until now, may have waited for one that was silent. */
+    boolean hasMetSilence(long sentAt) {
+        return readerFellSilentAt >= sentAt + 2 * LEAST_PATIENCE_MICROS;
     }
 
     /** Gives each silent reader that is due to be asked. It gets no work until it has answered. */

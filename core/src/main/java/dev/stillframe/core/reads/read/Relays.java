@@ -11,12 +11,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
  * Sends work to other nodes, one after another, until one does it. A node that takes long is asked whether it is still
  * at it, and is left only if it declines or is silent. So work that is slow, or stalls a thread, is never passed on to do
  * the same to the next node.
+ *
+ * <p>Work that only one group can do is given up early only if all its replicas decline. Otherwise it <em>lingers</em> until one
+ * of the silent ones speaks, or its deadline comes.
  */
 final class Relays {
 
@@ -28,11 +32,20 @@ final class Relays {
 
     private static final long GATHER_MICROS = 3_000;
 
+    /** How often the silent replicas are asked about work that lingers. */
+    private static final long LINGER_MICROS = 200_000;
+
     private static final class Trip {
         final Work work;
         final long deadlineAt;
         final RelayTargets.Line line;
         final Consumer<Outcome> done;
+
+        /** The group that alone can do it, if there is one, and its replicas that were left for their silence. */
+        int group = Topology.NO_GROUP;
+
+        List<Integer> silent = List.of();
+        boolean lingers;
         int target = Topology.NO_NODE;
         long startedAt;
         long dueAt;
@@ -54,6 +67,9 @@ final class Relays {
     /** Bounded by the reads that the lanes have admitted, and by the leader's backlog. */
     private final Map<Long, Trip> trips = new LinkedHashMap<>();
 
+    /** By group, how many trips linger. */
+    private final Map<Integer, Integer> lingering = new ConcurrentHashMap<>();
+
     private final List<Trip> gathered = new ArrayList<>();
     private long nextBatchAt;
     private long nextId;
@@ -69,6 +85,19 @@ final class Relays {
     /** {@code done} is called once, by the deadline, and perhaps before this returns. */
     void send(Work work, long deadlineAt, RelayTargets.Line line, Consumer<Outcome> done) {
         start(new Trip(work, deadlineAt, line, done));
+    }
+
+    /** As {@link #send}, for work that only the replicas of one group can do. */
+    void sendToGroup(int group, Work work, long deadlineAt, RelayTargets.Line replicas, Consumer<Outcome> done) {
+        var trip = new Trip(work, deadlineAt, replicas, done);
+        trip.group = group;
+        trip.silent = new ArrayList<>(0);
+        start(trip);
+    }
+
+    /** Any thread: whether some work lingers for this group, so that another node might do better. */
+    boolean isUnheard(int group) {
+        return lingering.containsKey(group);
     }
 
     /**
@@ -90,12 +119,14 @@ final class Relays {
         if (trip == null) {
             return;
         }
-        if (outcome == null) {
-            trip.doubted &= from != trip.target;
-        } else if (!(outcome instanceof Outcome.Declined)) {
+        if (outcome != null && !(outcome instanceof Outcome.Declined)) {
             nextBatchAt = 0;
             targets.served(from);
             end(relayed.id(), trip, outcome);
+        } else if (trip.lingers && trip.silent.remove(Integer.valueOf(from))) {
+            resume(relayed.id(), trip, from, outcome == null);
+        } else if (outcome == null) {
+            trip.doubted &= from != trip.target;
         } else if (from == trip.target) {
             targets.declined(from);
             tryNext(relayed.id(), trip);
@@ -146,13 +177,18 @@ final class Relays {
     }
 
     private void review(long id, Trip trip) {
-        if (node.now() >= trip.deadlineAt) {
+        if (trip.lingers) {
+            linger(id, trip);
+        } else if (node.now() >= trip.deadlineAt) {
             String target = node.topology().nodeName(trip.target);
             Request call = trip.work.request();
             String why = call.service() + "." + call.method() + " missed its deadline, waiting for " + target;
             end(id, trip, Outcome.refused(new Failure(Code.DEADLINE, why)));
         } else if (trip.doubted) {
             targets.fellSilent(trip.target, true);
+            if (trip.group != Topology.NO_GROUP) {
+                trip.silent.add(trip.target);
+            }
             tryNext(id, trip);
         } else {
             trip.doubted = true;
@@ -164,12 +200,46 @@ final class Relays {
     private void tryNext(long id, Trip trip) {
         aim(trip, trip.line.next());
         if (trip.target == Topology.NO_NODE) {
+            linger(id, trip);
+        } else {
+            handOver(id, trip);
+        }
+    }
+
+    private void linger(long id, Trip trip) {
+        if (trip.silent.isEmpty() || node.now() >= trip.deadlineAt || !node.topology().hasGroup(trip.group)) {
             end(id, trip, new Outcome.Declined());
             return;
         }
-        long leftMicros = Math.max(0, trip.deadlineAt - node.now());
+        if (!trip.lingers) {
+            trip.lingers = true;
+            lingering.merge(trip.group, 1, Integer::sum);
+        }
+        trip.silent.forEach(replica -> node.send(replica, new Relay(id, 0, null)));
+        dueAt(trip, node.now() + LINGER_MICROS);
+    }
+
+    private void resume(long id, Trip trip, int replica, boolean hasTheWork) {
+        aim(trip, replica);
+        if (hasTheWork) {
+            trust(trip);
+            return;
+        }
+        // More of its answers to the questions about the old id may be on their way, and those do not decline the work.
+        long newId = nextId++;
+        trips.remove(id);
+        trips.put(newId, trip);
+        handOver(newId, trip);
+    }
+
+    private void trust(Trip trip) {
         trip.doubted = false;
         dueAt(trip, node.now() + patienceFor(trip));
+    }
+
+    private void handOver(long id, Trip trip) {
+        long leftMicros = Math.max(0, trip.deadlineAt - node.now());
+        trust(trip);
         node.send(trip.target, new Relay(id, leftMicros - Math.min(RETURN_MICROS, leftMicros / 8), trip.work));
         if (trip.work instanceof Work.Read) {
             node.counters().increment(Counter.READS_RELAYED);
@@ -189,6 +259,10 @@ final class Relays {
     }
 
     private void aim(Trip trip, int target) {
+        if (trip.lingers) {
+            trip.lingers = false;
+            lingering.computeIfPresent(trip.group, (_, count) -> count == 1 ? null : count - 1);
+        }
         targets.count(trip.target, -1);
         targets.count(target, 1);
         trip.target = target;

@@ -72,6 +72,10 @@ public final class UpdateAttempt {
     /** Whether its last attempt left it waiting. */
     private boolean waiting;
 
+    // The replica's thread owns these two.
+    private Inquiries.@Nullable Asked lastAsked;
+    private boolean shunsReaders;
+
     public UpdateAttempt(LeaderContext leading, long after, long deadlineAt) {
         this.leading = leading;
         this.node = leading.node();
@@ -414,7 +418,10 @@ public final class UpdateAttempt {
     }
 
     private Inquiries.Asked ask(Question question, Trail trail, long frame, Budget budget, Consumer<Conclusion> done) {
-        return leading.inquiries().ask(question, new Terms(frame, deadlineAt, trail, budget), mustWatchReads(), done);
+        shunsReaders |= lastAsked != null && lastAsked.hasMetSilentReader();
+        var terms = new Terms(frame, deadlineAt, trail, budget);
+        lastAsked = leading.inquiries().ask(question, terms, shunsReaders || mustWatchReads(), done);
+        return lastAsked;
     }
 
     /**
