@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * second third is handed out ever more slowly, since nobody knows how long the copy will take. The last is for the blocks
  * that are under way, and for a steady trickle of small updates. That never stops, so a copy that outlasts it begins again.
  *
+ * <p>Once the replica has its state, no small update is held back for it. If it cannot keep up with those, it would fall behind
+ * again whenever they went on, so its group would run at the pace of its slowest replica for good.
+ *
  * <p>Updates wait in the same way for the leader's own checkpoint, if that falls behind.
  */
 public final class RepairPace {
@@ -54,6 +57,9 @@ public final class RepairPace {
     /** Why updates are refused now, if they are. The service worker reads it. */
     private volatile @Nullable String cause;
 
+    /** Whether the laggard still lacks its state. The service worker reads it. */
+    private volatile boolean copying;
+
     /** Whether changed pages are filling the heap, since the checkpoint that is being saved cannot keep up. */
     private volatile boolean saveBehind;
 
@@ -74,6 +80,7 @@ public final class RepairPace {
             takenBytes += Math.max(0, logBytes - laggard.logBytes());
         }
         logBytes = laggard == null ? 0 : laggard.logBytes();
+        copying = laggard != null && laggard.isCopying();
         cause = laggard == null || !isAhead(laggard) ? null : describe(laggard);
         double bytesPerMicro = (double) node.settings().repairBytes() / 3 / (double) (TRICKLE_HALVES * halfMicros());
         creditBytes = Math.min(
@@ -96,6 +103,9 @@ public final class RepairPace {
                 + 2
                         * (execution.transaction().addedBytes()
                                 + Objects.requireNonNull(execution.result()).size());
+        if (!copying && bytes <= 2 * UPDATE_BYTES) {
+            return;
+        }
         if (creditBytes < (double) (CREDIT_MULTIPLE * bytes)) {
             throw Overload.REPAIR.refusal(known);
         }
