@@ -99,7 +99,10 @@ final class FailureRules {
                 && call.deadlineMicros() >= FAIR_DEADLINE_MICROS
                 && Stream.concat(Stream.of(call.cell()), call.argument().reach())
                         .filter(cell -> !cell.equals(Step.NOWHERE))
-                        .allMatch(cell -> calm.groups().containsAll(holders.since(cell, stampSeenBy(operation, calm))));
+                        .allMatch(cell -> calm.groups().containsAll(holders.since(cell, stampSeenBy(operation, calm))))
+                && (!call.argument().updates()
+                        || calm.groups()
+                                .containsAll(holders.neededToUpdate(call.cell(), stampSeenBy(operation, calm))));
     }
 
     /** The latest frame that the call's node had answered with a while before. Groups that held a cell only earlier owe nothing. */

@@ -1,12 +1,14 @@
 package dev.stillframe.history.check;
 
 import dev.stillframe.history.Block;
+import dev.stillframe.history.Entry;
 import dev.stillframe.history.Setup;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -17,6 +19,9 @@ final class Holders {
 
     /** For each cell that has moved, the holders from each stamp on. */
     private final Map<String, NavigableMap<Long, Set<String>>> moved = new HashMap<>();
+
+    /** For each cell that has moved, the stamps of its updates since its first move. */
+    private final Map<String, NavigableSet<Long>> updates = new HashMap<>();
 
     Holders(Setup setup, List<Block> inOrder) {
         this.setup = setup;
@@ -29,7 +34,25 @@ final class Holders {
                     }
                 }
             });
+            block.entries().stream()
+                    .map(Entry::cell)
+                    .filter(moved::containsKey)
+                    .forEach(cell -> noteUpdate(cell, block));
         }
+    }
+
+    private void noteUpdate(String cell, Block block) {
+        updates.computeIfAbsent(cell, _ -> new TreeSet<>()).add(block.stamp());
+    }
+
+    /**
+     * Every group that an update of a cell may wait for from a stamp on. The target of a move takes updates only once the source
+     * has told it that it has let go. No log shows that word, so the source counts until the cell has been updated again.
+     */
+    Set<String> neededToUpdate(String cell, long stamp) {
+        Long updated =
+                updates.getOrDefault(cell, Collections.emptyNavigableSet()).floor(stamp);
+        return since(cell, updated == null ? 0 : updated);
     }
 
     Set<String> at(String cell, long stamp) {

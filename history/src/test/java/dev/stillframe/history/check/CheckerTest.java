@@ -347,6 +347,29 @@ class CheckerTest {
     }
 
     @Test
+    void theTargetOfAMoveOwesUpdatesWithoutItsSourceOnceItHasTakenOne() {
+        moveCellTwoToACalmGroup();
+        holds();
+        story.block("g1", 80, entry("cell-2", PUT));
+        story.call("cell-2", PUT, 420, 430).at("g1-r0").answer(80, "'g1':4", "null");
+        breaks(Rule.CALM_GROUPS_SERVE);
+    }
+
+    @Test
+    void theTargetOfAMoveOwesUpdatesWhileItsSourceIsCalmToo() {
+        moveCellTwoToACalmGroup();
+        story.circumstances.add(new Calm(Set.of("g0", "g1"), Set.of("g1-r0"), span(350, 9_000)));
+        breaks(Rule.CALM_GROUPS_SERVE);
+    }
+
+    @Test
+    void theTargetOfAMoveOwesReadsAtOnce() {
+        moveCellTwoToACalmGroup();
+        story.call("cell-2", READ, 1_000, 1_010).at("g1-r0").fail("unavailable");
+        breaks(Rule.CALM_GROUPS_SERVE);
+    }
+
+    @Test
     void aCalmGroupClaimsThatAQueueIsFull() {
         story.circumstances.add(new Calm(Set.of("g0", "g1"), Set.of("g0-r0"), span(350, 9_000)));
         Relay third = new Relay("a", "3", List.of("cell-1"));
@@ -357,6 +380,16 @@ class CheckerTest {
         holds();
         story.call("cell-0", third, 1_000, 1_010).fail("overloaded");
         breaks(Rule.CALM_GROUPS_SERVE);
+    }
+
+    /** That group then refuses an update of it. */
+    private void moveCellTwoToACalmGroup() {
+        story.place("g1", 60, "cell-2", "g1");
+        story.place("g0", 70, "cell-2", "g1");
+        story.block("g1", 75);
+        story.circumstances.add(new Calm(Set.of("g1"), Set.of("g1-r0"), span(350, 9_000)));
+        story.call("cell-1", READ, 400, 410).answer(75, "'g1':3", UNSEEN);
+        story.call("cell-2", APPEND, 1_000, 1_900).at("g1-r0").fail("deadline");
     }
 
     private void secondPutIsStampedEarlier() {

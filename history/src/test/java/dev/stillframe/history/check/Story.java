@@ -40,6 +40,11 @@ final class Story {
                 Block.parse(group, json("{'height':%d,'stamp':'%d','updates':[%s]}".formatted(height, stamp, list))));
     }
 
+    /** Adds a group's next block, in which it says where a cell lives. */
+    void place(String group, long stamp, String cell, String home) {
+        blocks.add(new Block(group, heights.merge(group, 1L, Long::sum), stamp, List.of(), Map.of(cell, home)));
+    }
+
     static String entry(String cell, Argument argument, String more) {
         return "'service':'%s','method':'%s','argument':%s,'outcome':'ok'%s"
                 .formatted(cell, argument.method(), new String(Json.write(argument), UTF_8), more);

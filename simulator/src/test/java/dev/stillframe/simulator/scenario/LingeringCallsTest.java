@@ -72,7 +72,8 @@ class LingeringCallsTest {
     private Stage.Reply startMoving(int deadlineMs) {
         long before = stage.count(Counter.CALLS_MOVED);
         Stage.Reply reply = stage.startReadWithin(deadlineMs, READER, "shop.count", "{}");
-        assertThat(stage.cluster.timeline().runUntil(() -> stage.count(Counter.CALLS_MOVED) > before, 100_000)).isTrue();
+        assertThat(stage.cluster.timeline().runUntil(() -> stage.count(Counter.CALLS_MOVED) > before, 100_000))
+                .isTrue();
         return reply;
     }
 }

@@ -207,7 +207,9 @@ final class Relays {
     }
 
     private void linger(long id, Trip trip) {
-        if (trip.silent.isEmpty() || node.now() >= trip.deadlineAt || !node.topology().hasGroup(trip.group)) {
+        if (trip.silent.isEmpty()
+                || node.now() >= trip.deadlineAt
+                || !node.topology().hasGroup(trip.group)) {
             end(id, trip, new Outcome.Declined());
             return;
         }

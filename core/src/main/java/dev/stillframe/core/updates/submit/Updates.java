@@ -130,7 +130,8 @@ public final class Updates {
     }
 
     private void parse(Open update) {
-        parser.add(update.request(), update.deadlineAt(), parsing -> place(update, parsing), () -> refuseAsLate(update));
+        parser.add(
+                update.request(), update.deadlineAt(), parsing -> place(update, parsing), () -> refuseAsLate(update));
     }
 
     private void place(Open update, Parser.Parsing parsing) {
@@ -143,7 +144,9 @@ public final class Updates {
 
     private void refuseAsLate(Open update) {
         String name = node.topology().nodeName(node.self());
-        update.done().accept(new Failure(Code.DEADLINE, name + " was too busy to take this update up by its deadline: send it again"));
+        update.done()
+                .accept(new Failure(
+                        Code.DEADLINE, name + " was too busy to take this update up by its deadline: send it again"));
     }
 
     private void forward(Open update, Parsed parsed) {
