@@ -3,6 +3,7 @@ package dev.stillframe.cli;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClientKeys;
 import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.UserTerms;
 import java.util.HashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +15,18 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "key",
         description = "Makes, lists and revokes client keys.",
-        subcommands = {KeyCommand.Add.class, KeyCommand.Show.class, KeyCommand.Revoke.class, KeyCommand.Check.class})
+        subcommands = {
+            KeyCommand.Add.class,
+            KeyCommand.Show.class,
+            KeyCommand.Revoke.class,
+            KeyCommand.Check.class,
+            TokenCommand.class
+        })
 final class KeyCommand {
-    @Command(name = "add", description = "Makes a key and prints it. It cannot be shown again.")
+    @Command(
+            name = "add",
+            description =
+                    "Makes a key and prints it. It cannot be shown again. A key for end users has no secret to print.")
     static final class Add implements Runnable {
         @Parameters(paramLabel = "NAME", description = "What services see as the caller.")
         String name = "";
@@ -45,20 +55,22 @@ final class KeyCommand {
         @Option(names = "--admin", description = "It may do everything.")
         boolean admin;
 
+        @Mixin
+        UserOptions users = new UserOptions();
+
         @Override
         public void run() {
             if (services != null && services.isEmpty()) {
                 throw new ClusterException("--services names no service. Leave it out to allow them all");
             }
-            ClientKeys.add(
-                    cluster.open(),
-                    name,
-                    admin,
-                    proofs,
-                    readsOnly,
-                    services == null ? List.of() : services,
-                    tables,
-                    Output::key);
+            List<String> allowed = services == null ? List.of() : services;
+            if (!users.areGiven()) {
+                ClientKeys.add(cluster.open(), name, admin, proofs, readsOnly, allowed, tables, Output::key);
+            } else if (admin || proofs || tables) {
+                throw new ClusterException("a key for end users cannot have --admin, --proofs or --tables");
+            } else {
+                ClientKeys.addForUsers(cluster.open(), name, readsOnly, allowed, users.terms(cluster.open(), name));
+            }
             wait.confirm(cluster.open());
         }
     }
@@ -83,7 +95,13 @@ final class KeyCommand {
             return (key.readsOnly() ? "reads" : "reads and updates")
                     + (key.services().isEmpty() ? "" : " of " + String.join(", ", key.services()))
                     + (key.proofs() ? ", with proofs" : "")
-                    + (key.tables() ? ", with tables" : "");
+                    + (key.tables() ? ", with tables" : "")
+                    + (key.users() == null ? "" : describe(key.users()));
+        }
+
+        private static String describe(UserTerms users) {
+            return ", for the users of " + users.issuer() + " with the audience " + users.audience() + ", from "
+                    + (users.origins().isEmpty() ? "no web page" : String.join(", ", users.origins()));
         }
     }
 

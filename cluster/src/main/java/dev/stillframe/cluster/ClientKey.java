@@ -3,7 +3,9 @@ package dev.stillframe.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.core.base.wire.Sha256;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the holder of a key may do. Nodes know a key only by its hash; keys are 256 random bits, so a plain hash is
@@ -14,6 +16,7 @@ import java.util.List;
  * @param proofs whether it may ask for proofs, which reveal all that a read touched, and so for traces too
  * @param services the services that it may call, or none for all of them
  * @param tables whether it may read those services' tables whole, and follow their changes
+ * @param users null for a program's key. A key for end users has no hash, and no right beyond calls
  */
 public record ClientKey(
         String name,
@@ -22,11 +25,34 @@ public record ClientKey(
         boolean proofs,
         boolean readsOnly,
         List<String> services,
-        boolean tables) {
+        boolean tables,
+        @Nullable UserTerms users) {
+    /** A program's key. */
+    public ClientKey(
+            String name,
+            byte[] sha256,
+            boolean admin,
+            boolean proofs,
+            boolean readsOnly,
+            List<String> services,
+            boolean tables) {
+        this(name, sha256, admin, proofs, readsOnly, services, tables, null);
+    }
+
     /** A key that may not read tables. */
     public ClientKey(
             String name, byte[] sha256, boolean admin, boolean proofs, boolean readsOnly, List<String> services) {
         this(name, sha256, admin, proofs, readsOnly, services, false);
+    }
+
+    public static ClientKey forUsers(String name, boolean readsOnly, List<String> services, UserTerms users) {
+        return new ClientKey(name, new byte[0], false, false, readsOnly, services, false, users);
+    }
+
+    /** Whether it has the same name, secret and rights. */
+    public boolean isSameAs(ClientKey other) {
+        return Arrays.equals(sha256, other.sha256)
+                && other.equals(new ClientKey(name, other.sha256, admin, proofs, readsOnly, services, tables, users));
     }
 
     public static byte[] hash(String key) {

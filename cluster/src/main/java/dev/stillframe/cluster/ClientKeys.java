@@ -35,22 +35,31 @@ public final class ClientKeys {
             List<String> services,
             boolean tables,
             Consumer<String> show) {
-        requireName(name);
-        services.forEach(ClientKeys::requireName);
         if (admin && (readsOnly || !services.isEmpty())) {
             throw new ClusterException(
                     "an admin key may do everything, so it cannot be limited to reads or to services");
         }
         String secret = Keys.newBearerKey();
         var key = new ClientKey(name, ClientKey.hash(secret), admin, proofs, readsOnly, services, tables);
+        add(folder, key, () -> show.accept(secret));
+        return secret;
+    }
+
+    public static void addForUsers(
+            ClusterFolder folder, String name, boolean readsOnly, List<String> services, UserTerms users) {
+        add(folder, ClientKey.forUsers(name, readsOnly, services, users), () -> {});
+    }
+
+    private static void add(ClusterFolder folder, ClientKey key, Runnable first) {
+        requireName(key.name());
+        key.services().forEach(ClientKeys::requireName);
         ClusterFileText.editKeys(folder, keys -> {
-            if (keys.stream().anyMatch(other -> other.name().equals(name))) {
-                throw new ClusterException("there is already a key named '" + name + "'");
+            if (keys.stream().anyMatch(other -> other.name().equals(key.name()))) {
+                throw new ClusterException("there is already a key named '" + key.name() + "'");
             }
-            show.accept(secret);
+            first.run();
             return Stream.concat(keys.stream(), Stream.of(key)).toList();
         });
-        return secret;
     }
 
     public static void revoke(ClusterFolder folder, String name) {
@@ -79,6 +88,10 @@ public final class ClientKeys {
                         + " rotate key " + name + " --finish`");
             }
             ClientKey old = keys.getFirst();
+            if (old.users() != null) {
+                throw new ClusterException(
+                        "'" + name + "' is for end users, and has no secret. Rotate their issuer's keys");
+            }
             var changed = new ArrayList<>(all);
             changed.add(
                     all.indexOf(old),

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Reads and checks {@code cluster.toml}. {@link ClusterFileText} writes it. */
 public final class ClusterFile {
@@ -102,19 +103,34 @@ public final class ClusterFile {
             }
             // Without these a key would be free, and they are the lines that a copy which was cut short lacks.
             table.require("reads_only", "services");
-            for (String field : table.has(OLD_HASH) ? List.of("sha256", OLD_HASH) : List.of("sha256")) {
-                keys.add(new ClientKey(
+            keys.addAll(table.has("issuer") ? List.of(keyOfUsers(name, table, keys)) : secrets(name, table));
+            table.done();
+        }
+        return List.copyOf(keys);
+    }
+
+    private static List<ClientKey> secrets(String name, Fields table) {
+        return (table.has(OLD_HASH) ? Stream.of("sha256", OLD_HASH) : Stream.of("sha256"))
+                .map(field -> new ClientKey(
                         name,
                         table.hex(field, Sha256.BYTES),
                         table.flag("admin"),
                         table.flag("proofs"),
                         table.flag("reads_only"),
                         table.texts("services"),
-                        table.flag("tables")));
+                        table.flag("tables")))
+                .toList();
+    }
+
+    private static ClientKey keyOfUsers(String name, Fields table, List<ClientKey> earlier) {
+        UserTerms users = UserTerms.read(table);
+        for (ClientKey other : earlier) {
+            if (other.users() != null && users.hasSameTokensAs(other.users())) {
+                throw new ClusterException("the keys '" + other.name() + "' and '" + name
+                        + "' have the same issuer and audience, so no token could tell them apart");
             }
-            table.done();
         }
-        return List.copyOf(keys);
+        return ClientKey.forUsers(name, table.flag("reads_only"), table.texts("services"), users);
     }
 
     static String name(Fields table, String key) {

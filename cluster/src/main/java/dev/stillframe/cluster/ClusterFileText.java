@@ -58,17 +58,25 @@ final class ClusterFileText {
     private static String of(ClientKey key, @Nullable ClientKey old) {
         return "\n[[client_keys]]\n"
                 + quoted("name", key.name())
-                + quoted("sha256", HexFormat.of().formatHex(key.sha256()))
+                + (key.users() == null ? ofProgram(key, old) : key.users().toToml())
+                + ("reads_only = " + key.readsOnly() + "\n")
+                + listed("services", key.services(), "empty for all");
+    }
+
+    private static String ofProgram(ClientKey key, @Nullable ClientKey old) {
+        return quoted("sha256", HexFormat.of().formatHex(key.sha256()))
                 + (old == null
                         ? ""
                         : quoted(ClusterFile.OLD_HASH, HexFormat.of().formatHex(old.sha256())))
                 + ("admin = " + key.admin() + "\n")
                 + ("proofs = " + key.proofs() + "\n")
-                + (key.tables() ? "tables = true\n" : "")
-                + ("reads_only = " + key.readsOnly() + "\n")
-                + key.services().stream()
-                        .map(service -> '"' + service + '"')
-                        .collect(joining(", ", "services = [", "] # empty for all\n"));
+                + (key.tables() ? "tables = true\n" : "");
+    }
+
+    static String listed(String key, List<String> values, String comment) {
+        return values.stream()
+                .map(value -> '"' + value + '"')
+                .collect(joining(", ", key + " = [", "] # " + comment + "\n"));
     }
 
     private static String nodes(ClusterConfig config) {

@@ -62,14 +62,17 @@ public record KeyReport(String publicKey, long epoch, String fingerprint, List<S
     }
 
     private static String entryOf(ClientKey key) {
-        return key.name() + " "
-                + fingerprint(List.of(
-                        HexFormat.of().formatHex(key.sha256()),
-                        key.admin(),
-                        key.proofs(),
-                        key.readsOnly(),
-                        key.tables(),
-                        key.services().stream().sorted().toList()));
+        var parts = new ArrayList<Object>(List.of(
+                HexFormat.of().formatHex(key.sha256()),
+                key.admin(),
+                key.proofs(),
+                key.readsOnly(),
+                key.tables(),
+                key.services().stream().sorted().toList()));
+        if (key.users() != null) {
+            parts.add(key.users());
+        }
+        return key.name() + " " + fingerprint(parts);
     }
 
     private static String fingerprint(List<?> parts) {

@@ -159,7 +159,7 @@ final class NodeLoop {
         links.listen(address(self, self.linkPort()));
 
         Executor aside = threads("reports", 1);
-        var access = new Access(config, Identity.fingerprintOf(folder));
+        var access = new Access(config, Identity.fingerprintOf(folder), replica.counters()::failed);
         var controls = new NodeControls(
                 () -> folder.replica(membership.config(), self.node()),
                 links::announce,

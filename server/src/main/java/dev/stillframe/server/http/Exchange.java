@@ -110,7 +110,9 @@ final class Exchange {
 
     /** The first reply stands. */
     void finish(Reply given) {
-        reply = reply == null ? given : reply;
+        if (reply == null) {
+            reply = route == null ? given : Route.adding(route.headers(), given);
+        }
         arriving = null;
         whole = null;
     }

@@ -1,6 +1,7 @@
 package dev.stillframe.server.http;
 
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -22,6 +23,10 @@ public final class Refusal extends RuntimeException {
         this(Reply.statusOf(code), code, message);
     }
 
+    public Refusal(Failure failure) {
+        this(failure.message(), Reply.of(failure));
+    }
+
     /** {@code allowed} lists the methods that the path takes, with commas between them. */
     public static Refusal wrongMethod(String allowed, String message) {
         return new Refusal(
@@ -31,6 +36,11 @@ public final class Refusal extends RuntimeException {
     /** The same refusal in other words. */
     public Refusal reworded(UnaryOperator<Reply> change) {
         return new Refusal(Objects.requireNonNull(getMessage()), change.apply(reply));
+    }
+
+    /** The same refusal, with these headers beside its own. */
+    public Refusal withHeaders(Map<String, String> more) {
+        return reworded(it -> Route.adding(more, it));
     }
 
     Reply reply() {

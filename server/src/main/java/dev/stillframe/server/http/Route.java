@@ -1,5 +1,7 @@
 package dev.stillframe.server.http;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param sideBySide the request waits while its connection has this many running
  * @param reads whether it changes nothing, though it is a POST
  * @param repeat null unless heads of the same form may skip the parser and the router
+ * @param headers what any reply to it bears, even one that its handler did not make
  */
 public record Route(
         int maxBodyBytes,
@@ -17,7 +20,8 @@ public record Route(
         Handler handler,
         int sideBySide,
         boolean reads,
-        @Nullable Repeat repeat) {
+        @Nullable Repeat repeat,
+        Map<String, String> headers) {
     /** Too few to fill any of a node's queues for reads or reports, so that no one connection gets others refused. */
     public static final int FEW = 16;
 
@@ -26,7 +30,7 @@ public record Route(
     }
 
     public Route(int maxBodyBytes, String bodyLimit, Handler handler, int sideBySide, boolean reads) {
-        this(maxBodyBytes, bodyLimit, handler, sideBySide, reads, null);
+        this(maxBodyBytes, bodyLimit, handler, sideBySide, reads, null, Map.of());
     }
 
     /** Stands in for the router, for heads that differ from one that it has accepted only in their particulars. */
@@ -48,6 +52,26 @@ public record Route(
     }
 
     public Route repeatedBy(Repeat given) {
-        return new Route(maxBodyBytes, bodyLimit, handler, sideBySide, reads, given);
+        return new Route(maxBodyBytes, bodyLimit, handler, sideBySide, reads, given, headers);
+    }
+
+    public Route withHeaders(Map<String, String> given) {
+        Repeat bare = repeat;
+        Repeat again = bare == null
+                ? null
+                : particulars -> {
+                    Route next = bare.with(particulars);
+                    return next == null ? null : next.withHeaders(given);
+                };
+        return new Route(maxBodyBytes, bodyLimit, handler, sideBySide, reads, again, given);
+    }
+
+    static Reply adding(Map<String, String> more, Reply reply) {
+        if (more.isEmpty()) {
+            return reply;
+        }
+        var all = new HashMap<>(reply.headers());
+        all.putAll(more);
+        return reply.withHeaders(all);
     }
 }

@@ -5,17 +5,23 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.KeyReport;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.site.OriginGuard;
+import dev.stillframe.server.users.UserToken;
+import dev.stillframe.server.users.Users;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,17 +43,34 @@ public final class Access {
     private final String cluster;
     private final boolean keyless;
     private final OriginGuard origins = new OriginGuard();
-    private volatile List<ClientKey> keys;
+    private final Consumer<Failure> count;
+    private volatile List<ClientKey> keys = List.of();
     private volatile List<String> problems = List.of();
 
+    /** Null until a key is for users, so that other clusters load none of their libraries. */
+    private volatile @Nullable Users users;
+
+    /** For a node that serves no calls. */
     public Access(ClusterConfig config, String cluster) {
+        this(config, cluster, _ -> {});
+    }
+
+    /** {@code count} hears of each call that a user's limits refuse. */
+    public Access(ClusterConfig config, String cluster, Consumer<Failure> count) {
+        this.count = count;
         this.cluster = cluster;
         this.keyless = !config.tls();
-        this.keys = config.clientKeys();
+        replaceKeys(config.clientKeys());
     }
 
     /** Any thread may call this. */
-    public void replaceKeys(List<ClientKey> changed) {
+    public synchronized void replaceKeys(List<ClientKey> changed) {
+        if (users == null && changed.stream().anyMatch(key -> key.users() != null)) {
+            users = new Users(count);
+        }
+        if (users != null) {
+            users.replaceKeys(changed);
+        }
         keys = changed;
     }
 
@@ -66,7 +89,11 @@ public final class Access {
     }
 
     KeyReport report(ClusterConfig config, String id) {
-        return KeyReport.of(config.member(id), config.topology().epoch(), keys, problems);
+        var all = new ArrayList<>(problems);
+        if (users != null) {
+            all.addAll(users.problems());
+        }
+        return KeyReport.of(config.member(id), config.topology().epoch(), keys, all);
     }
 
     boolean isAdmin(HttpHeaders headers) {
@@ -93,36 +120,72 @@ public final class Access {
         }
     }
 
+    /** The headers that let the page which sent a request read its reply. There are none unless a key lists its origin. */
+    Map<String, String> crossOrigin(HttpHeaders headers) {
+        return isFromListedPage(headers) ? CrossOrigin.headersFor(headers.get(HttpHeaderNames.ORIGIN)) : Map.of();
+    }
+
+    private boolean isFromListedPage(HttpHeaders headers) {
+        return users != null
+                && headers.contains(HttpHeaderNames.ORIGIN)
+                && users.knowsOrigin(headers.get(HttpHeaderNames.ORIGIN));
+    }
+
+    /** A listed page passes here, and {@link #principal} then lets it in only as a user. */
     void refuseOtherOrigins(HttpHeaders headers) {
         String objection = keyless
-                ? origins.objection(headers.get(HttpHeaderNames.HOST), headers.get(HttpHeaderNames.ORIGIN))
+                ? origins.objection(
+                        headers.get(HttpHeaderNames.HOST),
+                        isFromListedPage(headers) ? null : headers.get(HttpHeaderNames.ORIGIN))
                 : null;
         if (objection != null) {
             throw forbidden(objection);
         }
     }
 
+    /** A program's key. It refuses end users, so a path is closed to them unless it asks for the {@link #principal}. */
     ClientKey caller(HttpHeaders headers) {
+        Principal who = principal(headers);
+        if (who.isUser()) {
+            throw forbidden("an end user may only call and watch methods that are for users");
+        }
+        return who.key();
+    }
+
+    Principal principal(HttpHeaders headers) {
         String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
         if (authorization == null) {
+            if (isFromListedPage(headers)) {
+                throw unidentified("this page must send its user's token, in the header 'Authorization: Bearer TOKEN'");
+            }
             if (keyless) {
-                return ANONYMOUS;
+                return new Principal(ANONYMOUS, null, _ -> true);
             }
             throw unidentified("this cluster needs a key: send the header 'Authorization: Bearer KEY'");
         }
         if (!authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw unidentified("the Authorization header must have the form 'Bearer KEY'");
         }
-        byte[] hash = ClientKey.hash(authorization.substring(BEARER.length()).strip());
+        String secret = authorization.substring(BEARER.length()).strip();
+        byte[] hash = ClientKey.hash(secret);
         for (ClientKey key : keys) {
             if (MessageDigest.isEqual(hash, key.sha256())) {
-                return key;
+                return new Principal(key, null, it -> keys.stream().anyMatch(it::isSameAs));
             }
         }
         if (MessageDigest.isEqual(hash, own.sha256())) {
-            return own;
+            return new Principal(own, null, _ -> true);
         }
-        throw unidentified("this cluster has no such key");
+        // A token has dots, and a key has none.
+        if (users == null || secret.indexOf('.') < 0) {
+            throw unidentified("this cluster has no such key");
+        }
+        UserToken user = users.identify(secret, hash);
+        String origin = headers.get(HttpHeaderNames.ORIGIN);
+        if (origin != null && !user.mayComeFrom(origin)) {
+            throw forbidden("the key '" + user.key().name() + "' does not list this page's origin");
+        }
+        return new Principal(user.key(), user, _ -> true);
     }
 
     void requireAdmin(HttpHeaders headers) {

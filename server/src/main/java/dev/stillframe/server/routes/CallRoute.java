@@ -78,13 +78,13 @@ final class CallRoute {
             Consistency consistency,
             boolean proof,
             boolean trace,
-            ClientKey caller,
+            Principal who,
             @Nullable TraceContext context) {}
 
     /** {@code target} is the end of the path: the service, a slash and the method. */
     Route route(Kind kind, String target, HttpHeaders headers) {
         BooleanSupplier sameKeys = access.watchKeys();
-        ClientKey caller = access.caller(headers);
+        Principal who = access.principal(headers);
         boolean update = kind != Kind.READ;
         int slash = target.indexOf('/');
         if (slash <= 0 || slash == target.length() - 1 || target.indexOf('/', slash + 1) >= 0) {
@@ -100,13 +100,18 @@ final class CallRoute {
         Consistency consistency = consistency(single(headers, CONSISTENCY));
         boolean proof = flag(headers, PROOF);
         boolean trace = flag(headers, TRACE);
-        authorize(caller, update, proof, trace);
-        var form = new Form(kind, service, method, consistency, proof, trace, caller, context(headers, trace));
+        if (who.isUser() && (proof || trace || consistency == Consistency.REPLICATED)) {
+            throw Access.forbidden("an end user may not ask for a proof, a trace or a replicated read");
+        }
+        authorize(who.key(), update, proof, trace);
+        var form = new Form(kind, service, method, consistency, proof, trace, who, context(headers, trace));
         Route route = route(form, particulars);
         // Each call of a trace has a span of its own.
         return form.context() != null
                 ? route
-                : route.repeatedBy(others -> sameKeys.getAsBoolean() ? routeUnlessRefused(form, others) : null);
+                : route.repeatedBy(others -> sameKeys.getAsBoolean() && !(who.isUser() && who.ended() != null)
+                        ? routeUnlessRefused(form, others)
+                        : null);
     }
 
     private @Nullable Route routeUnlessRefused(Form form, Particulars particulars) {
@@ -134,8 +139,8 @@ final class CallRoute {
                         update ? particulars.idempotencyKey() : null,
                         form.proof(),
                         form.trace(),
-                        form.caller().name(),
-                        form.caller().admin(),
+                        form.who().caller(),
+                        form.who().key().admin(),
                         form.context() == null ? null : form.context().header(),
                         update ? particulars.callId() : null,
                         form.kind() == Kind.SETTLE),
@@ -145,7 +150,12 @@ final class CallRoute {
     }
 
     private void submitIfAllowed(Form form, Request request, Consumer<Reply> done) {
-        ClientKey caller = form.caller();
+        Reply refused = form.who().isUser() ? refusalOfUser(form) : null;
+        if (refused != null) {
+            done.accept(refused);
+            return;
+        }
+        ClientKey caller = form.who().key();
         Runnable allowed = form.kind() == Kind.CHECK
                 ? () -> done.accept(Reply.OK)
                 : () -> submit(request, caller, form.context(), done);
@@ -158,6 +168,20 @@ final class CallRoute {
                     refusal -> refusal.map(reply -> form.kind() == Kind.SETTLE ? Access.forSettling(reply) : reply)
                             .ifPresentOrElse(done, allowed));
         }
+    }
+
+    /** The token is looked at again, since a body may come long after its head. */
+    private static @Nullable Reply refusalOfUser(Form form) {
+        Failure ended = form.who().ended();
+        if (ended != null) {
+            Reply reply = Reply.failure(401, ended.code(), ended.message());
+            return form.kind() == Kind.SETTLE ? Access.forSettling(reply) : reply;
+        }
+        Failure excess = switch (form.kind()) {
+            case READ, UPDATE -> form.who().admit();
+            case SETTLE, CHECK -> form.who().admitSettling();
+        };
+        return excess == null ? null : Reply.of(excess);
     }
 
     private void submit(Request request, ClientKey caller, @Nullable TraceContext context, Consumer<Reply> done) {

@@ -41,7 +41,7 @@ final class FailureLog {
         LoggingEventBuilder line = log.atWarn()
                 .addKeyValue("call", shorten(request.service() + "." + request.method()))
                 .addKeyValue("code", failure.code().label())
-                .addKeyValue("caller", request.caller());
+                .addKeyValue("caller", request.owner());
         if (context != null) {
             line = line.addKeyValue("trace_id", context.traceId()).addKeyValue("span_id", context.spanId());
         }

@@ -17,18 +17,24 @@ public final class ReplicaRoutes implements Function<HttpRequest, Route> {
     private static final Pattern OF_REPLICA = Pattern.compile("/(v1/admin/|v1/ready|metrics).*");
 
     private final Routes own;
+    private final Access access;
     private final HttpLane lane;
     private final Function<String, @Nullable Shared> held;
 
     /** {@code held} gives null for a replica that is not running here. */
     public ReplicaRoutes(Shared own, Function<String, @Nullable Shared> held, HttpLane lane) {
         this.own = new Routes(own, lane);
+        this.access = own.access;
         this.lane = lane;
         this.held = held;
     }
 
     @Override
     public Route apply(HttpRequest head) {
+        return CrossOrigin.around(this::route, head, access);
+    }
+
+    private Route route(HttpRequest head) {
         if (!head.uri().startsWith(PREFIX)) {
             return own.apply(head);
         }

@@ -24,7 +24,12 @@ public enum Overload {
     MESSAGE_QUEUE,
     /** The room for a group's data. */
     DISK,
-    TABLE_LIMIT;
+    TABLE_LIMIT,
+    /** The calls of one end user. */
+    USER_RATE,
+    USER_WATCHES,
+    /** The time that a lane may spend on new tokens of users. */
+    TOKEN_CHECKS;
 
     /** The name that clients and operators see. */
     public String label() {

@@ -1,0 +1,79 @@
+package dev.stillframe.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.UserTerms;
+import dev.stillframe.server.users.Jwks;
+import dev.stillframe.server.users.TestIssuer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that make a client key stand for end users. */
+final class UserOptions {
+    @Option(names = "--issuer", paramLabel = "ISS", description = "It is for end users, whose tokens have this iss.")
+    @Nullable
+    String issuer;
+
+    @Option(names = "--audience", paramLabel = "AUD", description = "The aud of their tokens.")
+    @Nullable
+    String audience;
+
+    @Option(names = "--jwks", paramLabel = "FILE|URL", description = "Where each node finds the issuer's public keys.")
+    @Nullable
+    String jwks;
+
+    @Option(names = "--test-issuer", description = "In place of those three: `stillframe key token` makes the tokens.")
+    boolean testIssuer;
+
+    @Option(
+            names = {"--origin", "--origins"},
+            split = ",",
+            paramLabel = "ORIGIN",
+            description = "A web page that may call for users, like https://shop.example. Default: none.")
+    @Nullable
+    List<String> origins;
+
+    @Option(
+            names = "--user-rate",
+            paramLabel = "N",
+            description = "Each user's calls a second, on each node. Default: " + UserTerms.DEFAULT_RATE + ".")
+    @Nullable
+    Integer rate;
+
+    @Option(
+            names = "--user-watches",
+            paramLabel = "N",
+            description = "Each user's open watches, on each node. Default: " + UserTerms.DEFAULT_WATCHES + ".")
+    @Nullable
+    Integer watches;
+
+    boolean areGiven() {
+        return testIssuer
+                || Stream.of(issuer, audience, jwks, origins, rate, watches).anyMatch(Objects::nonNull);
+    }
+
+    /** It reads the issuer's keys, so that a mistake shows now and not at a user's first call. */
+    UserTerms terms(ClusterFolder folder, String name) {
+        List<String> pages = requireNonNullElse(origins, List.of());
+        int calls = requireNonNullElse(rate, UserTerms.DEFAULT_RATE);
+        int open = requireNonNullElse(watches, UserTerms.DEFAULT_WATCHES);
+        if (testIssuer && issuer == null && audience == null && jwks == null) {
+            return TestIssuer.create(folder, name).terms(pages, calls, open);
+        }
+        if (testIssuer || issuer == null || audience == null || jwks == null) {
+            throw new ClusterException(
+                    "a key for end users needs either --issuer, --audience and --jwks, or --test-issuer");
+        }
+        String source =
+                jwks.contains("://") ? jwks : Path.of(jwks).toAbsolutePath().toString();
+        var terms = new UserTerms(issuer, audience, source, pages, calls, open);
+        Jwks.requireUsable(terms);
+        return terms;
+    }
+}

@@ -1,0 +1,93 @@
+package dev.stillframe.server.users;
+
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.TextFile;
+import dev.stillframe.cluster.UserTerms;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Reads an issuer's public keys from their file or address. It blocks, so no lane may call it. */
+public final class Jwks {
+    private static final int MOST_BYTES = 1 << 20;
+    private static final int TIMEOUT_SECONDS = 5;
+
+    private Jwks() {}
+
+    /** Throws unless some token could be checked with these keys. */
+    public static void requireUsable(UserTerms terms) {
+        if (read(terms).isEmpty()) {
+            throw new ClusterException(terms.jwks() + " has no key for signatures that is " + SigningKey.KINDS);
+        }
+    }
+
+    static List<SigningKey> read(UserTerms terms) {
+        URI address = terms.jwksAddress();
+        try {
+            return parse(address == null ? read(Path.of(terms.jwks())) : fetch(address));
+        } catch (IOException | ClusterException e) {
+            throw ClusterException.of("cannot take the signing keys from " + terms.jwks(), e);
+        }
+    }
+
+    private static List<SigningKey> parse(String text) {
+        List<JWK> keys;
+        try {
+            keys = JWKSet.parse(text).getKeys();
+        } catch (ParseException | RuntimeException e) { // The library throws the latter at a misplaced null.
+            throw new ClusterException("it is no JWKS, like {\"keys\": [{\"kty\": \"RSA\", ...}]}"
+                    + (e instanceof ParseException ? ": " + e.getMessage() : ""));
+        }
+        if (keys.stream().anyMatch(JWK::isPrivate)) {
+            throw new ClusterException("it holds a private or shared key. List only public keys there");
+        }
+        return keys.stream().flatMap(key -> SigningKey.of(key).stream()).toList();
+    }
+
+    private static String read(Path file) throws IOException {
+        if (Files.size(file) > MOST_BYTES || !Files.isRegularFile(file)) {
+            throw new IOException("it must be a plain file of at most 1 MiB");
+        }
+        return TextFile.read(file);
+    }
+
+    /** It follows no redirect, so that a node asks only the address that its operator wrote. */
+    private static String fetch(URI address) throws IOException {
+        HttpClient client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+        try {
+            HttpResponse<String> response = client.sendAsync(
+                            HttpRequest.newBuilder(address).build(),
+                            BodyHandlers.limiting(BodyHandlers.ofString(), MOST_BYTES))
+                    .get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            if (response.statusCode() != 200) {
+                throw new IOException("it answered with status " + response.statusCode()
+                        + (response.statusCode() / 100 == 3 ? ". Name the address to which it redirects" : ""));
+            }
+            return response.body();
+        } catch (ExecutionException e) {
+            throw new IOException(
+                    e.getCause() instanceof ConnectException ? "no connection could be made" : e.getMessage());
+        } catch (TimeoutException _) {
+            throw new IOException("it did not answer within " + TIMEOUT_SECONDS + " s");
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("interrupted", e);
+        } finally {
+            client.shutdownNow();
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.stillframe.server.users;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import dev.stillframe.cluster.ClientKey;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.server.http.Refusal;
+import java.nio.ByteBuffer;
+import java.text.ParseException;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** Turns a token into a user of one of the client keys. It remembers those that passed, since a signature costs more than a read. */
+public final class Users {
+    private static final int HEAP_PARTS = 64;
+    private static final int ENTRY_BYTES = 320;
+
+    private final InstantSource clock;
+    private final UserLimits limits;
+    private final Consumer<SigningKeys> keepFresh;
+
+    /** By the token's hash. */
+    private final Cache<ByteBuffer, UserToken> checked = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / HEAP_PARTS)
+            .<ByteBuffer, UserToken>weigher(
+                    (_, token) -> ENTRY_BYTES + token.caller().length())
+            .executor(Runnable::run)
+            .build();
+
+    private volatile List<Audience> audiences = List.of();
+
+    /** {@code count} hears of each call that a limit refuses. */
+    public Users(Consumer<Failure> count) {
+        this(
+                InstantSource.system(),
+                System::nanoTime,
+                count,
+                keys -> Thread.ofPlatform().daemon().name("jwks").start(keys::keepReading));
+    }
+
+    Users(InstantSource clock, LongSupplier nanos, Consumer<Failure> count, Consumer<SigningKeys> keepFresh) {
+        this.clock = clock;
+        this.limits = new UserLimits(nanos, count);
+        this.keepFresh = keepFresh;
+    }
+
+    /** Ends the tokens of each key that is gone or has changed, and of no other. */
+    public synchronized void replaceKeys(List<ClientKey> keys) {
+        List<Audience> old = audiences;
+        List<Audience> next = keys.stream()
+                .filter(key -> key.users() != null)
+                .map(key -> old.stream()
+                        .filter(audience -> audience.key().isSameAs(key))
+                        .findFirst()
+                        .orElseGet(() -> open(key)))
+                .toList();
+        audiences = next;
+        old.stream().filter(audience -> !next.contains(audience)).forEach(Audience::close);
+    }
+
+    private Audience open(ClientKey key) {
+        var audience = new Audience(key, clock, limits);
+        keepFresh.accept(audience.signingKeys());
+        return audience;
+    }
+
+    /** Why signing keys could not be read. */
+    public List<String> problems() {
+        return audiences.stream()
+                .map(audience -> audience.signingKeys().problem())
+                .filter(problem -> !problem.isEmpty())
+                .toList();
+    }
+
+    /** Whether any key lists it. */
+    public boolean knowsOrigin(String origin) {
+        return audiences.stream()
+                .anyMatch(audience -> audience.terms().origins().contains(origin));
+    }
+
+    /** Throws a {@link Refusal} unless the token holds now. It never waits. {@code hash} is its {@link ClientKey#hash}. */
+    public UserToken identify(String text, byte[] hash) {
+        ByteBuffer name = ByteBuffer.wrap(hash);
+        UserToken known = checked.getIfPresent(name);
+        if (known != null && known.ended() == null) {
+            return known;
+        }
+        checked.invalidate(name);
+        UserToken token = limits.withinShare(() -> check(text));
+        Failure ended = token.ended();
+        if (ended != null) {
+            throw new Refusal(401, ended.code(), ended.message());
+        }
+        checked.put(name, token);
+        return token;
+    }
+
+    private UserToken check(String text) {
+        SignedJWT token;
+        JWTClaimsSet claims;
+        try {
+            token = SignedJWT.parse(text);
+            claims = token.getJWTClaimsSet();
+        } catch (ParseException | RuntimeException _) { // The library throws the latter at a misplaced null.
+            throw UserToken.refused("is no signed JWT");
+        }
+        if (!SigningKey.ALGORITHMS.contains(token.getHeader().getAlgorithm())) {
+            throw UserToken.refused("must be signed with one of " + SigningKey.ALGORITHMS);
+        }
+        for (Audience audience : audiences) {
+            if (audience.isNamedBy(claims)) {
+                return audience.check(token, claims);
+            }
+        }
+        throw UserToken.refused("has an iss and an aud that no client key names");
+    }
+}

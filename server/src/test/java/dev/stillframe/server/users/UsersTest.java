@@ -1,0 +1,296 @@
+package dev.stillframe.server.users;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.JWSObject;
+import com.nimbusds.jose.JWSSigner;
+import com.nimbusds.jose.Payload;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyUse;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.jwk.gen.JWKGenerator;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
+import dev.stillframe.api.Caller;
+import dev.stillframe.api.User;
+import dev.stillframe.cluster.ClientKey;
+import dev.stillframe.cluster.UserTerms;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
+import dev.stillframe.server.http.Refusal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The clocks are the test's, and the signing keys are read only when it says so. */
+class UsersTest {
+    private static final RSAKey RSA = make(new RSAKeyGenerator(2048).keyID("rsa"));
+    private static final ECKey EC = make(new ECKeyGenerator(Curve.P_256).keyID("ec"));
+    private static final String ANN = "'iss':'id','aud':'shop','sub':'ann','exp':2000";
+
+    private final List<SigningKeys> issuers = new ArrayList<>();
+    private final List<Failure> counted = new ArrayList<>();
+    private long nowMs = 1_000_000;
+    private long nanos;
+    private long nanosPerLook;
+    private final Users users =
+            new Users(() -> Instant.ofEpochMilli(nowMs), () -> nanos += nanosPerLook, counted::add, issuers::add);
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void addKey() throws IOException {
+        users.replaceKeys(List.of(key(10)));
+        publish(RSA);
+    }
+
+    @Test
+    void aTokenGivesItsSubjectAndFlatClaims() {
+        String token = sign(ANN + ",'jti':'1','age':30,'ok':true,'no':null,'realm':{'roles':['b','a']}");
+        assertThat(new Caller.Outside(identify(token).caller()).user())
+                .contains(new User(
+                        "web",
+                        "ann",
+                        Map.of("age", List.of("30"), "ok", List.of("true"), "realm.roles", List.of("b", "a"))));
+        assertThat(identify(token)).isSameAs(identify(token));
+        assertThat(identify(sign(ANN.replace("'shop'", "['other','shop']") + ",'nbf':1030"))
+                        .caller())
+                .isEqualTo("web?ann");
+    }
+
+    @Test
+    void wrongClaimsAreRefused() {
+        assertRefused(sign(ANN.replace("'id'", "'id/'")), "no client key names");
+        assertRefused(sign(ANN.replace("'shop'", "'shops'")), "no client key names");
+        assertRefused(sign(ANN.replace("'shop'", "[null]")), "no client key names");
+        assertRefused(sign(ANN.replace("'aud'", "'x'")), "no client key names");
+        assertRefused(sign(ANN.replace("'exp'", "'x'")), "needs an exp");
+        assertRefused(sign(ANN.replace("2000", "null")), "the user's token");
+        assertRefused(sign(ANN.replace("2000", "'2000'")), "no signed JWT");
+        assertRefused(sign(ANN.replace("2000", "1000")), "has expired");
+        assertRefused(sign(ANN.replace("2000", "1")), "Expired");
+        assertRefused(sign(ANN + ",'nbf':1100"), "before use time");
+        assertRefused(sign(ANN.replace("'sub'", "'x'")), "a sub of");
+        assertRefused(sign(ANN.replace("ann", "")), "a sub of");
+        assertRefused(sign(ANN.replace("ann", "a".repeat(256))), "a sub of");
+        assertRefused(sign(ANN + ",'sub':'bob'"), "no signed JWT");
+        assertRefused(sign(ANN + ",'" + "n".repeat(1000) + "':[" + "1,".repeat(9) + "1]"), "claims of over");
+    }
+
+    @Test
+    void wrongSignaturesAreRefused() throws JOSEException {
+        List<String> parts = List.of(sign(ANN).split("\\.", -1));
+        assertRefused(parts.get(0) + "." + encode(ANN.replace("ann", "bob")) + "." + parts.get(2), "not signed by");
+        assertRefused(encode("'alg':'none'") + "." + parts.get(1) + ".", "no signed JWT");
+        assertRefused(Base64URL.encode("null") + "." + parts.get(1) + "." + parts.get(2), "no signed JWT");
+        assertRefused(
+                parts.get(0) + "." + encode("'a':" + "[".repeat(5000) + "]".repeat(5000)) + "." + parts.get(2),
+                "no signed JWT");
+        assertRefused(
+                sign(
+                        new JWSHeader(JWSAlgorithm.HS256),
+                        ANN,
+                        new MACSigner(RSA.toRSAPublicKey().getEncoded())),
+                "must be signed with");
+
+        RSAKey own = make(new RSAKeyGenerator(2048).keyID("rsa"));
+        assertRefused(sign(header("rsa").jwk(own.toPublicJWK()).build(), ANN, new RSASSASigner(own)), "not signed by");
+        JWSHeader critical =
+                header("rsa").criticalParams(Set.of("x")).customParam("x", 1).build();
+        assertRefused(sign(critical, ANN, new RSASSASigner(RSA)), "not signed by");
+    }
+
+    @Test
+    void aDamagedTokenIsRefusedOrNamesTheSameUser() {
+        String token = sign(ANN);
+        var random = new Random(1);
+        for (int i = 0; i < 3000; i++) {
+            var damaged = new StringBuilder(token);
+            damaged.setCharAt(random.nextInt(token.length()), (char) random.nextInt(256));
+            try {
+                assertThat(identify(damaged.toString()).caller()).isEqualTo("web?ann");
+            } catch (Refusal e) {
+                assertThat(e).hasMessageContaining("the user's token");
+            }
+        }
+    }
+
+    @Test
+    void anUnknownKeyIsRefusedOnlyByALaterRead() throws Exception {
+        String early =
+                sign(new JWSHeader.Builder(JWSAlgorithm.ES256).keyID("ec").build(), ANN, new ECDSASigner(EC));
+        String stray = sign(header("stray").build(), ANN, new RSASSASigner(RSA));
+        assertRefused(early, "has yet to get");
+        assertRefused(stray, "has yet to get");
+        write("{\"keys\": [");
+        assertRefused(stray, "has yet to get");
+
+        publish(RSA, EC);
+        assertThat(identify(early).ended()).isNull();
+        assertRefused(stray, "not signed by");
+        assertRefused(early.substring(0, early.lastIndexOf('.') + 1) + Base64URL.encode(new byte[64]), "not signed by");
+    }
+
+    @Test
+    void aTokenEndsAtItsTime() {
+        UserToken token = identify(sign(ANN));
+        nowMs = 1_999_999;
+        assertThat(token.ended()).isNull();
+        nowMs++;
+        assertThat(token.ended()).asString().contains("has expired");
+        assertRefused(sign(ANN), "has expired");
+    }
+
+    @Test
+    void aTokenEndsWithItsSigningKeyButNotWithAFailedRead() throws IOException {
+        UserToken token = identify(sign(ANN));
+        publish(EC, RSA);
+        for (String damaged : List.of("", "null", "{}", "{\"keys\":[null]}", new JWKSet(RSA).toString(false))) {
+            write(damaged);
+            assertThat(users.problems()).singleElement().asString().contains("jwks.json");
+            assertThat(token.ended()).isNull();
+        }
+        publish();
+        assertThat(users.problems()).isEmpty();
+        assertThat(token.ended()).asString().contains("withdrawn");
+        assertRefused(sign(ANN), "the user's token");
+    }
+
+    @Test
+    void aTokenEndsWithItsClientKey() {
+        UserToken token = identify(sign(ANN));
+        users.replaceKeys(List.of(key(10)));
+        assertThat(token.ended()).isNull();
+        users.replaceKeys(List.of());
+        assertThat(token.ended()).asString().contains("revoked");
+        assertRefused(sign(ANN), "no client key names");
+    }
+
+    @Test
+    void weakKeysAndThoseForEncryptionDoNotCount() throws IOException {
+        publish(
+                make(new RSAKeyGenerator(1024, true)),
+                new RSAKey.Builder(RSA).keyUse(KeyUse.ENCRYPTION).build());
+        assertThatThrownBy(() -> Jwks.requireUsable(terms(1))).hasMessageContaining("has no key for signatures");
+    }
+
+    @Test
+    void aRateCoversAllOfOneUsersTokensAndNoOthers() {
+        List<UserToken> ann = List.of(identify(sign(ANN)), identify(sign(ANN + ",'role':'x'")));
+        assertThat(IntStream.range(0, 100)
+                        .filter(i -> ann.get(i % 2).admit() == null)
+                        .count())
+                .isEqualTo(20);
+        assertThat(counted).hasSize(80).allMatch(failure -> failure.overload() == Overload.USER_RATE);
+        assertThat(identify(sign(ANN.replace("ann", "bob"))).admit()).isNull();
+        assertThat(ann.getFirst().admitSettling()).isNull();
+        nanos += 500_000_000;
+        assertThat(IntStream.range(0, 100)
+                        .filter(i -> ann.get(i % 2).admit() == null)
+                        .count())
+                .isEqualTo(5);
+    }
+
+    @Test
+    void watchesAreCountedForEachUser() {
+        UserToken first = identify(sign(ANN));
+        UserToken second = identify(sign(ANN + ",'role':'x'"));
+        assertThat(first.openWatch()).isNull();
+        assertThat(second.openWatch()).isNull();
+        assertThat(second.openWatch()).asString().contains("2 watches");
+        assertThat(identify(sign(ANN.replace("ann", "bob"))).openWatch()).isNull();
+        first.closeWatch();
+        assertThat(second.openWatch()).isNull();
+    }
+
+    @Test
+    void forgedTokensTakeOnlyAShareOfALaneAndStopNoKnownUser() {
+        String known = sign(ANN);
+        String forged = known.substring(0, known.length() - 9) + "A".repeat(9);
+        var _ = identify(known);
+        nanosPerLook = 1_000_000;
+        for (int i = 0; i < 3000; i++) {
+            assertRefused(forged, "token");
+        }
+        // A thousand fit the burst. Then one in three is checked, which takes 1 ms of each 4.
+        assertThat(counted).hasSizeBetween(1330, 1336).allMatch(failure -> failure.overload() == Overload.TOKEN_CHECKS);
+        assertThat(identify(known).ended()).isNull();
+    }
+
+    private UserToken identify(String token) {
+        return users.identify(token, ClientKey.hash(token));
+    }
+
+    private void assertRefused(String token, String words) {
+        assertThatThrownBy(() -> identify(token)).isInstanceOf(Refusal.class).hasMessageContaining(words);
+    }
+
+    private ClientKey key(int rate) {
+        return ClientKey.forUsers("web", false, List.of(), terms(rate));
+    }
+
+    private UserTerms terms(int rate) {
+        return new UserTerms("id", "shop", folder.resolve("jwks.json").toString(), List.of(), rate, 2);
+    }
+
+    private void publish(JWK... keys) throws IOException {
+        write(new JWKSet(List.of(keys)).toString());
+    }
+
+    private void write(String text) throws IOException {
+        Files.writeString(folder.resolve("jwks.json"), text);
+        issuers.forEach(SigningKeys::read);
+    }
+
+    private static JWSHeader.Builder header(String keyId) {
+        return new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(keyId);
+    }
+
+    private static String sign(String claims) {
+        try {
+            return sign(header("rsa").build(), claims, new RSASSASigner(RSA));
+        } catch (JOSEException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private static String sign(JWSHeader header, String claims, JWSSigner signer) throws JOSEException {
+        var token = new JWSObject(header, new Payload(encode(claims)));
+        token.sign(signer);
+        return token.serialize();
+    }
+
+    private static Base64URL encode(String members) {
+        return Base64URL.encode("{" + members.replace('\'', '"') + "}");
+    }
+
+    private static <K extends JWK> K make(JWKGenerator<K> generator) {
+        try {
+            return generator.generate();
+        } catch (JOSEException e) {
+            throw new AssertionError(e);
+        }
+    }
+}
