@@ -18,6 +18,9 @@ public sealed interface Context permits Read, Update {
     /** The first {@code limit} rows whose key, a record, has these leading components. */
     <K, V> List<Row<K, V>> scanPrefix(Table<K, V> table, int limit, Object... components);
 
+    /** The first {@code limit} rows of a range of one of this service's indexes, from all of its shards. */
+    <K, V> IndexPage<K, V> scan(IndexRange<K, V> range, int limit);
+
     /** Starts a call and carries on. Calls started before the first wait run side by side. */
     <A, R> Pending<R> ask(ReadMethod<A, R> method, A argument);
 

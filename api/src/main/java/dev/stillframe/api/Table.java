@@ -2,6 +2,8 @@ package dev.stillframe.api;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +98,27 @@ public final class Table<K, V> {
             throw new IllegalArgumentException("table " + name + " needs one limit, of a byte or more");
         }
         return new Table<>(name, keyType, valueType, shardKey, perShard, expiry, bytes);
+    }
+
+    /**
+     * An index of the table, by a function of each row's value. A row for which that gives null is left out. To change what the function
+     * gives for stored rows, give the index a new name.
+     */
+    public <I> Index<I, K, V> index(String indexName, Class<I> indexKeyType, Function<V, @Nullable I> function) {
+        return new Index<>(this, indexName, indexKeyType, new OfValue<>(function), false);
+    }
+
+    /** The same, by a function of each row's key and value. */
+    public <I> Index<I, K, V> index(String indexName, Class<I> indexKeyType, BiFunction<K, V, @Nullable I> function) {
+        return new Index<>(this, indexName, indexKeyType, function, false);
+    }
+
+    /** It is a record, so that a deployment can see whether the function holds anything that could change. */
+    private record OfValue<K, V, I>(Function<V, @Nullable I> function) implements BiFunction<K, V, @Nullable I> {
+        @Override
+        public @Nullable I apply(K key, V value) {
+            return function.apply(value);
+        }
     }
 
     public Optional<Expiry> expiry() {

@@ -1,6 +1,7 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.api.Application;
+import dev.stillframe.api.Index;
 import dev.stillframe.api.Service;
 import dev.stillframe.api.Table;
 import dev.stillframe.core.app.ServiceMethod.Kind;
@@ -19,6 +20,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -113,7 +115,9 @@ final class ProgramLoader {
                     slot,
                     boundBy,
                     sandbox.apiCalls().mayUpdate(type));
-            service.define(methods(declaration, service), tables(declaration, service));
+            List<ServiceMethod> methods = methods(declaration, service);
+            List<TableType> own = tables(declaration, service);
+            service.define(methods, own, indexes(type, own));
             services.put(type, service);
             slot += service.shards();
         }
@@ -177,7 +181,7 @@ final class ProgramLoader {
             String where = type.getName() + ", table " + name;
             try {
                 var tableType = new TableType(
-                        service, own.size(), table, codecs.keyOf(table.keyType()), codecs.of(table.valueType()));
+                        service, own.size(), table, codecs.keyOf(table.keyType()), codecs.of(table.valueType()), null);
                 own.add(tableType);
                 TableType earlier = tables.put(table, tableType);
                 if (earlier != null) {
@@ -197,10 +201,7 @@ final class ProgramLoader {
     @SuppressWarnings("ReferenceEquality") // Two fields may hold one table.
     private Map<String, Table<?, ?>> declaredTables(Class<?> type) {
         var byName = new TreeMap<String, Table<?, ?>>();
-        for (Field field : type.getDeclaredFields()) {
-            if (field.getType() != Table.class || !Modifier.isStatic(field.getModifiers())) {
-                continue;
-            }
+        for (Field field : staticFields(type, Table.class)) {
             String where = type.getName() + "." + field.getName();
             if (!(read(field) instanceof Table<?, ?> table)
                     || table.name() == null
@@ -211,6 +212,51 @@ final class ProgramLoader {
             }
         }
         return byName;
+    }
+
+    private List<IndexType> indexes(Class<?> type, List<TableType> own) {
+        List<IndexType> indexes = new ArrayList<>();
+        declaredIndexes(type).forEach((name, index) -> {
+            String where = type.getName() + ", index " + name;
+            TableType table = tables.get(index.table());
+            Declaration.checkName(where, String.valueOf(index.name()), problems);
+            if (table == null || !own.contains(table)) {
+                problems.add(
+                        where,
+                        "is of a table that is in no field of this service; declare the table in one, and then its index in another");
+            } else if (own.stream().anyMatch(each -> each.name().contains(IndexType.SEPARATOR))) {
+                problems.add(
+                        where, "cannot be in a service that has a table with " + IndexType.SEPARATOR + " in its name");
+            } else {
+                try {
+                    indexes.add(new IndexType(table, index, own.size() + 2 * indexes.size(), () -> reads++));
+                    table.add(indexes.getLast());
+                } catch (UnsupportedTypeException e) {
+                    problems.add(where, String.valueOf(e.getMessage()));
+                }
+            }
+        });
+        return indexes;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Two fields may hold one index.
+    private Map<String, Index<?, ?, ?>> declaredIndexes(Class<?> type) {
+        var byName = new TreeMap<String, Index<?, ?, ?>>();
+        for (Field field : staticFields(type, Index.class)) {
+            String where = type.getName() + "." + field.getName();
+            if (!(read(field) instanceof Index<?, ?, ?> index) || index.keyType() == null || index.function() == null) {
+                problems.add(where, "needs an index with a type and a function");
+            } else if (byName.computeIfAbsent(index.toString(), _ -> index) != index) {
+                problems.add(where, "is one of two indexes named " + index + "; rename one");
+            }
+        }
+        return byName;
+    }
+
+    private static List<Field> staticFields(Class<?> owner, Class<?> type) {
+        return Arrays.stream(owner.getDeclaredFields())
+                .filter(field -> field.getType() == type && Modifier.isStatic(field.getModifiers()))
+                .toList();
     }
 
     private static Object read(Field field) {

@@ -100,6 +100,29 @@ public final class ServiceMethod {
         entry.attachment = this;
     }
 
+    /** One that the platform adds to a service. No client and no service code can name it. */
+    ServiceMethod(ServiceType service, String name, Kind kind, int number, Codec argument, Codec result, Entry entry)
+            throws UnsupportedTypeException {
+        this.service = service;
+        this.entry = entry;
+        this.number = number;
+        this.name = name;
+        this.kind = kind;
+        this.exposed = false;
+        this.forUsers = false;
+        this.adminOnly = false;
+        this.recursive = false;
+        this.readsOwnService = false;
+        this.atomic = false;
+        this.linked = false;
+        this.argument = argument;
+        this.result = result;
+        this.reply = service.program().codecs().of(Void.class);
+        this.key = null;
+        this.rowList = null;
+        this.keptKey = KeptKey.NONE;
+    }
+
     private static KeptKey keptKeyOf(Codec argument, @Nullable Key key, @Nullable RowList rowList) {
         if (key != null) {
             return KeptKey.of(argument, key.component());

@@ -1,10 +1,12 @@
 package dev.stillframe.core.app;
 
+import dev.stillframe.api.Index;
 import dev.stillframe.api.Table;
 import dev.stillframe.core.codec.UnsupportedTypeException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A class marked {@code @Service}: what all of its shards have in common. */
@@ -25,6 +27,8 @@ public final class ServiceType {
     private final Map<String, ServiceMethod> methodsByName = new HashMap<>();
     private List<ServiceMethod> methods = List.of();
     private List<TableType> tables = List.of();
+    private List<TableType> declaredTables = List.of();
+    private List<IndexType> indexes = List.of();
     private TableType[] searched = {};
 
     ServiceType(Program program, String name, int shards, int firstSlot, List<String> boundBy, boolean lendsRows) {
@@ -39,11 +43,16 @@ public final class ServiceType {
     }
 
     /** Members point back at their service, so they arrive after it. */
-    void define(List<ServiceMethod> methods, List<TableType> tables) {
+    void define(List<ServiceMethod> methods, List<TableType> declared, List<IndexType> indexes) {
         this.methods = List.copyOf(methods);
-        this.tables = List.copyOf(tables);
+        this.declaredTables = List.copyOf(declared);
+        this.indexes = List.copyOf(indexes);
+        this.tables = Stream.concat(
+                        declared.stream(), indexes.stream().flatMap(index -> Stream.of(index.entries(), index.fills())))
+                .toList();
         this.searched = tables.toArray(TableType[]::new);
         methods.forEach(method -> methodsByName.put(method.name(), method));
+        indexes.forEach(index -> index.methods().forEach(method -> methodsByName.put(method.name(), method)));
     }
 
     public String name() {
@@ -73,7 +82,7 @@ public final class ServiceType {
     public boolean mayMisplaceTimerIds(boolean hasShardKey) {
         return program.apiCalls().usesTimerIds()
                 && isSharded()
-                && !(hasShardKey && tables.stream().allMatch(table -> table.owner() != null));
+                && !(hasShardKey && declaredTables.stream().allMatch(table -> table.owner() != null));
     }
 
     /** Whether another group may borrow its rows to change them. Only then must reads look for such loans. */
@@ -94,12 +103,39 @@ public final class ServiceType {
         return methodsByName.get(name);
     }
 
-    /** In the order of their names. */
+    /** Those that it declares, in the order of their names. */
     public List<ServiceMethod> methods() {
         return methods;
     }
 
+    /** How many reads it has, with the hidden ones of its indexes. */
+    public int readCount() {
+        return (int) methodsByName.values().stream()
+                .filter(method -> method.kind() == ServiceMethod.Kind.READ)
+                .count();
+    }
+
+    public List<IndexType> indexes() {
+        return indexes;
+    }
+
+    /** Null if the index is not in one of its static final fields. */
+    @SuppressWarnings("ReferenceEquality")
+    public @Nullable IndexType index(Index<?, ?, ?> index) {
+        for (IndexType own : indexes) {
+            if (own.declared == index) {
+                return own;
+            }
+        }
+        return null;
+    }
+
     /** In the order of their names. */
+    public List<TableType> declaredTables() {
+        return declaredTables;
+    }
+
+    /** All that hold a shard's rows: the declared ones, and then the hidden ones of its indexes. */
     public List<TableType> tables() {
         return tables;
     }
@@ -132,7 +168,7 @@ public final class ServiceType {
 
     /** Its tables that another version of it lacks. */
     List<TableType> tablesMissingFrom(ServiceType other) {
-        return tables.stream()
+        return declaredTables.stream()
                 .filter(table -> other.counterpartOf(table) == null)
                 .toList();
     }

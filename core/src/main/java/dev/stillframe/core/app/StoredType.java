@@ -29,7 +29,7 @@ public record StoredType(String service, String slot, Codec codec) {
 
     public static Stream<StoredType> allOf(ServiceType service) {
         return Stream.concat(
-                service.tables().stream().map(StoredType::of),
+                service.declaredTables().stream().map(StoredType::of),
                 service.methods().stream().flatMap(method -> switch (method.kind()) {
                     case READ -> Stream.empty();
                     case UPDATE -> Stream.of(argumentOf(method));

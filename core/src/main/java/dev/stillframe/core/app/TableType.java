@@ -4,6 +4,8 @@ import dev.stillframe.api.Table;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.UnsupportedTypeException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table that a service declares. Its name identifies it across versions of the application; its index does not. */
@@ -19,9 +21,18 @@ public final class TableType {
     private final Codec value;
     private final @Nullable RowOwner owner;
     private final @Nullable RowExpiry expiry;
+    private final @Nullable IndexType hiddenBy;
+    private List<IndexType> indexes = List.of();
 
-    TableType(ServiceType service, int index, Table<?, ?> declared, KeyCodec key, Codec value)
+    TableType(
+            ServiceType service,
+            int index,
+            Table<?, ?> declared,
+            KeyCodec key,
+            Codec value,
+            @Nullable IndexType hiddenBy)
             throws UnsupportedTypeException {
+        this.hiddenBy = hiddenBy;
         this.service = service;
         this.index = index;
         this.declared = declared;
@@ -58,6 +69,20 @@ public final class TableType {
         return owner;
     }
 
+    public List<IndexType> indexes() {
+        return indexes;
+    }
+
+    /** An index points back at its table, so it arrives after it. */
+    void add(IndexType added) {
+        indexes = Stream.concat(indexes.stream(), Stream.of(added)).toList();
+    }
+
+    /** The index that it is a part of. Null for a table that the service declares. */
+    public @Nullable IndexType hiddenBy() {
+        return hiddenBy;
+    }
+
     /** Null unless its rows expire. */
     public @Nullable RowExpiry expiry() {
         return expiry;
@@ -78,13 +103,17 @@ public final class TableType {
         return name + ":" + key.layout() + ":" + value.layout();
     }
 
-    /** Whether a row that another version reads or has left could be unreadable, although both are compatible. */
+    /** Whether a row that another version reads or has left could be unreadable or indexed otherwise, although both are compatible. */
     public boolean mayRefuseRowsOf(@Nullable Program other) {
+        if (hiddenBy != null) {
+            return false;
+        }
         ServiceType namesake = other == null ? null : other.service(service.name());
         TableType old = namesake == null ? null : namesake.rowsOf(this);
         Program program = service.program();
         return old == null
                 || (owner != null && !owner.isDeclaredAs(old.owner))
+                || indexes.stream().anyMatch(kept -> kept.counterpartIn(other) != null)
                 || !key.cannotRead(old.key).isEmpty()
                 || program.evolution().mayRefuse(key)
                 || program.mayRefuse(value, old.value);

@@ -61,7 +61,8 @@ final class Upgrade {
                     "would go from " + old.shards() + " to " + next.shards()
                             + " shards, but a deployment moves no rows; " + remedy);
         }
-        for (TableType table : next.tables()) {
+        next.indexes().forEach(index -> compare(index.counterpartIn(old.program()), index));
+        for (TableType table : next.declaredTables()) {
             TableType stored = old.counterpartOf(table);
             if (stored != null) {
                 refuse(table, "cannot read stored keys", table.key().conflictsWith(stored.key()));
@@ -83,6 +84,15 @@ final class Upgrade {
             } else if (method.isLinked() && !rollback) {
                 refuse(method, "was removed, but the deployed version uses it; first deploy one that does not");
             }
+        }
+    }
+
+    /** Whether the functions agree is for the stored rows to tell. */
+    private void compare(@Nullable IndexType old, IndexType next) {
+        if (old != null && !old.key().layout().equals(next.key().layout())) {
+            refuse(next, "has another type of key; " + IndexType.RENAME);
+        } else if (old != null && old.isUnique() != next.isUnique()) {
+            refuse(next, "is unique in only one of the two versions; " + IndexType.RENAME);
         }
     }
 

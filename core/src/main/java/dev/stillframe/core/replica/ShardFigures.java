@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Shard;
@@ -29,8 +30,10 @@ public record ShardFigures(
         for (TableType table : shard.service().tables()) {
             byte[] from = new Encoder(Long.BYTES).i64(shard.prefixOf(table)).toBytes();
             byte[] to = StateKeys.after(from);
-            rows += state.estimateRows(from, to);
-            tableBytes.put(table.name(), state.estimateBytes(from, to));
+            rows += table.hiddenBy() == null ? state.estimateRows(from, to) : 0;
+            IndexType index = table.hiddenBy();
+            tableBytes.merge(
+                    (index == null ? table : index.entries()).name(), state.estimateBytes(from, to), Long::sum);
         }
         long bytes = tableBytes.values().stream().mapToLong(Long::longValue).sum();
         return new ShardFigures(shard.name(), shard.service().name(), 0, rows, bytes, tableBytes);

@@ -117,11 +117,17 @@ final class VoterStatuses {
 
     private static Stream<String> leftovers(Rows state) {
         return Stream.concat(
-                Leftovers.of(state).tables().stream()
-                        .map(table -> table.dropped()
-                                ? halfDeleted("table", table.toString())
-                                : kept("rows of the removed table", table.toString())),
+                Leftovers.of(state).tables().stream().map(VoterStatuses::describe),
                 Condemned.all(state).stream().map(service -> halfDeleted("service", service)));
+    }
+
+    private static String describe(Leftovers.Table table) {
+        if (table.isOfIndex()) {
+            return "it is deleting the removed index " + table + "; moves and reshardings wait until that is done";
+        }
+        return table.dropped()
+                ? halfDeleted("table", table.toString())
+                : kept("rows of the removed table", table.toString());
     }
 
     private static String halfDeleted(String what, String name) {

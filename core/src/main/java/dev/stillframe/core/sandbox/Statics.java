@@ -1,5 +1,6 @@
 package dev.stillframe.core.sandbox;
 
+import dev.stillframe.api.Index;
 import dev.stillframe.api.Table;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -166,6 +167,9 @@ final class Statics {
         }
         if (compositions.containsKey(value)) {
             return compositions.get(value);
+        }
+        if (value instanceof Index<?, ?, ?> index) {
+            return Collections.singleton(index.function());
         }
         if (value instanceof Optional<?> optional) {
             return optional.stream().toList();

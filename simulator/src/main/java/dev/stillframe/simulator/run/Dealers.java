@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * P12: clients of {@link Slots}, with few enough rows that their atomic updates, plain updates and reads keep meeting. Meanwhile its table
  * is followed and backed up, its jar is deployed again, and its shards are moved, split and merged.
  */
-final class Dealers {
+final class Dealers implements Visitors {
     private static final byte[] JAR = ApplicationJar.of(Ledgers.class);
     private static final List<byte[]> JARS = List.of(ProbeJars.changed(JAR, "second-version", _ -> new byte[0]), JAR);
     private static final int CLIENTS = 12;
@@ -72,11 +72,13 @@ final class Dealers {
         return drawn.topology().groupCount() > 1 && drawn.rush() == null ? drawn : drawPlan(dice);
     }
 
-    void deploy() {
+    @Override
+    public void deploy() {
         cluster.deploy(JAR, 1);
     }
 
-    void start(Operator operator) {
+    @Override
+    public void start(Operator operator) {
         busy = CLIENTS;
         IntStream.range(0, CLIENTS).forEach(_ -> next());
         follower.hurry();
@@ -91,13 +93,15 @@ final class Dealers {
         }
     }
 
-    void stop() {
+    @Override
+    public void stop() {
         stopped = true;
         shuffler.stop();
     }
 
     /** Once the faults are over, every update ends and every loan comes back, also in a cluster that is restored from the middle of it all. */
-    void audit(List<SimulatedBackup> backups) {
+    @Override
+    public void audit(List<SimulatedBackup> backups) {
         cluster.await("the last atomic updates", () -> busy == 0);
         shuffler.awaitEnd();
         long frame = census(cluster, Long.MAX_VALUE);
@@ -166,7 +170,7 @@ final class Dealers {
                 case Answer answer ->
                     committed(deal.steps(), frameOf(answer), JsonCalls.resultOf(answer, Slots.Seen.class));
                 case Failure failure
-                when mayPass(failure) -> {
+                when JsonCalls.mayPass(failure) -> {
                     cluster.timeline().after(dice.duration(5, 200), () -> insist(request, deal));
                     return;
                 }
@@ -215,7 +219,7 @@ final class Dealers {
                             "a fresh read of " + steps + " at " + frameOf(answer) + " missed the update stamped "
                                     + least);
                 }
-            } else if (response instanceof Failure failure && !mayPass(failure)) {
+            } else if (response instanceof Failure failure && !JsonCalls.mayPass(failure)) {
                 broke(Rule.FRAMES_ARE_WHOLE, steps + " got " + failure);
             }
             then.run();
@@ -260,13 +264,8 @@ final class Dealers {
     }
 
     private static Request survey(List<Slots.Step> steps, Consistency consistency) {
-        byte[] argument = JsonCalls.bytesOf(new Slots.Deal(steps.getFirst().owner(), steps, false, false));
-        return new Request(
-                false, "slots", "survey", argument, null, 0, consistency, null, false, false, Request.ANONYMOUS, true);
-    }
-
-    private static boolean mayPass(Failure failure) {
-        return failure.code().isPassing() || failure.code() == Code.OUTCOME_UNKNOWN;
+        return JsonCalls.read(
+                "slots", "survey", new Slots.Deal(steps.getFirst().owner(), steps, false, false), consistency);
     }
 
     private static Slots.Place placeOf(Slots.Step step) {

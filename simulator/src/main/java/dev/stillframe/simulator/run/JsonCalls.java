@@ -2,6 +2,9 @@ package dev.stillframe.simulator.run;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.simulator.SimulatedCluster;
@@ -32,6 +35,26 @@ final class JsonCalls {
             throw new AssertionError(request.service() + "." + request.method() + " still gives " + response);
         }
         return answer;
+    }
+
+    static Request read(String service, String method, Object argument, Consistency consistency) {
+        return new Request(
+                false,
+                service,
+                method,
+                bytesOf(argument),
+                null,
+                0,
+                consistency,
+                null,
+                false,
+                false,
+                Request.ANONYMOUS,
+                true);
+    }
+
+    static boolean mayPass(Failure failure) {
+        return failure.code().isPassing() || failure.code() == Code.OUTCOME_UNKNOWN;
     }
 
     static <T> T parse(String json, Class<T> type) {

@@ -43,6 +43,7 @@ public final class Run {
     private static final int PARTITIONED_ONE_SEED_IN = 4;
     private static final int CHANGING_ERAS_ONE_SEED_IN = 16;
     private static final int ATOMIC_ONE_SEED_IN = 8;
+    private static final int INDEXED_ONE_SEED_IN = 16;
     private static final int SHARED_ONE_SEED_IN = 3;
     private static final int HALF_FULL_ONE_SEED_IN = 7;
 
@@ -53,7 +54,7 @@ public final class Run {
     private final Recorder recorder;
     private final Reshardings reshardings;
     private final Evolutions evolutions;
-    private Optional<Dealers> dealers = Optional.empty();
+    private Optional<Visitors> visitors = Optional.empty();
     private final Coverage coverage = new Coverage();
     private final List<Violation> violations = new ArrayList<>();
     private final List<Violation> excused = new ArrayList<>();
@@ -103,6 +104,8 @@ public final class Run {
             run.include(changingEras(seed, trace));
         } else if (seed % ATOMIC_ONE_SEED_IN == 6) {
             run.include(atomic(seed, trace));
+        } else if (seed % INDEXED_ONE_SEED_IN == 10) {
+            run.include(indexed(seed, trace));
         }
         return run.outcome(seed);
     }
@@ -139,9 +142,20 @@ public final class Run {
     /** P12: the second cluster of yet others, which has atomic updates too. */
     static Outcome atomic(long seed, @Nullable Consumer<String> trace) {
         Run run = new Run(-seed, Dealers::drawPlan);
-        run.dealers = Optional.of(new Dealers(run.cluster, run.coverage, run.dice.split(), run.violations::add));
+        run.visitors = Optional.of(new Dealers(run.cluster, run.coverage, run.dice.split(), run.violations::add));
         if (trace != null) {
             trace.accept("A second cluster has atomic updates: " + run.plan);
+        }
+        run.judge(trace, List::of);
+        return run.outcome(seed);
+    }
+
+    /** P2: that of a few more, which has indexes. */
+    static Outcome indexed(long seed, @Nullable Consumer<String> trace) {
+        Run run = new Run(-seed, Librarians::drawPlan);
+        run.visitors = Optional.of(new Librarians(run.cluster, run.coverage, run.dice.split(), run.violations::add));
+        if (trace != null) {
+            trace.accept("A second cluster has indexes: " + run.plan);
         }
         run.judge(trace, List::of);
         return run.outcome(seed);
@@ -181,7 +195,7 @@ public final class Run {
         Optional<AlarmClients> alarms = AlarmClients.draw(cluster, coverage, alarmDice);
         evolutions.deploy();
         reshardings.deploy();
-        dealers.ifPresent(Dealers::deploy);
+        visitors.ifPresent(Visitors::deploy);
         LogWatch logs = new LogWatch(cluster, violations::add);
         TimeWatch time = new TimeWatch(cluster, violations::add);
         Health health = new Health(cluster);
@@ -196,7 +210,7 @@ public final class Run {
         nemesis.start();
         reshardings.start(nemesis.operator());
         evolutions.start();
-        dealers.ifPresent(each -> each.start(nemesis.operator()));
+        visitors.ifPresent(each -> each.start(nemesis.operator()));
         Restores restores = new Restores(cluster, coverage, violations::add, dice.split());
         restores.start();
         runStorm(placement);
@@ -205,14 +219,14 @@ public final class Run {
         nemesis.stop();
         reshardings.stop();
         evolutions.stop();
-        dealers.ifPresent(Dealers::stop);
+        visitors.ifPresent(Visitors::stop);
         restores.stop();
 
         cluster.await("the last change to finish", nemesis::hasFinished);
         cluster.await("every replica to recover", health::isWhollyCalm);
         cluster.awaitReady();
         reshardings.audit();
-        dealers.ifPresent(each -> each.audit(restores.finished()));
+        visitors.ifPresent(each -> each.audit(restores.finished()));
         cluster.await(
                 "every move to end",
                 () -> cluster.topology().groupNumbers().stream()

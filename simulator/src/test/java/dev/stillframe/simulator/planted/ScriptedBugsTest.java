@@ -30,6 +30,7 @@ class ScriptedBugsTest {
                     FrameBugs.ALL,
                     GroupBugs.ALL,
                     HistoryBugs.ALL,
+                    IndexBugs.ALL,
                     JournalBugs.ALL,
                     LeaderBugs.ALL,
                     LegacyBugs.ALL,

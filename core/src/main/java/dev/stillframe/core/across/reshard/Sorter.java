@@ -1,6 +1,7 @@
 package dev.stillframe.core.across.reshard;
 
 import dev.stillframe.core.across.move.ShardRows;
+import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
@@ -97,7 +98,7 @@ final class Sorter {
                 continue;
             }
             try {
-                puts.add(new Put(keyIn(next.get(heirOf(source, row.key())), source.table(), row.key()), row.value()));
+                puts.add(new Put(keyIn(next.get(heirOf(source, row)), source.table(), row.key()), row.value()));
             } catch (Refusal e) {
                 return new Sorted(List.of(), List.of(), e.getMessage());
             }
@@ -119,15 +120,24 @@ final class Sorter {
     }
 
     /** A row in the wrong shard stops the change, since it could take the place of the right one. */
-    private int heirOf(Source source, byte[] row) throws Refusal {
-        TableType table = source.table();
+    private int heirOf(Source source, Entry row) throws Refusal {
+        IndexType index = source.table().hiddenBy();
+        if (index != null && source.table().equals(index.fills())) {
+            throw new Refusal(Code.BAD_REQUEST, Obstacles.unfilled(index));
+        }
+        // An index's entry goes where its row does.
+        TableType table = index == null ? source.table() : index.table();
         Shard shard = source.shard();
         RowOwner owner = table.owner();
         if (owner == null) {
             throw new Refusal(Code.BAD_REQUEST, Obstacles.perShardRows(table));
         }
         return Arguments.convert(shard, limits, Code.BAD_REQUEST, () -> {
-            Object key = table.key().read(new Decoder(row, Long.BYTES, row.length - Long.BYTES));
+            Object key = table.key()
+                    .read(
+                            index == null
+                                    ? new Decoder(row.key(), Long.BYTES, row.key().length - Long.BYTES)
+                                    : index.readEntry(row.key(), row.value()).rowKey());
             String misplaced = owner.whyNotIn(key, shard.index(), shard.count());
             if (misplaced != null) {
                 throw new IllegalArgumentException(misplaced + ". Delete it there first");

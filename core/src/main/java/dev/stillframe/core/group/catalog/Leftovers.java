@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.catalog;
 
+import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -27,6 +28,11 @@ public record Leftovers(List<Table> tables, List<Service> services) {
 
     /** @param dropped whether the deletion of its rows may have begun, in this group or another */
     public record Table(String service, String name, long prefix, boolean dropped) {
+        /** Nothing keeps a removed index up to date, so it is dropped from the start, and deleted with no operator's word. */
+        public boolean isOfIndex() {
+            return dropped && name.contains(IndexType.SEPARATOR);
+        }
+
         public boolean hasRows(Rows state) {
             return !StateKeys.ofTable(state, prefix, 1).isEmpty();
         }
@@ -181,7 +187,11 @@ public record Leftovers(List<Table> tables, List<Service> services) {
     private static Stream<Table> tablesOf(Placement release) {
         return release.shards()
                 .flatMap(shard -> shard.service().tables().stream()
-                        .map(table -> new Table(shard.service().name(), table.name(), shard.prefixOf(table), false)));
+                        .map(table -> new Table(
+                                shard.service().name(),
+                                table.name(),
+                                shard.prefixOf(table),
+                                table.hiddenBy() != null)));
     }
 
     private static Set<Long> prefixesOf(Placement release) {

@@ -1,5 +1,7 @@
 package dev.stillframe.core.group.run;
 
+import dev.stillframe.api.IndexPage;
+import dev.stillframe.api.IndexRange;
 import dev.stillframe.api.Pending;
 import dev.stillframe.api.ReadMethod;
 import dev.stillframe.api.Row;
@@ -141,6 +143,10 @@ public abstract class Run {
                 isHeldToItsShard(rows)
                         ? unless(WrongShard.SCAN, type, RowPlaces.whyNotPrefixed(shard, type, components), rows)
                         : rows);
+    }
+
+    public final <K, V> IndexPage<K, V> scan(IndexRange<K, V> range, int limit) {
+        return cast(new IndexScan(this, range).page(limit));
     }
 
     public void log(String line) {

@@ -1,6 +1,7 @@
 package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
@@ -27,10 +28,9 @@ final class LinkedCode {
     private final Callee[] @Nullable [] callees;
 
     LinkedCode(CompiledRun run, Placement placement) {
-        int reads = (int) placement.program().services().stream()
-                .flatMap(service -> service.methods().stream())
-                .filter(method -> method.kind() == ServiceMethod.Kind.READ)
-                .count();
+        int reads = placement.program().services().stream()
+                .mapToInt(ServiceType::readCount)
+                .sum();
         this.run = run;
         this.placement = placement;
         this.scope = run.scopeOf(placement);

@@ -226,7 +226,7 @@ final class ChangeLog {
         for (Placement release : next == null ? List.<Placement>of() : next.placements()) {
             release.program()
                     .services()
-                    .forEach(service -> service.tables()
+                    .forEach(service -> service.declaredTables()
                             .forEach(
                                     table -> kept.put(nameOf(table), layOut(table, release.shardsOf(service), stamp))));
         }

@@ -66,7 +66,7 @@ final class Extract {
         List<Shard> shards = code.service(service);
         return shards == null
                 ? null
-                : shards.getFirst().service().tables().stream()
+                : shards.getFirst().service().declaredTables().stream()
                         .filter(table -> table.name().equals(name))
                         .findAny()
                         .orElse(null);

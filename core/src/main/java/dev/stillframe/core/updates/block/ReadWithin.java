@@ -2,6 +2,8 @@ package dev.stillframe.core.updates.block;
 
 import dev.stillframe.api.Caller;
 import dev.stillframe.api.Context;
+import dev.stillframe.api.IndexPage;
+import dev.stillframe.api.IndexRange;
 import dev.stillframe.api.Pending;
 import dev.stillframe.api.Read;
 import dev.stillframe.api.ReadMethod;
@@ -38,6 +40,11 @@ final class ReadWithin implements Read {
     @Override
     public <K, V> List<Row<K, V>> scanPrefix(Table<K, V> table, int limit, Object... components) {
         return run.scanPrefix(table, limit, components);
+    }
+
+    @Override
+    public <K, V> IndexPage<K, V> scan(IndexRange<K, V> range, int limit) {
+        return run.scan(range, limit);
     }
 
     @Override

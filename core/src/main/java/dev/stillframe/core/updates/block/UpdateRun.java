@@ -14,6 +14,7 @@ import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.message.TimerSorting;
 import dev.stillframe.core.app.Allowance;
+import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.ReadBack;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
@@ -56,7 +57,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Update} of one run of an update. It changes only its {@link Transaction}. */
-final class UpdateRun extends Run implements Update {
+final class UpdateRun extends Run implements Update, IndexType.Filler {
     /** Its block must cross a link in one batch. The default limit on allocation allows no more either. */
     private static final long MOST_LOGGED_BYTES = 64 << 20;
 
@@ -284,7 +285,9 @@ final class UpdateRun extends Run implements Update {
         if (StoredFields.mayHoldRecords(type.value())) {
             requireKnown(type, transaction.peek(row));
         }
-        transaction.put(row, encodeStored(type.value(), value));
+        byte[] stored = encodeStored(type.value(), value);
+        keepIndexes(type, row, stored);
+        transaction.put(row, stored);
         haltIfRefused();
     }
 
@@ -298,7 +301,20 @@ final class UpdateRun extends Run implements Update {
             refuseToWrite(type, misplaced);
             return;
         }
+        keepIndexes(type, row, null);
         transaction.delete(row);
+        haltIfRefused();
+    }
+
+    private void keepIndexes(TableType table, byte[] row, byte @Nullable [] value) {
+        if (!table.indexes().isEmpty() && refusal == null) {
+            new IndexWrites(this, shard, transaction).change(table, row, value);
+        }
+    }
+
+    @Override
+    public void fill(IndexType index, int rows) {
+        new IndexWrites(this, shard, transaction).fill(index, rows);
         haltIfRefused();
     }
 

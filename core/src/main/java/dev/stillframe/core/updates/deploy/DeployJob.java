@@ -299,6 +299,7 @@ public final class DeployJob implements Job {
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));
         }
+        IndexUpkeep.begin(cut.writes(), deployed, placement);
         Candidates.activated(cut.writes(), release);
         if (deployed != null) {
             RivalReleases.replaced(

@@ -90,7 +90,7 @@ final class ReturningServiceCheck {
     private void checkShardKeys(ServiceType service, boolean returnsToRows) {
         String step = returnsToRows ? TypeRecovery.missingStep(state, next.release(), service.name()) : null;
         // Rows that say whose they are get tried one by one.
-        if (step != null && service.tables().stream().anyMatch(table -> table.owner() == null)) {
+        if (step != null && service.declaredTables().stream().anyMatch(table -> table.owner() == null)) {
             obstacles.add(service + ": has rows from an earlier version, which left no record of its shard keys; "
                     + step + ", " + orDrop(service));
         }

@@ -98,7 +98,7 @@ final class Review {
         Leftovers leftovers = Leftovers.of(state);
         obstacles.addAll(LeftKeys.obstacles(state, next, leftovers.tablesFoundBy(next)));
         for (Leftovers.Table table : leftovers.tablesFoundBy(next)) {
-            if (table.dropped()) {
+            if (table.dropped() && !table.isOfIndex()) {
                 obstacles.add(table + ": is half deleted; first finish with `stillframe drop " + table + "`");
             }
         }
@@ -135,7 +135,9 @@ final class Review {
             return;
         }
         for (Leftovers.Table table : Leftovers.tablesLeft(deployed, next, state)) {
-            obstacles.add(table + ": was removed, but has rows; delete them first, or keep the table's field");
+            if (!table.isOfIndex()) {
+                obstacles.add(table + ": was removed, but has rows; delete them first, or keep the table's field");
+            }
         }
     }
 }

@@ -4,6 +4,8 @@ import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.app.Allowance;
+import dev.stillframe.core.app.IndexEntry;
+import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.ServiceMethod;
@@ -24,11 +26,13 @@ import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Result;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -145,6 +149,37 @@ public final class StoredDataCheck {
                 }
             }
         });
+        table.indexes().forEach(index -> tryEntry(shard, index, row));
+    }
+
+    /** An index that both releases have keeps its entries, so both must give a row the same. A row that the deployed one fails on has none yet. */
+    private void tryEntry(Shard shard, IndexType index, Entry row) {
+        IndexType old = index.counterpartIn(deployed);
+        if (old == null || (!obstacles.isEmpty() && obstacles.containsKey(index.toString()))) {
+            return;
+        }
+        List<@Nullable IndexEntry> entries = new ArrayList<>(2);
+        String tooCostly = whyUnreadable(
+                _ -> {
+                    try {
+                        entries.add(old.entryOf(row.key(), row.value()));
+                    } catch (RuntimeException | AssertionError _) {
+                        // It holds up the fill, which the new function may get past.
+                    }
+                },
+                old.table().service());
+        if (tooCostly == null && entries.isEmpty()) {
+            return;
+        }
+        String failure = tooCostly != null
+                ? tooCostly
+                : whyUnreadable(_ -> entries.add(index.entryOf(row.key(), row.value())), shard.service());
+        if (failure != null || !Objects.equals(entries.getFirst(), entries.getLast())) {
+            obstacles.put(
+                    index.toString(),
+                    index + ": does not give a row in " + shard.name() + " the key that the deployed version does"
+                            + (failure == null ? "" : " (" + failure + ")") + "; " + IndexType.RENAME);
+        }
     }
 
     /** Tries what its receiver will read, and what its sender's callback will be given back. */

@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,37 +89,64 @@ final class Expirer {
             if (reading.expired().isEmpty()) {
                 rest(PAUSE_MICROS);
             } else {
-                starter.accept(cut -> delete(cut, table, reading.expired()));
+                start(table, state, reading.expired());
             }
         });
     }
 
+    private void start(ExpiringTable table, Snapshot state, List<byte[]> keys) {
+        if (table.type.indexes().isEmpty()) {
+            starter.accept(cut -> delete(cut, table, keys, _ -> List.of()));
+            return;
+        }
+        node.host()
+                .bulkWorker()
+                .submit(
+                        () -> new ExpiredEntries(table.shard, table.type, state, keys, node.limits()),
+                        entries -> starter.accept(cut -> delete(
+                                cut, table, keys, entries.deletableIn(cut.run().state())::get)));
+    }
+
+    static void removeLent(NavigableSet<byte[]> keys, List<Loan> loans) {
+        for (Loan loan : loans) {
+            keys.subSet(loan.span().from(), loan.span().to()).clear();
+        }
+    }
+
+    /** {@code entriesOf} gives what a row has in indexes, or null if that keeps it for now. */
     @SuppressWarnings("ReferenceEquality") // A table that was begun anew may have another expiry, or another group.
-    private boolean delete(BlockBuilder cut, ExpiringTable table, List<byte[]> keys) {
+    private boolean delete(
+            BlockBuilder cut,
+            ExpiringTable table,
+            List<byte[]> keys,
+            Function<byte[], @Nullable List<byte[]>> entriesOf) {
         Rows state = cut.run().state();
         Reshard reshard = Reshard.of(state);
         boolean writable = cut.run().catalog() == catalog
                 && tables.containsValue(table)
-                && !Move.isPaused(state, table.shard)
-                && (reshard == null || !reshard.holds(table.shard));
+                && !Move.isPaused(state, table.shard.name())
+                && (reshard == null || !reshard.holds(table.shard.name()));
         Set<byte[]> deleted = new TreeSet<>(Arrays::compareUnsigned);
+        Set<byte[]> deletedEntries = new TreeSet<>(Arrays::compareUnsigned);
         // Those that are lent are tried again later.
         NavigableSet<byte[]> free = new TreeSet<>(Arrays::compareUnsigned);
         free.addAll(keys);
-        for (Loan loan : Loan.on(state, List.of(StateKeys.tableOf(keys.getFirst())))) {
-            free.subSet(loan.span().from(), loan.span().to()).clear();
-        }
+        removeLent(free, Loan.on(state, List.of(StateKeys.tableOf(keys.getFirst()))));
         for (byte[] key : keys) {
             byte[] value = state.get(key);
             long dueMicros = value == null ? RowExpiry.NEVER : table.expiry.dueMicros(value, 0, value.length);
-            if (free.contains(key) && writable && dueMicros <= cut.timerMicros()) {
+            List<byte[]> entries = entriesOf.apply(key);
+            if (entries != null && free.contains(key) && writable && dueMicros <= cut.timerMicros()) {
                 cut.writes().delete(key);
                 deleted.add(key);
+                deletedEntries.addAll(entries);
             } else {
                 // As if it were due only now, so that other tables have their turn.
                 table.note(key, Math.max(dueMicros, cut.timerMicros()));
             }
         }
+        deletedEntries.forEach(cut.writes()::delete);
+        leading.recentWrites().addDeleted(deletedEntries, cut.stamp());
         leading.recentWrites().addDeleted(deleted, cut.stamp());
         cut.want();
         cut.whenLogged(() -> {
@@ -162,7 +190,7 @@ final class Expirer {
                     shard.group() == node.group() ? shard.service().tables() : List.<TableType>of()) {
                 if (table.expiry() != null) {
                     long prefix = shard.prefixOf(table);
-                    tables.put(prefix, new ExpiringTable(shard.name(), prefix, table.expiry()));
+                    tables.put(prefix, new ExpiringTable(shard, table, table.expiry()));
                 }
             }
         }

@@ -1,7 +1,9 @@
 package dev.stillframe.core.updates.mail;
 
 import dev.stillframe.core.app.RowExpiry;
+import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
@@ -38,7 +40,8 @@ final class ExpiringTable {
      */
     record Reading(List<byte[]> expired, long dueMicros, boolean sparse, byte @Nullable [] rest) {}
 
-    final String shard;
+    final Shard shard;
+    final TableType type;
     final RowExpiry expiry;
 
     private final byte[] end;
@@ -51,9 +54,10 @@ final class ExpiringTable {
     private final TreeSet<Map.Entry<byte[], Long>> byTime = new TreeSet<>(Map.Entry.<byte[], Long>comparingByValue()
             .thenComparing(Map.Entry.comparingByKey(Arrays::compareUnsigned)));
 
-    ExpiringTable(String shard, long prefix, RowExpiry expiry) {
-        byte[] first = new Encoder(Long.BYTES).i64(prefix).toBytes();
+    ExpiringTable(Shard shard, TableType type, RowExpiry expiry) {
+        byte[] first = new Encoder(Long.BYTES).i64(shard.prefixOf(type)).toBytes();
         this.shard = shard;
+        this.type = type;
         this.expiry = expiry;
         this.end = StateKeys.after(first);
         this.delayMicros = Math.max(LEAST_DELAY_MICROS, expiry.lifetimeMicros() / READS_PER_LIFETIME);

@@ -42,6 +42,7 @@ import dev.stillframe.core.updates.block.KeyInheritance;
 import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.block.Tip;
 import dev.stillframe.core.updates.deploy.DeployJob;
+import dev.stillframe.core.updates.deploy.IndexUpkeep;
 import dev.stillframe.core.updates.deploy.LostDropJob;
 import dev.stillframe.core.updates.deploy.SweepJob;
 import dev.stillframe.core.updates.lead.BlockBuilder;
@@ -115,6 +116,7 @@ public final class Proposer {
     private final Horizon horizon;
     private final Crowding crowding;
     private final Mail mail;
+    private final IndexUpkeep indexes;
     private final Mover mover;
     private final Resharder resharder;
     private final Rejoiner rejoiner;
@@ -203,6 +205,7 @@ public final class Proposer {
         this.pipeline = new Pipeline(leading, raft, events);
         this.mail =
                 new Mail(leading, parts.leaders(), job -> turnstile.pass(() -> add(UntilStopped.ofMail(leading, job))));
+        this.indexes = new IndexUpkeep(leading, job -> turnstile.pass(() -> add(UntilStopped.ofMail(leading, job))));
         var steps = new Steps(
                 (after, step, logged) -> leading.admitChange(() -> add(new StepJob(after, step, logged))),
                 KeyInheritance::bytesForEveryHeir,
@@ -352,6 +355,7 @@ public final class Proposer {
         } else if (!rejoiner.isApart()) {
             if (!isStopped()) {
                 mail.turn();
+                indexes.turn();
             }
             leading.repairs().turn();
         }
@@ -463,6 +467,7 @@ public final class Proposer {
                         mover.warnings(),
                         resharder.warnings(),
                         mail.warnings(),
+                        indexes.warnings(),
                         leading.loans().warnings(),
                         Stream.ofNullable(leading.quota().recentRefusal())
                                 .map(reason -> "it has refused updates, since " + reason),
@@ -479,6 +484,7 @@ public final class Proposer {
         gauge.accept("apart", rejoiner.isApart() ? 1L : 0L);
         gauge.accept("stopped", isStopped() ? 1L : 0L);
         gauge.accept("refuses_for_room", leading.quota().recentRefusal() == null ? 0L : 1L);
+        gauge.accept("filling_indexes", indexes.count());
         mail.gauges(gauge);
         leading.loans().gauges(gauge);
     }

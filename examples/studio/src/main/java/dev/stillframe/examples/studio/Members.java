@@ -3,6 +3,7 @@ package dev.stillframe.examples.studio;
 import dev.stillframe.api.Atomic;
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Exposed;
+import dev.stillframe.api.Index;
 import dev.stillframe.api.Read;
 import dev.stillframe.api.Rejected;
 import dev.stillframe.api.Row;
@@ -34,15 +35,12 @@ public final class Members {
     /** The name that a member wants. */
     public record Rename(@ShardKey long member, String name) {}
 
-    /** An entry of the index of drafts by their authors. */
-    public record Authorship(@ShardKey long author, long draft) {}
-
     static final Table<Long, Long> CREDITS =
             Table.of("credits", Long.class, Long.class).shardedByKey();
     static final Table<Long, String> NAMES =
             Table.of("names", Long.class, String.class).shardedByKey();
-    static final Table<Authorship, Boolean> WRITTEN =
-            Table.of("written", Authorship.class, Boolean.class).shardedBy("author");
+    static final Index<String, Long, String> HOLDERS =
+            NAMES.index("holders", String.class, name -> name).unique();
 
     private Members() {}
 
@@ -78,13 +76,7 @@ public final class Members {
     @Exposed
     @Atomic
     public static void rename(Update cx, Rename rename) {
-        cx.get(NAMES, rename.member()).ifPresent(old -> cx.update(Names::release, old));
-        cx.update(Names::take, new Names.Claim(rename.name(), rename.member()));
         cx.put(NAMES, rename.member(), rename.name());
-    }
-
-    public static void wrote(Update cx, Authorship authorship) {
-        cx.put(WRITTEN, authorship, true);
     }
 
     @Exposed
@@ -98,10 +90,8 @@ public final class Members {
     }
 
     @Exposed
-    public static List<Long> drafts(Read cx, @ShardKey long author) {
-        return cx.scanPrefix(WRITTEN, 1_000, author).stream()
-                .map(row -> row.key().draft())
-                .toList();
+    public static Optional<Long> holder(Read cx, @ShardKey String name) {
+        return cx.scan(HOLDERS.at(name), 1).rows().stream().map(Row::key).findFirst();
     }
 
     /** The credits of the members whose ids are below a number. */

@@ -4,7 +4,7 @@ import dev.stillframe.api.Application;
 
 @Application(
         name = "studio",
-        services = {Members.class, Names.class, Folders.class, Drafts.class})
+        services = {Members.class, Folders.class, Drafts.class})
 public final class Studio {
     private Studio() {}
 }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.api.Pending;
+import dev.stillframe.api.Row;
 import dev.stillframe.testkit.CallFailed;
 import dev.stillframe.testkit.StillframeTest;
 import dev.stillframe.testkit.TestCluster;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -91,7 +93,7 @@ class StudioTest {
         for (long id = 0; id < 20; id++) {
             boolean won = succeeds(claims.get((int) id));
             assertThat(cluster.read(Members::name, id)).contains(won ? "ada" : "guest " + id);
-            assertThat(cluster.read(Names::holder, "guest " + id).isEmpty()).isEqualTo(won);
+            assertThat(cluster.read(Members::holder, "guest " + id).isEmpty()).isEqualTo(won);
         }
     }
 
@@ -101,7 +103,11 @@ class StudioTest {
         for (long id = 1; id <= 20; id++) {
             cluster.update(Drafts::begin, new Drafts.Draft(id, 1, 7, "text"));
 
-            assertThat(cluster.read(Members::drafts, 7L)).hasSize((int) id).endsWith(id);
+            assertThat(cluster.read(Drafts::byAuthor, new Drafts.Listing(7, Optional.empty()))
+                            .rows())
+                    .map(Row::key)
+                    .hasSize((int) id)
+                    .endsWith(id);
         }
     }
 

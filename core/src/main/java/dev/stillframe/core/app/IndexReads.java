@@ -1,0 +1,124 @@
+package dev.stillframe.core.app;
+
+import dev.stillframe.api.Context;
+import dev.stillframe.api.Row;
+import dev.stillframe.api.Table;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.sandbox.Meter;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The code of an index's hidden reads. Each runs in one shard, as a service's own read does. */
+public final class IndexReads {
+    /** From {@link #rival}: no key has one. */
+    public static final int NO_RIVAL = -1;
+
+    /** From {@link #rival}: the shard's entries cannot tell yet. */
+    public static final int NOT_FILLED = -2;
+
+    private final IndexType index;
+
+    IndexReads(IndexType index) {
+        this.index = index;
+    }
+
+    /** The argument of {@link #entries}. A null bound is open. */
+    public static byte[] askEntries(byte[] from, byte @Nullable [] to, int limit, boolean backward) {
+        return new Encoder()
+                .bytes(from)
+                .optionalBytes(to)
+                .varint(limit)
+                .bool(backward)
+                .toBytes();
+    }
+
+    /**
+     * The argument of {@link #rival}.
+     *
+     * @param allowed how many entries each key may have in that shard
+     * @param ofAllRows whether every row must have its entry already
+     */
+    public static byte[] askRival(List<byte[]> keys, int allowed, boolean ofAllRows) {
+        return new Encoder()
+                .varint(allowed)
+                .bool(ofAllRows)
+                .list(keys, (key, out) -> out.bytes(key))
+                .toBytes();
+    }
+
+    /** The first bytes after all that start with these, or null if there are none. */
+    public static byte @Nullable [] after(byte[] prefix) {
+        for (int last = prefix.length - 1; last >= 0; last--) {
+            if (prefix[last] != (byte) 0xFF) {
+                return new Encoder(last + 1)
+                        .raw(prefix, 0, last)
+                        .u8((prefix[last] & 0xFF) + 1)
+                        .toBytes();
+            }
+        }
+        return null;
+    }
+
+    /** The entries of a range, each as its split and its keys. Null unless the index is whole here. */
+    byte @Nullable [] entries(Context cx, Object argument) {
+        var in = new Decoder((byte[]) argument);
+        List<Row<byte[], Integer>> found =
+                scan(cx, in.bytes(), in.optionalBytes(), in.below(Integer.MAX_VALUE), in.bool());
+        if (index.fillIn(cx) != null) {
+            return null;
+        }
+        var out = new Encoder(32 * found.size() + 1);
+        for (Row<byte[], Integer> entry : found) {
+            out.varint(entry.value()).bytes(entry.key());
+        }
+        return out.toBytes();
+    }
+
+    /** The value of one row of the table. */
+    @Nullable
+    Object row(Context cx, Object key) {
+        return get(cx, index.table(), key);
+    }
+
+    /** The place of the first key that has too many entries here, or {@link #NO_RIVAL}, or {@link #NOT_FILLED}. */
+    int rival(Context cx, Object argument) {
+        var in = new Decoder((byte[]) argument);
+        int allowed = in.below(Integer.MAX_VALUE);
+        if (in.bool() && isBefore(cx, IndexFill.Stage.CHECKING)) {
+            return NOT_FILLED;
+        }
+        List<byte[]> keys = in.list(Decoder::bytes);
+        for (int place = 0; place < keys.size(); place++) {
+            byte[] key = keys.get(place);
+            if (scan(cx, key, after(key), allowed + 1, false).size() > allowed) {
+                return isBefore(cx, IndexFill.Stage.FILLING) ? NOT_FILLED : place;
+            }
+        }
+        return NO_RIVAL;
+    }
+
+    private boolean isBefore(Context cx, IndexFill.Stage stage) {
+        IndexFill fill = index.fillIn(cx);
+        return fill != null && fill.stage().compareTo(stage) < 0;
+    }
+
+    @SuppressWarnings("unchecked")
+    private List<Row<byte[], Integer>> scan(
+            Context cx, byte[] from, byte @Nullable [] to, int limit, boolean backward) {
+        var entries = (Table<byte[], Integer>) index.entries().declared;
+        List<Row<byte[], Integer>> found =
+                backward ? cx.scanBackward(entries, from, to, limit) : cx.scan(entries, from, to, limit);
+        Meter.current().proceed();
+        return found;
+    }
+
+    /** Unlike service code, this has not been rewritten to stop at a halt. */
+    @SuppressWarnings("unchecked")
+    static @Nullable Object get(Context cx, TableType table, Object key) {
+        Optional<Object> found = cx.get((Table<Object, Object>) table.declared, key);
+        Meter.current().proceed();
+        return found.orElse(null);
+    }
+}

@@ -1,0 +1,63 @@
+package dev.stillframe.core.group.run;
+
+import dev.stillframe.api.Context;
+import dev.stillframe.api.Pending;
+import dev.stillframe.api.Update;
+import dev.stillframe.core.app.IndexType;
+import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.sandbox.Meter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One run's calls of an index's hidden reads. They are made, charged and recorded as the service's own would be. */
+public final class IndexCalls {
+    private final Run run;
+
+    public IndexCalls(Run run) {
+        this.run = run;
+    }
+
+    /** All those of the running service. */
+    public List<Shard> shards() {
+        return run.shard.placement().shardsOf(run.shard.service());
+    }
+
+    /** Calls a read in each of some shards, side by side, with the argument for its place among them. Returns the results. */
+    public List<@Nullable Object> each(ServiceMethod read, List<Shard> shards, IntFunction<Object> arguments) {
+        List<Pending<?>> calls = new ArrayList<>(shards.size());
+        for (int place = 0; place < shards.size(); place++) {
+            calls.add(start(read, shards.get(place), arguments.apply(place)));
+            run.proceed();
+        }
+        Object results = run.join(calls).get();
+        run.proceed();
+        return Run.cast(results);
+    }
+
+    /** An update reads its own shard itself, and so sees what it has written. */
+    private Pending<?> start(ServiceMethod read, Shard shard, Object argument) {
+        if (shard.index() != run.shard.index() || !(run instanceof Update)) {
+            return run.start(shard, read, argument, true);
+        }
+        Object result = read.entry().invoke((Context) run, argument, null);
+        return () -> Run.cast(result);
+    }
+
+    /** Refuses the whole request, and returns the error that unwinds the run. */
+    public Error refuse(Code code, String message) {
+        run.proceed();
+        run.refuse(new Failure(code, message));
+        return Meter.current().abort();
+    }
+
+    public Error refuseAsUnfilled(IndexType index) {
+        return refuse(
+                Code.UNAVAILABLE,
+                "the index " + index + " is still being filled: `stillframe status` shows how far it has come");
+    }
+}

@@ -1,0 +1,219 @@
+package dev.stillframe.core.group.run;
+
+import dev.stillframe.api.IndexPage;
+import dev.stillframe.api.IndexRange;
+import dev.stillframe.api.Rejected;
+import dev.stillframe.api.Row;
+import dev.stillframe.core.app.IndexEntry;
+import dev.stillframe.core.app.IndexReads;
+import dev.stillframe.core.app.IndexType;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.sandbox.Meter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One scan of an index. It asks every shard for a little more than its share of the entries, merges them, asks again where those run out,
+ * and then gets only the rows of the page.
+ */
+final class IndexScan {
+    /** The most of one answer, which is then far below the default limit on a value. */
+    private static final int MOST_ENTRIES = 256;
+
+    private static final int STEPS_PER_ENTRY = 20;
+    private static final byte[] NONE = {};
+
+    /** One shard's entries that have yet to be merged. */
+    private final class Part implements Comparable<Part> {
+        final Shard shard;
+        byte[] from = low;
+        byte @Nullable [] to = high;
+        Decoder answer = new Decoder(NONE);
+        IndexEntry head = new IndexEntry(NONE, 0);
+
+        /** How many more the answer has, if the shard had as many as were asked for. */
+        int expected;
+
+        Part(Shard shard) {
+            this.shard = shard;
+        }
+
+        /** Leaves out all that comes before an entry, and the entry itself unless it is to be kept. */
+        void skipTo(byte[] keys, boolean keep) {
+            byte[] bound = keep == backward ? Arrays.copyOf(keys, keys.length + 1) : keys;
+            if (backward && (to == null || Arrays.compareUnsigned(bound, to) < 0)) {
+                to = bound;
+            } else if (!backward && Arrays.compareUnsigned(bound, from) > 0) {
+                from = bound;
+            }
+        }
+
+        byte[] question(long entries) {
+            expected = (int) Math.min(entries, MOST_ENTRIES);
+            return IndexReads.askEntries(from, to, expected, backward);
+        }
+
+        /** Returns whether there is a {@link #head}. */
+        boolean begin(@Nullable Object result) {
+            if (result == null) {
+                throw calls.refuseAsUnfilled(index);
+            }
+            answer = new Decoder((byte[]) result);
+            return advance(0);
+        }
+
+        /** The same, of the next. If it must ask again, it asks for so many. */
+        boolean advance(long wanted) {
+            if (answer.remaining() > 0) {
+                int split = answer.below(Integer.MAX_VALUE);
+                head = new IndexEntry(answer.bytes(), split);
+                expected--;
+                return true;
+            }
+            if (expected > 0) {
+                return false;
+            }
+            skipTo(head.keys(), false);
+            return begin(calls.each(index.entriesRead(), List.of(shard), _ -> question(wanted))
+                    .getFirst());
+        }
+
+        @Override
+        public int compareTo(Part other) {
+            int order = Arrays.compareUnsigned(head.keys(), other.head.keys());
+            order = order != 0 ? order : shard.index() - other.shard.index();
+            return backward ? -order : order;
+        }
+    }
+
+    private final IndexCalls calls;
+    private final IndexType index;
+    private final boolean backward;
+    private final byte[] low;
+    private final byte @Nullable [] high;
+    private final List<Part> parts = new ArrayList<>();
+
+    IndexScan(Run run, IndexRange<?, ?> range) {
+        IndexType type = run.shard.service().index(range.index());
+        if (type == null) {
+            throw new IllegalArgumentException(
+                    "index " + range.index() + " is not in a static final field of " + run.shard.service());
+        }
+        this.calls = new IndexCalls(run);
+        this.index = type;
+        this.backward = range.isBackward();
+        this.low = switch (range.keys()) {
+            case IndexRange.At at -> type.key().toBytes(at.key());
+            case IndexRange.Between between ->
+                between.from() == null ? NONE : type.key().toBytes(between.from());
+            case IndexRange.Prefix prefix -> {
+                var out = new Encoder();
+                type.key().writePrefix(prefix.components().toArray(), out);
+                yield out.toBytes();
+            }
+        };
+        if (range.keys() instanceof IndexRange.Between between) {
+            this.high = between.to() == null ? null : type.key().toBytes(between.to());
+        } else {
+            this.high = IndexReads.after(low);
+        }
+        run.proceed();
+        if (Math.max(low.length, high == null ? 0 : high.length) > IndexType.MOST_ENTRY_BYTES) {
+            throw new IllegalArgumentException(
+                    "a key of " + type + " is longer than " + IndexType.MOST_ENTRY_BYTES + " bytes");
+        }
+        for (Shard shard : calls.shards()) {
+            parts.add(new Part(shard));
+        }
+        String cursor = range.cursor();
+        if (cursor != null) {
+            skipPast(cursor);
+        }
+    }
+
+    IndexPage<Object, Object> page(int limit) {
+        if (limit < 1) {
+            throw new IllegalArgumentException("the limit of a scan of an index must be 1 or more");
+        }
+        // One entry beyond the page tells whether another page follows.
+        long wanted = limit + 1L;
+        long share = Math.min(wanted, shareOf(wanted));
+        List<@Nullable Object> answers = calls.each(
+                index.entriesRead(), calls.shards(), shard -> parts.get(shard).question(share));
+        PriorityQueue<Part> merge = new PriorityQueue<>(parts.size());
+        for (Part part : parts) {
+            if (part.begin(answers.get(part.shard.index()))) {
+                merge.add(part);
+            }
+        }
+        List<Shard> holders = new ArrayList<>();
+        List<Object> keys = new ArrayList<>();
+        byte[] last = NONE;
+        while (keys.size() < limit && !merge.isEmpty()) {
+            Part first = merge.remove();
+            last = first.head.keys();
+            Meter.charge(STEPS_PER_ENTRY, last.length);
+            holders.add(first.shard);
+            keys.add(index.table().key().read(first.head.rowKey()));
+            if (first.advance(wanted - keys.size())) {
+                merge.add(first);
+            }
+        }
+        return new IndexPage<>(rowsOf(holders, keys), merge.isEmpty() ? null : cursorOf(holders.getLast(), last));
+    }
+
+    /** Three standard deviations above the mean, for rows that are spread at random. */
+    private long shareOf(long wanted) {
+        long mean = Math.ceilDiv(wanted, parts.size());
+        return mean + 3 * (long) StrictMath.sqrt((double) mean);
+    }
+
+    private List<Row<Object, Object>> rowsOf(List<Shard> holders, List<Object> keys) {
+        List<@Nullable Object> values = calls.each(index.rowRead(), holders, keys::get);
+        List<Row<Object, Object>> rows = new ArrayList<>(keys.size());
+        for (Object value : values) {
+            if (value == null) {
+                // An atomic update gets here while it waits for the row, and that run counts for nothing.
+                throw calls.refuse(Code.SERVICE_ERROR, "the index " + index + " has an entry without a row");
+            }
+            rows.add(new Row<>(keys.get(rows.size()), value));
+        }
+        return Collections.unmodifiableList(rows);
+    }
+
+    /** Only where each shard keeps the table for itself can two have the same entry. Elsewhere a cursor outlasts a resharding. */
+    private String cursorOf(Shard holder, byte[] keys) {
+        int shard = index.table().owner() == null ? holder.index() : 0;
+        return Base64.getUrlEncoder()
+                .withoutPadding()
+                .encodeToString(new Encoder().varint(shard).bytes(keys).toBytes());
+    }
+
+    /** A cursor may come from a client, so it can only narrow the range. */
+    private void skipPast(String cursor) {
+        Meter.charge(cursor.length(), cursor.length());
+        try {
+            var in = new Decoder(Base64.getUrlDecoder().decode(cursor));
+            int shard = in.below(Integer.MAX_VALUE);
+            byte[] keys = in.bytes();
+            if (in.remaining() > 0 || keys.length > IndexType.MOST_ENTRY_BYTES) {
+                throw new MalformedException("a cursor is too long");
+            }
+            for (Part part : parts) {
+                boolean later = backward ? part.shard.index() < shard : part.shard.index() > shard;
+                part.skipTo(keys, later && index.table().owner() == null);
+            }
+        } catch (IllegalArgumentException | MalformedException _) {
+            throw new Rejected("this cursor is not one that a page of " + index + " has given");
+        }
+    }
+}

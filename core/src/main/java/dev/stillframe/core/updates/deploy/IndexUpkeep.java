@@ -1,0 +1,233 @@
+package dev.stillframe.core.updates.deploy;
+
+import dev.stillframe.core.app.IndexFill;
+import dev.stillframe.core.app.IndexFill.Stage;
+import dev.stillframe.core.app.IndexType;
+import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.LeaderContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One term's work on the indexes that deployments have added or removed. It takes one step at a time, so clients' updates have the rest of
+ * each block. All that it knows is in the state, where the next leader, or the group that a shard moves to, finds it.
+ */
+public final class IndexUpkeep {
+    /** Steps grow from the first to the most, since nothing says what the function costs. */
+    private static final int FIRST_STEP_ROWS = 2;
+
+    private static final int MOST_STEP_ROWS = 512;
+    private static final long FIRST_RETRY_MICROS = 20_000;
+    private static final long LAST_RETRY_MICROS = 1_000_000;
+
+    /** One index in one shard. */
+    private final class Work implements FillJob.Listener {
+        final Shard shard;
+        final IndexType index;
+        final long tableRows;
+        IndexFill fill;
+        int stepRows = FIRST_STEP_ROWS;
+        long dueAt;
+        long retryMicros;
+
+        @Nullable
+        String trouble;
+
+        Work(Shard shard, IndexType index, IndexFill fill, long tableRows) {
+            this.shard = shard;
+            this.index = index;
+            this.fill = fill;
+            this.tableRows = tableRows;
+        }
+
+        @Override
+        public void stepped(@Nullable IndexFill now) {
+            if (now == null) {
+                unfinished.removeIf(work -> work.shard.equals(shard) && work.index.equals(index));
+            } else {
+                fill = now;
+            }
+            trouble = null;
+            stepRows = Math.min(MOST_STEP_ROWS, 2 * stepRows);
+            rest(0);
+        }
+
+        @Override
+        public void failed(Failure failure) {
+            trouble = shard.name() + " is held up: " + failure.message();
+            stepRows = failure.code() == Code.UNAVAILABLE ? stepRows : Math.max(1, stepRows / 8);
+            rest(Math.clamp(2 * retryMicros, FIRST_RETRY_MICROS, LAST_RETRY_MICROS));
+        }
+
+        private void rest(long micros) {
+            stepping = false;
+            retryMicros = micros;
+            dueAt = node.now() + micros;
+            node.timers().wakeIn(0);
+        }
+    }
+
+    private final LeaderContext leading;
+    private final Node node;
+    private final Consumer<Job> starter;
+    private List<Work> unfinished = new ArrayList<>();
+    private @Nullable Catalog catalog;
+    private long seenHeight = -1;
+    private boolean seeking;
+    private boolean stepping;
+    private boolean purging;
+
+    public IndexUpkeep(LeaderContext leading, Consumer<Job> starter) {
+        this.leading = leading;
+        this.node = leading.node();
+        this.starter = starter;
+    }
+
+    /** In the block that activates a release: begins the fill of each index that the one before has not kept, wherever there are rows. */
+    static void begin(WritableRows state, @Nullable Placement deployed, Placement next) {
+        next.shards().forEach(shard -> {
+            for (IndexType index : shard.service().indexes()) {
+                if (index.counterpartIn(deployed == null ? null : deployed.program()) != null) {
+                    continue;
+                }
+                byte[] key = IndexType.fillKey(shard.prefixOf(index.fills()));
+                if (hasRows(state, shard, index.entries()) || state.get(key) != null) {
+                    state.put(key, index.valueOf(IndexFill.beginning(Stage.CLEARING)));
+                } else if (hasRows(state, shard, index.table())) {
+                    state.put(key, index.valueOf(IndexFill.beginning(Stage.FILLING)));
+                }
+            }
+        });
+    }
+
+    private static boolean hasRows(Rows state, Shard shard, TableType table) {
+        return !StateKeys.ofTable(state, shard.prefixOf(table), 1).isEmpty();
+    }
+
+    /** New work comes only with a deployment or a move, and each of those makes another catalog. */
+    @SuppressWarnings("ReferenceEquality")
+    public void turn() {
+        if (seenHeight != leading.ledger().tip().height() && !seeking) {
+            seenHeight = leading.ledger().tip().height();
+            Catalog now = leading.catalogs().of(leading.ledger().tip().state());
+            if (now != null && now != catalog) {
+                catalog = now;
+                seek(now);
+            }
+        }
+        if (unfinished.isEmpty() || stepping || seeking) {
+            return;
+        }
+        Work next = Collections.min(unfinished, Comparator.comparingLong(work -> work.dueAt));
+        if (node.timers().isDue(next.dueAt)) {
+            stepping = true;
+            starter.accept(new FillJob(leading, next.shard, next.index, next.stepRows, next));
+        }
+    }
+
+    private void seek(Catalog code) {
+        seeking = true;
+        Runnable finding = () -> {
+            Snapshot state = leading.ledger().tip().state();
+            unfinished = workIn(state, code);
+            seeking = false;
+            if (!purging && removedIndex(state).isPresent()) {
+                purging = true;
+                starter.accept(this::purge);
+            }
+        };
+        leading.loads().attempt(finding, () -> seek(code));
+    }
+
+    private List<Work> workIn(Snapshot state, Catalog code) {
+        List<Work> found = new ArrayList<>();
+        for (Shard shard : code.shards()) {
+            for (IndexType index :
+                    shard.group() == node.group() ? shard.service().indexes() : List.<IndexType>of()) {
+                IndexFill fill = index.readFill(state.get(IndexType.fillKey(shard.prefixOf(index.fills()))));
+                if (fill != null) {
+                    byte[] rows =
+                            new Encoder().i64(shard.prefixOf(index.table())).toBytes();
+                    found.add(new Work(shard, index, fill, state.estimateRows(rows, StateKeys.after(rows))));
+                }
+            }
+        }
+        return found;
+    }
+
+    private static Optional<Leftovers.Table> removedIndex(Rows state) {
+        return Leftovers.of(state).tables().stream()
+                .filter(Leftovers.Table::isOfIndex)
+                .findFirst();
+    }
+
+    private boolean purge(BlockBuilder cut) {
+        Optional<Leftovers.Table> removed = removedIndex(cut.run().state());
+        if (removed.isEmpty()) {
+            cut.whenLogged(() -> {
+                // A later job of the same block may have removed another.
+                purging = false;
+                catalog = null;
+            });
+            return true;
+        }
+        cut.want();
+        var _ = DropJob.purgeSome(cut, removed.get().toString());
+        return false;
+    }
+
+    /** How many indexes are not whole, once for each of this group's shards. */
+    public long count() {
+        return unfinished.size();
+    }
+
+    public Stream<String> warnings() {
+        return unfinished.stream().map(work -> work.index).distinct().map(this::describe);
+    }
+
+    private String describe(IndexType index) {
+        List<Work> all =
+                unfinished.stream().filter(work -> work.index.equals(index)).toList();
+        Stage stage =
+                Collections.min(all.stream().map(work -> work.fill.stage()).toList());
+        List<Work> last =
+                all.stream().filter(work -> work.fill.stage() == stage).toList();
+        long done = last.stream().mapToLong(work -> work.fill.rows()).sum();
+        long rows =
+                Math.max(done, last.stream().mapToLong(work -> work.tableRows).sum());
+        String progress = switch (stage) {
+            case CLEARING -> "deleted " + done + " entries of an earlier one";
+            case FILLING -> "entered " + done + " of about " + rows + " rows";
+            case CHECKING -> "checked " + done + " of about " + rows + " keys for duplicates";
+        };
+        return "it is filling the index " + index + ", and has " + progress + " in " + last.size()
+                + (last.size() == 1 ? " shard" : " shards")
+                + last.stream()
+                        .map(work -> work.trouble)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .map(trouble -> "; " + trouble)
+                        .orElse("");
+    }
+}

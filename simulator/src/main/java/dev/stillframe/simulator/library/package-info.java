@@ -1,0 +1,2 @@
+/** An application with indexes, in three editions. */
+package dev.stillframe.simulator.library;

@@ -1,0 +1,2 @@
+/** Applications with the less usual kinds of index. */
+package dev.stillframe.simulator.contacts;

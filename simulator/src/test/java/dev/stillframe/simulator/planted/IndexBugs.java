@@ -1,0 +1,83 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** The scripted bugs in indexes. */
+final class IndexBugs {
+    private static final String WRITES = "updates/block/IndexWrites";
+
+    static final List<ScriptedBug> ALL = List.of(
+            seeded("a delete leaves its entry", "updates/block/UpdateRun", "keepIndexes(type, row, null);", ""),
+            seeded(
+                    "a changed row keeps its old entry",
+                    WRITES,
+                    "change.before() != null",
+                    "change.after() == null && change.before() != null"),
+            seeded("an expired row leaves its entries", "updates/mail/Expirer", "deletedEntries.addAll(entries);", ""),
+            seeded("an unfilled index is read", "app/IndexReads", "index.fillIn(cx) != null", "false"),
+            seeded("a fill ends after its first step", WRITES, "rows.size() == limit ||", ""),
+            seeded(
+                    "a shard whose entries run out is not asked again",
+                    "group/run/IndexScan",
+                    "expected > 0",
+                    "expected >= 0"),
+            seeded("a key is claimed without a look", WRITES, "after != null && index.isUnique()", "false"),
+            seeded(
+                    "a fill looks for no duplicates",
+                    WRITES,
+                    "fill.stage() == Stage.FILLING && index.isUnique()",
+                    "false"),
+            scripted(
+                    "a changed function is deployed",
+                    "updates/lead/StoredDataCheck",
+                    "!Objects.equals(entries.getFirst(), entries.getLast())",
+                    "false",
+                    "aFunctionMayChangeOnlyWhileItGivesEachStoredRowTheSameKey"),
+            scripted(
+                    "a kept index raises no fence",
+                    "app/TableType",
+                    "kept.counterpartIn(other) != null",
+                    "false",
+                    "aGroupThatAwaitsAnotherFunctionStoresNoRowOnWhichTheyDiffer"),
+            scripted(
+                    "an index that returns keeps its old entries",
+                    "updates/deploy/IndexUpkeep",
+                    "beginning(Stage.CLEARING)",
+                    "beginning(Stage.FILLING)",
+                    "anIndexThatReturnsHasNothingOfItsLastTime"),
+            scripted(
+                    "a resharding leaves the entries behind",
+                    "across/reshard/Sorter",
+                    "service.tables()",
+                    "service.declaredTables()",
+                    "entriesFollowTheirRowsThroughASplitAndAMerge"),
+            scripted(
+                    "a move leaves the index behind",
+                    "across/move/Move",
+                    "shard.service().tables()",
+                    "shard.service().declaredTables()",
+                    "anAddedIndexIsRefusedUntilItIsWholeThoughALeaderDiesAndAShardMoves"),
+            scripted(
+                    "a plain update may claim a key",
+                    WRITES,
+                    "transaction.atomicRows() == null",
+                    "false",
+                    "ofManyWhoRaceForAKeyOneGetsIt"));
+
+    private IndexBugs() {}
+
+    private static ScriptedBug seeded(String name, String file, String right, String wrong) {
+        return new ScriptedBug(
+                bug(name, file, right, wrong),
+                "dev.stillframe.simulator.run.IndexRunTest",
+                "manySeedsKeepEveryPromise");
+    }
+
+    private static ScriptedBug scripted(String name, String file, String right, String wrong, String method) {
+        return new ScriptedBug(bug(name, file, right, wrong), "IndexTest", method);
+    }
+
+    private static PlantedBug bug(String name, String file, String right, String wrong) {
+        return new PlantedBug("Index: " + name, file + ".java", right, wrong);
+    }
+}
