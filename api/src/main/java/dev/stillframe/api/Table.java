@@ -20,6 +20,8 @@ public final class Table<K, V> {
 
     private final @Nullable Expiry expiry;
     private final long limitBytes;
+    private final boolean keyWidened;
+    private final boolean valueWidened;
 
     /** Rows are deleted once {@code lifetime} has passed since the time in their value's {@code field}. */
     public record Expiry(String field, Duration lifetime) {}
@@ -31,7 +33,9 @@ public final class Table<K, V> {
             @Nullable String shardKey,
             boolean perShard,
             @Nullable Expiry expiry,
-            long limitBytes) {
+            long limitBytes,
+            boolean keyWidened,
+            boolean valueWidened) {
         this.name = name;
         this.keyType = keyType;
         this.valueType = valueType;
@@ -39,11 +43,13 @@ public final class Table<K, V> {
         this.perShard = perShard;
         this.expiry = expiry;
         this.limitBytes = limitBytes;
+        this.keyWidened = keyWidened;
+        this.valueWidened = valueWidened;
     }
 
     /** Keys are ordered naturally, and a record's component by component. */
     public static <K, V> Table<K, V> of(String name, Class<K> keyType, Class<V> valueType) {
-        return new Table<>(name, keyType, valueType, null, false, null, Long.MAX_VALUE);
+        return new Table<>(name, keyType, valueType, null, false, null, Long.MAX_VALUE, false, false);
     }
 
     /**
@@ -74,7 +80,8 @@ public final class Table<K, V> {
         if (shardKey != null || perShard) {
             throw new IllegalArgumentException("table " + name + " says twice whose its rows are");
         }
-        return new Table<>(name, keyType, valueType, newShardKey, newPerShard, expiry, limitBytes);
+        return new Table<>(
+                name, keyType, valueType, newShardKey, newPerShard, expiry, limitBytes, keyWidened, valueWidened);
     }
 
     /**
@@ -86,7 +93,16 @@ public final class Table<K, V> {
         if (expiry != null || lifetime.isNegative()) {
             throw new IllegalArgumentException("table " + name + " needs one expiry, with a lifetime of zero or more");
         }
-        return new Table<>(name, keyType, valueType, shardKey, perShard, new Expiry(valueField, lifetime), limitBytes);
+        return new Table<>(
+                name,
+                keyType,
+                valueType,
+                shardKey,
+                perShard,
+                new Expiry(valueField, lifetime),
+                limitBytes,
+                keyWidened,
+                valueWidened);
     }
 
     /**
@@ -97,7 +113,7 @@ public final class Table<K, V> {
         if (limitBytes != Long.MAX_VALUE || bytes <= 0) {
             throw new IllegalArgumentException("table " + name + " needs one limit, of a byte or more");
         }
-        return new Table<>(name, keyType, valueType, shardKey, perShard, expiry, bytes);
+        return new Table<>(name, keyType, valueType, shardKey, perShard, expiry, bytes, keyWidened, valueWidened);
     }
 
     /**
@@ -119,6 +135,24 @@ public final class Table<K, V> {
         public @Nullable I apply(K key, V value) {
             return function.apply(value);
         }
+    }
+
+    /** The table, whose key is a {@code Long} that was an {@code Integer}. See {@link WasInt}. */
+    public Table<K, V> keyWasInt() {
+        return new Table<>(name, keyType, valueType, shardKey, perShard, expiry, limitBytes, true, valueWidened);
+    }
+
+    /** The table, whose value is a {@code Long} that was an {@code Integer}. See {@link WasInt}. */
+    public Table<K, V> valueWasInt() {
+        return new Table<>(name, keyType, valueType, shardKey, perShard, expiry, limitBytes, keyWidened, true);
+    }
+
+    public boolean isKeyWidened() {
+        return keyWidened;
+    }
+
+    public boolean isValueWidened() {
+        return valueWidened;
     }
 
     public Optional<Expiry> expiry() {

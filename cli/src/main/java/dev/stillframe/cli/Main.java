@@ -32,6 +32,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DropCommand.class,
             MessagesCommand.class,
             TimersCommand.class,
+            BackfillCommand.class,
             MoveCommand.class,
             ReshardCommand.class,
             BalanceCommand.class,

@@ -15,7 +15,7 @@ public final class BrokenCallers {
         for (ServiceType service : deployed.services()) {
             ServiceType successor = next.service(service.name());
             for (ServiceMethod method : service.methods()) {
-                if (method.exposed()) {
+                if (method.exposed() && method.backfilled() == null) {
                     changesOf(method, successor == null ? null : successor.method(method.name()))
                             .forEach(change -> breaks.add(method + ": " + change));
                 }

@@ -5,7 +5,9 @@ import dev.stillframe.api.Index;
 import dev.stillframe.api.Service;
 import dev.stillframe.api.Table;
 import dev.stillframe.core.app.ServiceMethod.Kind;
+import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
+import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.UnsupportedTypeException;
 import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.sandbox.Balance;
@@ -118,6 +120,7 @@ final class ProgramLoader {
             List<ServiceMethod> methods = methods(declaration, service);
             List<TableType> own = tables(declaration, service);
             service.define(methods, own, indexes(type, own));
+            checkBackfills(declaration, service);
             services.put(type, service);
             slot += service.shards();
         }
@@ -173,6 +176,18 @@ final class ProgramLoader {
         return methods;
     }
 
+    private void checkBackfills(Declaration declaration, ServiceType service) {
+        for (Signature signature : declaration.methods()) {
+            ServiceMethod method = service.method(signature.name());
+            String problem = method == null || signature.backfilled() == null
+                    ? null
+                    : signature.backfillProblem(method.backfilled(), method.isLinked());
+            if (problem != null) {
+                problems.add(Signature.where(signature.method()), problem);
+            }
+        }
+    }
+
     private List<TableType> tables(Declaration declaration, ServiceType service) {
         Class<?> type = declaration.type();
         Codecs codecs = service.program().codecs();
@@ -180,8 +195,12 @@ final class ProgramLoader {
         declaredTables(type).forEach((name, table) -> {
             String where = type.getName() + ", table " + name;
             try {
-                var tableType = new TableType(
-                        service, own.size(), table, codecs.keyOf(table.keyType()), codecs.of(table.valueType()), null);
+                KeyCodec key = table.isKeyWidened()
+                        ? Codecs.keyOf(codecs.ofFormerInt(table.keyType()))
+                        : codecs.keyOf(table.keyType());
+                Codec value =
+                        table.isValueWidened() ? codecs.ofFormerInt(table.valueType()) : codecs.of(table.valueType());
+                var tableType = new TableType(service, own.size(), table, key, value, null);
                 own.add(tableType);
                 TableType earlier = tables.put(table, tableType);
                 if (earlier != null) {

@@ -62,6 +62,7 @@ public final class ServiceMethod {
     private final Codec argument;
     private final Codec result;
     private final Codec reply;
+    private final @Nullable String backfilled;
     private final @Nullable Key key;
     private final @Nullable RowList rowList;
     private final KeptKey keptKey;
@@ -78,21 +79,22 @@ public final class ServiceMethod {
         this.number = number;
         this.name = signature.name();
         this.kind = signature.kind();
-        this.exposed = exposure != null;
-        this.adminOnly = exposure != null && exposure.admin();
+        this.backfilled = signature.backfilled();
+        this.exposed = exposure != null || backfilled != null;
+        this.adminOnly = exposure != null ? exposure.admin() : backfilled != null;
         this.forUsers = exposure != null && exposure.users();
         this.recursive = signature.method().isAnnotationPresent(Recursive.class);
         this.readsOwnService = signature.method().isAnnotationPresent(ReadsOwnService.class);
         this.atomic = signature.method().isAnnotationPresent(Atomic.class);
         this.linked = linked;
-        this.argument = codecs.of(signature.argument());
-        this.result = codecs.of(signature.result());
-        this.reply = codecs.of(signature.reply());
+        this.argument = signature.argumentIn(codecs);
+        this.result = signature.resultIn(codecs);
+        this.reply = signature.replyIn(codecs);
         this.key = keyType == null
                 ? null
                 : new Key(
                         component == null ? "" : component.getName(),
-                        codecs.keyOf(keyType),
+                        signature.keyWasInt() ? Codecs.keyOf(codecs.ofFormerInt(keyType)) : codecs.keyOf(keyType),
                         component == null,
                         service.program().assignsTo(component, keyType));
         this.rowList = kind == Kind.UPDATE ? RowList.of(service, signature.argument()) : null;
@@ -108,6 +110,7 @@ public final class ServiceMethod {
         this.number = number;
         this.name = name;
         this.kind = kind;
+        this.backfilled = null;
         this.exposed = false;
         this.forUsers = false;
         this.adminOnly = false;
@@ -238,6 +241,16 @@ public final class ServiceMethod {
     @SuppressWarnings("ReferenceEquality")
     public boolean takesResultOf(ServiceMethod handler) {
         return reply == handler.result || Evolution.readsAll(reply, handler.result);
+    }
+
+    /** Null unless it is a backfill. Its code then takes the rows of this table, and its callers send {@link BackfillStep}s. */
+    public @Nullable TableType backfilled() {
+        return backfilled == null
+                ? null
+                : service.declaredTables().stream()
+                        .filter(table -> table.name().equals(backfilled))
+                        .findAny()
+                        .orElse(null);
     }
 
     /** Null unless it is an update that can take a bulk load. */

@@ -1,16 +1,23 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.api.Atomic;
+import dev.stillframe.api.Backfill;
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Exposed;
 import dev.stillframe.api.Outcome;
 import dev.stillframe.api.Read;
 import dev.stillframe.api.ReadsOwnService;
 import dev.stillframe.api.Recursive;
+import dev.stillframe.api.Row;
 import dev.stillframe.api.ShardKey;
 import dev.stillframe.api.Update;
+import dev.stillframe.api.WasInt;
 import dev.stillframe.core.app.ServiceMethod.Kind;
+import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.Codecs;
+import dev.stillframe.core.codec.UnsupportedTypeException;
 import dev.stillframe.core.sandbox.Problems;
+import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
@@ -28,7 +35,9 @@ record Signature(Method method, Kind kind) {
         Class<?>[] parameters = method.getParameterTypes();
         boolean takesContext = parameters.length > 0 && (parameters[0] == Read.class || parameters[0] == Update.class);
         if (!takesContext || !Modifier.isPublic(method.getModifiers()) || !Modifier.isStatic(method.getModifiers())) {
-            if (method.isAnnotationPresent(Exposed.class)) {
+            if (method.isAnnotationPresent(Backfill.class)) {
+                problems.add(where(method), "is a @Backfill, so it must be public static and take an Update first");
+            } else if (method.isAnnotationPresent(Exposed.class)) {
                 String context = parameters.length > 0 && parameters[0] == Context.class ? ", not a Context" : "";
                 problems.add(
                         where(method),
@@ -58,14 +67,55 @@ record Signature(Method method, Kind kind) {
         return method.getParameterCount() > 1 ? method.getGenericParameterTypes()[1] : Void.class;
     }
 
-    Type result() {
-        return method.getReturnType() == void.class ? Void.class : method.getGenericReturnType();
+    Codec argumentIn(Codecs codecs) throws UnsupportedTypeException {
+        if (backfilled() != null) {
+            return codecs.of(BackfillStep.class);
+        }
+        return method.getParameterCount() > 1
+                ? codecs.ofDeclared(method.getAnnotatedParameterTypes()[1])
+                : codecs.of(Void.class);
     }
 
-    Type reply() {
+    Codec resultIn(Codecs codecs) throws UnsupportedTypeException {
+        if (backfilled() != null) {
+            return codecs.of(BackfillStep.Progress.class);
+        }
+        return method.getReturnType() == void.class
+                ? codecs.of(Void.class)
+                : codecs.ofDeclared(method.getAnnotatedReturnType());
+    }
+
+    Codec replyIn(Codecs codecs) throws UnsupportedTypeException {
         return kind == Kind.CALLBACK
-                ? ((ParameterizedType) method.getGenericParameterTypes()[2]).getActualTypeArguments()[0]
-                : Void.class;
+                ? codecs.ofDeclared(((AnnotatedParameterizedType) method.getAnnotatedParameterTypes()[2])
+                        .getAnnotatedActualTypeArguments()[0])
+                : codecs.of(Void.class);
+    }
+
+    /** The name of its table, if it is a backfill. */
+    @Nullable
+    String backfilled() {
+        Backfill mark = method.getAnnotation(Backfill.class);
+        return mark == null ? null : mark.value();
+    }
+
+    /** What is wrong with a backfill, given the table of that name, if its service has one. */
+    @Nullable
+    String backfillProblem(@Nullable TableType table, boolean linked) {
+        if (table == null) {
+            return "is a @Backfill, but its service has no table named " + backfilled();
+        }
+        List<Class<?>> wanted = List.of(table.declared.keyType(), table.declared.valueType());
+        if (!(argument() instanceof ParameterizedType row)
+                || row.getRawType() != Row.class
+                || !Arrays.equals(row.getActualTypeArguments(), wanted.toArray())) {
+            return "is a @Backfill of " + table + ", so it must take a Row<"
+                    + wanted.getFirst().getSimpleName() + ", "
+                    + wanted.getLast().getSimpleName() + ">";
+        }
+        return linked
+                ? "is a @Backfill, which only `stillframe backfill` can run; put its work in a method that both call"
+                : null;
     }
 
     /** The component of the argument that picks the shard. Null if the whole argument does, or nothing. */
@@ -82,6 +132,13 @@ record Signature(Method method, Kind kind) {
         }
         RecordComponent component = keyComponent();
         return component != null ? component.getType() : argumentIsKey() ? method.getParameterTypes()[1] : null;
+    }
+
+    /** For a method that has a shard key. */
+    boolean keyWasInt() {
+        RecordComponent component = keyComponent();
+        return (component != null ? component.getAnnotatedType() : method.getAnnotatedParameterTypes()[1])
+                .isAnnotationPresent(WasInt.class);
     }
 
     private boolean argumentIsKey() {
@@ -105,6 +162,10 @@ record Signature(Method method, Kind kind) {
             return "has too many parameters; gather them in a record, or make the method private if it is a helper";
         } else if (kind == Kind.CALLBACK && !(method.getGenericParameterTypes()[2] instanceof ParameterizedType)) {
             return "must say what its Outcome holds, as in Outcome<Receipt>";
+        } else if (backfilled() != null && (kind != Kind.UPDATE || method.getReturnType() != void.class)) {
+            return "is a @Backfill, so it must be an update that returns nothing";
+        } else if (backfilled() != null && (exposure != null || argumentIsKey())) {
+            return "is a @Backfill, which has neither @Exposed nor a @ShardKey";
         } else if (kind == Kind.CALLBACK && exposure != null) {
             return "is a callback, which cannot be @Exposed";
         } else if (exposure != null && exposure.admin() && exposure.users()) {

@@ -102,7 +102,11 @@ final class Upgrade {
 
     private void compare(ServiceMethod old, ServiceMethod next) {
         if (old.service().isSharded() && !picksTheSameShard(old.key(), next.key())) {
-            refuse(old, TypeHistory.OTHER_KEY);
+            refuse(
+                    old,
+                    lacksItsMark(old.key(), next.key())
+                            ? "its shard key was an int, so mark it as @WasInt"
+                            : TypeHistory.OTHER_KEY);
         }
         if (!old.isLinked() && !next.isLinked()) {
             return;
@@ -153,6 +157,14 @@ final class Upgrade {
         } catch (OverBudget e) {
             return List.of("when its constructors were tried, " + e.getMessage());
         }
+    }
+
+    private static boolean lacksItsMark(ServiceMethod.@Nullable Key old, ServiceMethod.@Nullable Key next) {
+        return old != null
+                && next != null
+                && old.component().equals(next.component())
+                && old.codec().layout().equals("Integer")
+                && next.codec().layout().equals("Long");
     }
 
     private boolean picksTheSameShard(ServiceMethod.@Nullable Key old, ServiceMethod.@Nullable Key next) {

@@ -33,6 +33,11 @@ public final class Codecs {
         return codec;
     }
 
+    /** The same type as a key. */
+    public static KeyCodec keyOf(Codec value) throws UnsupportedTypeException {
+        return KeyCodec.of(value, "", 0);
+    }
+
     /** Takes no lock for a type that it has met. */
     public KeyCodec keyOf(Class<?> type) throws UnsupportedTypeException {
         KeyCodec key = keys.get(type);

@@ -51,6 +51,7 @@ final class StatusJson {
                 out.writeNumberField("updates", shard.updates());
                 out.writeNumberField("rows", shard.rows());
                 out.writeNumberField("bytes", shard.bytes());
+                write(out, "table_rows", shard.tableRows(), Function.identity());
                 write(out, "table_bytes", shard.tableBytes(), Function.identity());
                 out.writeEndObject();
             }

@@ -1,5 +1,6 @@
 package dev.stillframe.simulator.tallies;
 
+import dev.stillframe.api.Backfill;
 import dev.stillframe.api.Exposed;
 import dev.stillframe.api.Read;
 import dev.stillframe.api.Row;
@@ -13,6 +14,7 @@ import java.util.List;
 @Service(name = "tally", shards = 2, reshardable = true)
 public final class Tally {
     public static final int WINDOW = 12;
+    public static final int CARDS_PER_OWNER = 8;
 
     static final Table<Integer, Integer> COUNTS =
             Table.of("counts", Integer.class, Integer.class).shardedByKey();
@@ -21,6 +23,10 @@ public final class Tally {
 
     static final Table<Integer, Integer> ECHOES =
             Table.of("echoes", Integer.class, Integer.class).shardedByKey();
+
+    /** How often each has been punched. */
+    static final Table<Mark, Integer> CARDS =
+            Table.of("cards", Mark.class, Integer.class).shardedBy("owner");
 
     /** Large enough for a copy to take several blocks. */
     private static final String PADDING = "x".repeat(20);
@@ -51,6 +57,24 @@ public final class Tally {
             cx.send(Tally::echo, new Echo(owner + 1, count));
         }
         return count;
+    }
+
+    @Exposed
+    public static void deal(Update cx, @ShardKey int owner) {
+        for (int number = 0; number < CARDS_PER_OWNER; number++) {
+            cx.put(CARDS, new Mark(owner, number), 0);
+        }
+    }
+
+    @Backfill("cards")
+    public static void punch(Update cx, Row<Mark, Integer> card) {
+        cx.put(CARDS, card.key(), card.value() + 1);
+    }
+
+    /** An update, so that it needs no token to see every punch. */
+    @Exposed
+    public static List<Integer> punches(Update cx, @ShardKey int owner) {
+        return cx.scanPrefix(CARDS, 1_000, owner).stream().map(Row::value).toList();
     }
 
     /** One that is out of order spoils the number for good. */

@@ -434,6 +434,11 @@ class PlantedBugsTest {
                     "MergedQueues.settle( edit.state(), plan.service(), plan.holders().size(), plan.shards());",
                     ""),
             new PlantedBug(
+                    "A backfill goes on from the furthest of merged shards",
+                    "across/backfill/VisitedRows.java",
+                    ".min(Arrays::compareUnsigned)",
+                    ".max(Arrays::compareUnsigned)"),
+            new PlantedBug(
                     "A follower is answered by the groups that speak first",
                     "reads/export/Gathering.java",
                     "reach >= leastUpTo(holders)",

@@ -5,6 +5,7 @@ import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.across.message.MessageName;
 import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
@@ -245,7 +246,18 @@ public final class BlockRun {
     public Execution execute(Rows view, Task task, long time, Answers answers, Limits limits) {
         ServiceMethod method = task.invocation().method();
         Rows rows = method.atomic() ? new AtomicRows(view, task.invocation(), answers.borrowed(method)) : view;
-        return new UpdateRun(task, new Transaction(rows, ids), answers, time, settings, limits)
+        var transaction = new Transaction(rows, ids);
+        TableType backfilled = method.backfilled();
+        if (backfilled != null) {
+            return new BackfillRun(
+                            task,
+                            backfilled,
+                            transaction,
+                            limits,
+                            row -> new UpdateRun(row, transaction, answers, time, settings, limits).run())
+                    .run();
+        }
+        return new UpdateRun(task, transaction, answers, time, settings, limits)
                 .run()
                 .keyedBy(task.shardKeyHash());
     }
