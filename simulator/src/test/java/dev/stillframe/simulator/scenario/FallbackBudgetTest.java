@@ -26,6 +26,9 @@ class FallbackBudgetTest {
             @Service(name = "front") class Front {
                 static final Table<Integer, Integer> ROWS = Table.of("rows", Integer.class, Integer.class);
                 @Exposed public static int own(Read cx, int key) { return cx.get(ROWS, key).orElse(0); }
+                @Exposed public static int near(Read cx, int key) {
+                    return cx.call(A::get, key) + cx.call(B::get, key) + cx.call(C::get, key);
+                }
                 @Exposed public static int page(Read cx, int key) {
                     for (int row = 20 * key; row < 20 * key + 20; row++) {
                         cx.ask(A::get, row);
@@ -113,6 +116,24 @@ class FallbackBudgetTest {
         }
 
         assertThat(pages).map(page -> stage.await(page).code()).containsOnly("ok");
+    }
+
+    @Test
+    void p8DepositsThatASlowGroupHasCostDoNotShutOutQuickReadsOfOthers() {
+        reader.kill();
+        stage.cluster.machine(VOTER).replica().linkDown(READER);
+        stage.cluster.network().add(LinkFault.lag(Set.of(12, 13, 14), Set.of(VOTER), 60_000));
+        List<Stage.Reply> quick = new ArrayList<>();
+
+        for (int ms = 0; ms < 2_000; ms += 5) {
+            if (ms % 50 == 0) {
+                stage.startRead(VOTER, "front.page", key++);
+            }
+            quick.add(stage.startRead(VOTER, "front.near", -ms));
+            stage.runFor(5);
+        }
+
+        assertThat(quick).map(read -> stage.await(read).code()).containsOnly("ok");
     }
 
     @Test

@@ -15,10 +15,14 @@ import java.util.function.BooleanSupplier;
  *
  * <p>A <em>trickle</em> of reads is let in whatever they cost. On a node that has just started, or beside a group that is
  * down, a few reads look dear and are no overload. A stand-in's reads of a group that does not answer have a trickle of
- * their own and nothing else, so that they take no room from the reads of other groups.
+ * their own and nothing else, so that they take no room from the reads of other groups. A read that ends promptly gives its place
+ * in the trickle back, unless the node's own time is spent, so deposits that slow reads have lost do not shut out quick ones.
  */
 public final class FetchBudget {
     public static final long REFUSED = -1;
+
+    /** The deposit of a read that has come in with the trickle. */
+    private static final long TRICKLED = 0;
 
     /** The part of one thread that each kind of node may spend, its deposit, and the part of that which it asks in advance. */
     private enum Share {
@@ -54,6 +58,9 @@ public final class FetchBudget {
     private final Node node;
     private final BooleanSupplier keepsUp;
     private final Ration time = new Ration(500_000);
+    /** As {@link #time}, but without the deposits. */
+    private final Ration ownTime = new Ration(500_000);
+
     private final Ration trickle = new Ration(2_000_000);
     private final Ration troubledTrickle = new Ration(2_000_000);
     private final Ration inFeedsStead = new Ration(2_000_000);
@@ -80,7 +87,7 @@ public final class FetchBudget {
             time.spend(deposit, now);
             return deposit;
         }
-        return takeFromTrickle(now) ? 0 : REFUSED;
+        return takeFrom(trickle, now) ? TRICKLED : REFUSED;
     }
 
     /** Hears that a read which was let in has ended. */
@@ -89,7 +96,9 @@ public final class FetchBudget {
         if (prompt != lastWasPrompt) {
             lastWasPrompt = prompt;
         }
-        if (prompt) {
+        if (prompt && deposit == TRICKLED && ownTime.hasRoom(now)) {
+            trickle.spend(-trickleMicros(), now);
+        } else if (prompt) {
             giveBack(deposit, now);
         } else if (deposit == share().advanceMicros) {
             time.spend(share().depositMicros - deposit, now);
@@ -116,7 +125,9 @@ public final class FetchBudget {
     }
 
     public void spend(long micros, long now) {
-        time.spend(micros * 100 / share().percent, now);
+        long owedMicros = micros * 100 / share().percent;
+        time.spend(owedMicros, now);
+        ownTime.spend(owedMicros, now);
     }
 
     /** Whether rows that a feed is late with may be fetched instead. It is most often late because its group is busy. */
@@ -137,12 +148,12 @@ public final class FetchBudget {
         return room;
     }
 
-    private boolean takeFromTrickle(long now) {
-        return takeFrom(trickle, now);
+    private boolean takeFrom(Ration ration, long now) {
+        return take(ration, trickleMicros(), now);
     }
 
-    private boolean takeFrom(Ration ration, long now) {
-        return take(ration, TRICKLE_MICROS_FOR_EACH_GROUP * node.topology().groupCount(), now);
+    private long trickleMicros() {
+        return TRICKLE_MICROS_FOR_EACH_GROUP * node.topology().groupCount();
     }
 
     private Share share() {
