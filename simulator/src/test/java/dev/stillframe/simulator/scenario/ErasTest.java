@@ -56,6 +56,20 @@ class ErasTest {
     }
 
     @Test
+    void twoGroupsThatReachNoOtherNodeAreReadTogetherSoonAfterTheirLinkHeals() {
+        Stage stage = start(new Topology(5, 1));
+        LinkFault apart = LinkFault.cut(Set.of(0), Set.of(1));
+        stage.cluster.network().add(LinkFault.cut(Set.of(0, 1), Set.of(2, 3, 4)));
+        stage.cluster.network().add(apart);
+        call(500, stage);
+
+        stage.cluster.network().remove(apart);
+        stage.runFor(400);
+
+        assertServedFor(500, stage);
+    }
+
+    @Test
     void twoBusyGroupsWhoseRoundTripIs400MsAreReadTogetherAndSeldomDrawTheTimekeepers() {
         Stage stage = start(new Topology(2, 3));
         stage.cluster.network().add(new LinkFault(Set.of(0, 1, 2), Set.of(3, 4, 5), true, 0, 0, 200_000, 0));
@@ -78,6 +92,10 @@ class ErasTest {
     }
 
     private static void assertServedFor(int millis, Stage stage) {
+        assertThat(call(millis, stage)).map(call -> stage.await(call).code()).containsOnly("ok");
+    }
+
+    private static List<Stage.Reply> call(int millis, Stage stage) {
         List<Stage.Reply> calls = new ArrayList<>();
         for (int passed = 0; passed < millis; passed += 50) {
             calls.add(stage.startUpdate(0, "front.note", 0, null));
@@ -85,6 +103,6 @@ class ErasTest {
             calls.add(stage.startRead(0, "front.page", 0));
             stage.runFor(50);
         }
-        assertThat(calls).map(call -> stage.await(call).code()).containsOnly("ok");
+        return calls;
     }
 }

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** One search for timekeepers. It asks processes for their runs, and picks from those that answer. */
 final class Canvass {
@@ -36,8 +37,20 @@ final class Canvass {
 
     /** Asks a few that it has not asked yet, of as many groups as it can. Each may cost a new link. Returns them. */
     List<Integer> askMore() {
+        return askWaveWithout(asked);
+    }
+
+    /** Asks a few more. Once there are none, it asks a few of the silent ones again, since their links may have healed. */
+    List<Integer> askMoreOrAgain() {
+        if (asked.containsAll(node.topology().processes())) {
+            return askWaveWithout(answers.stream().map(Era.Keeper::node).collect(Collectors.toSet()));
+        }
+        return askMore();
+    }
+
+    private List<Integer> askWaveWithout(Set<Integer> spared) {
         List<Integer> others = new ArrayList<>(node.topology().processes());
-        others.removeAll(asked);
+        others.removeAll(spared);
         Collections.shuffle(others, node.host().random());
         List<Integer> wave = spread(others, WAVE);
         wave.forEach(this::ask);

@@ -109,17 +109,22 @@ final class EraSearch {
         } else if (!search.haveMostAnswered() && node.timers().isDue(waveAt)) {
             waveAt = node.now() + WAVE_MICROS;
             node.timers().wakeAt(waveAt);
-            register.scout(eras.highest(), search.askMore());
+            register.scout(eras.highest(), search.askMoreOrAgain());
         }
     }
 
     private boolean isOver(Canvass canvass) {
         if (canvass.haveMostAnswered()) {
             return (canvass.haveAllAnswered() && !eras.highest().exists())
-                    || node.timers().isDue(waveAt - WAVE_MICROS + GRACE_MICROS);
+|| hasWaveHadItsTime();
         }
         return (canvass.hasStranger() || (gate.isAlone() && sharesItsNode() && canvass.hasAnyAnswered()))
-                && node.timers().isDue(canvass.beganAt + MINORITY_MICROS);
+                && node.timers().isDue(canvass.beganAt + MINORITY_MICROS)
+                && hasWaveHadItsTime();
+    }
+
+    private boolean hasWaveHadItsTime() {
+        return node.timers().isDue(waveAt - WAVE_MICROS + GRACE_MICROS);
     }
 
     /** The groups of a shared node can be read together though they reach no other. */
