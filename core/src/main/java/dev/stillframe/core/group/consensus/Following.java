@@ -78,7 +78,7 @@ final class Following implements Role {
                 member.nowMicros() + waitMicros + ahead * (Timing.STAGGER_MICROS + member.shortAllowanceMicros()));
     }
 
-    /** The link to the leader broke. If the leader lives, the other followers stay loyal and nothing comes of this. */
+    /** The link to the leader broke, or it has stopped leading. If the leader lives, the other followers stay loyal and nothing comes of this. */
     void suspectLeader() {
         if (isLoyal()) {
             loyalUntilMicros = 0;
@@ -123,6 +123,7 @@ final class Following implements Role {
     void hearCandidate(int candidate) {
         if (candidate == leader) {
             heardMicros = NEVER;
+            suspectLeader();
         }
     }
 

@@ -51,6 +51,19 @@ class ElectionTest {
         assertThat(millis.getMax()).isLessThan(180);
     }
 
+    /** Each silence that followers wait out makes them more patient with the next. */
+    @Test
+    void followersDoNotWaitForALeaderThatHasRestartedAndAsksForTheirVotes() {
+        Group group = Group.running(5);
+        for (int cut = 0; cut < 4; cut++) {
+            Machine leader = group.leader().orElseThrow();
+            leader.losePower();
+            leader.start();
+
+            assertThat(group.millisToCommit()).isLessThan(450);
+        }
+    }
+
     @Test
     void starvedMachinesSoonStopElecting() {
         IntStream.of(60, 250, 1_000).forEach(millis -> checkStarvation(_ -> millis));
