@@ -45,7 +45,9 @@ final class Throttles {
                     .note(() -> "%s takes %d µs for a turn, and waits for %d of them"
                             .formatted(machine.name(), turnMicros, waitMicros));
             machine.processor().slowTo(turnMicros - waitMicros, waitMicros);
-            circumstances.add(new Circumstance.Overwork(machine.name(), LATE_MICROS, span));
+            // The seats of a shared node have one processor.
+            machine.housemates()
+                    .forEach(seat -> circumstances.add(new Circumstance.Overwork(seat.name(), LATE_MICROS, span)));
         }
         cluster.timeline().after(lengthMicros, () -> {
             restore();
