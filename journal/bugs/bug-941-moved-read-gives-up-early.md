@@ -1,19 +1,23 @@
-# Bug 941: a read that moves to its group gives up long before its deadline
+# Bug 941: a read that moved to its group gave up long before its deadline
 
-This is open, and 0.3.0 has it too. No answer is wrong, and the read can be sent again.
+0.3.0 has it too. No answer was wrong.
 
-## How it shows
+## How it showed
 
-A read fails with `unavailable`, "no replica that has the call's rows at its frame can be reached", with seconds of its deadline left. The script
-`reader-holds-ten-times-its-memory` met that once on a very busy machine, after its reader had dropped a table.
-
-`moved-read-gives-up-early` pauses a group's only replica for 0.7 s, 20 times, under reads with a deadline of 5 s. In one run each, 16 of 398 reads failed so, and
-20 of 357 on 0.3.0. Without the pauses, all 1,679 were answered.
+A read failed with `unavailable`, "no replica that has the call's rows at its frame can be reached", with seconds of its deadline left.
+`moved-read-gives-up-early` pauses a group's only replica for 0.7 s, 20 times, under reads with a deadline of 5 s. In one run each, 16 of 398 reads failed so, and 20 of 357 on 0.3.0.
 
 ## Cause
 
-`Relays` leaves a node that is silent for twice 60 ms, and asks each replica of a group once. So a group of one has 120 ms, and a group of three has 360.
+`Relays` leaves a node that is silent for twice 60 ms, and asked each replica of a group once. So a group of one had 120 ms, and a group of three had 360.
 
-## Options
+## Fix
 
-None has been tried. Waiting for the last replica until the deadline would answer these reads, but would also delay the refusal of every read that moves to a group which is cut off.
+Such a call now fails early only if every replica declines it. Otherwise it asks the silent ones every 200 ms whether they have it, until its deadline, and sends it again to one that has not.
+Meanwhile the group counts as in trouble, as it does when a fetch goes unanswered, so the read is offered to another node or given back to the one that relayed it.
+
+The price is that a call which is on its way when its group is cut off is refused at its deadline, and not sooner. That was always so for a fetch.
+
+## Tests
+
+`LingeringCallsTest`, whose three cases fail without the fix, and the script.

@@ -57,7 +57,7 @@ final class ReadBugs {
                     new PlantedBug(
                             "Overload: there is no trickle",
                             "reads/fetch/FetchBudget.java",
-                            "takeFromTrickle(now) ? 0 : REFUSED",
+                            "takeFrom(trickle, now) ? TRICKLED : REFUSED",
                             "REFUSED"),
                     "FallbackBudgetTest",
                     "p8AFewReadsAreNotRefusedHoweverDearAColdVoterFindsThem"),

@@ -115,8 +115,7 @@ final class EraSearch {
 
     private boolean isOver(Canvass canvass) {
         if (canvass.haveMostAnswered()) {
-            return (canvass.haveAllAnswered() && !eras.highest().exists())
-|| hasWaveHadItsTime();
+            return (canvass.haveAllAnswered() && !eras.highest().exists()) || hasWaveHadItsTime();
         }
         return (canvass.hasStranger() || (gate.isAlone() && sharesItsNode() && canvass.hasAnyAnswered()))
                 && node.timers().isDue(canvass.beganAt + MINORITY_MICROS)
