@@ -96,8 +96,12 @@ public final class Drill implements AutoCloseable {
     /** Plays a script of faults on a cluster whose nodes allow them. */
     public static Report of(LocalCluster cluster, Script script, Options options) {
         try (Drill drill = new Drill(cluster.folder(), options)) {
+            var payers = new Payers(drill.admin, drill.config, options.patience());
             Stage stage = new Stage(cluster, drill.load, drill.expectations, options);
-            Span span = drill.play(() -> script.play(stage, new Random(options.seed())));
+            Span span = drill.play(() -> payers.payDuring(() -> script.play(stage, new Random(options.seed()))));
+            drill.recovers(payers::audit);
+            options.progress().accept(payers.payments() + " atomic payments were made");
+            drill.violations.addAll(payers.violations());
             drill.circumstances.addAll(stage.circumstances(span));
             return drill.conclude(span, stage::crashes);
         }
