@@ -5,6 +5,7 @@
 // Each further argument is a round. It offers so many transfers a second, between members who are drawn evenly or with a Zipf exponent.
 // A negative rate times a plain update instead. A latency counts from when its call was due. With up to 10,000 members, a reader
 // checks the total all along. Failed transfers are counted, and repeated under their keys.
+// With -Duntil=FILE, the last round is repeated until that file exists.
 import module java.base;
 
 import dev.stillframe.client.Options;
@@ -37,14 +38,19 @@ public final class Transfers {
             var transfers = new Transfers(client, Integer.parseInt(args[1]));
             client.load("members", "load", IntStream.range(0, transfers.members).mapToObj(id -> new Member(id, CREDITS)));
             for (String round : List.of(args).subList(3, args.length)) {
-                String[] parts = (round + ":0").split(":");
-                transfers.time(Integer.parseInt(args[2]), Integer.parseInt(parts[0]), Double.parseDouble(parts[1]));
+                transfers.time(Integer.parseInt(args[2]), round);
+            }
+            while (!Files.exists(Path.of(System.getProperty("until", ".")))) {
+                transfers.time(Integer.parseInt(args[2]), args[args.length - 1]);
             }
             transfers.audit();
         }
     }
 
-    private void time(int seconds, int rate, double exponent) throws InterruptedException {
+    private void time(int seconds, String round) throws InterruptedException {
+        String[] parts = (round + ":0").split(":");
+        int rate = Integer.parseInt(parts[0]);
+        double exponent = Double.parseDouble(parts[1]);
         double[] weights = IntStream.rangeClosed(1, members).mapToDouble(rank -> Math.pow(rank, -exponent)).toArray();
         Arrays.parallelPrefix(weights, Double::sum);
         long[] took = new long[seconds * Math.abs(rate)];
