@@ -31,6 +31,16 @@ public final class Timeline {
         at(nowMicros + micros, action);
     }
 
+    /** When the last of the events to come is due, or now if there is none. */
+    public long lastEventMicros() {
+        return events.stream().mapToLong(Event::atMicros).max().orElse(nowMicros);
+    }
+
+    /** Lets time pass with no event, as if everything but the clocks stood still. Those that were due meanwhile come late, in their order. */
+    public void skip(long micros) {
+        nowMicros += micros;
+    }
+
     public void runFor(long micros) {
         runUntil(() -> false, micros);
     }
@@ -45,7 +55,7 @@ public final class Timeline {
                 return condition.getAsBoolean();
             }
             events.remove();
-            nowMicros = next.atMicros;
+            nowMicros = Math.max(nowMicros, next.atMicros);
             next.action.run();
         }
         return true;

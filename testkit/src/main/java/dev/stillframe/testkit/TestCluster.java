@@ -36,6 +36,8 @@ public final class TestCluster extends TestClient {
     /** Long enough for most messages that are under way, which a broken cluster would never deliver. */
     private static final Duration LAST_WAIT = Duration.ofSeconds(1);
 
+    private static final Duration LONGEST_ADVANCE = Duration.ofDays(36_525);
+
     static {
         // A project with no logging library would be warned of that by every run, though the kit prints what matters.
         System.getProperties().putIfAbsent("slf4j.internal.verbosity", "ERROR");
@@ -104,9 +106,12 @@ public final class TestCluster extends TestClient {
         transcript.requireNoBug();
     }
 
-    /** Lets simulated time pass. */
+    /** Lets simulated time pass. Timers run and rows expire when they are due, and the idle time between them is skipped. */
     public void advance(Duration time) {
-        cluster.timeline().runFor(TimeUnit.MICROSECONDS.convert(time));
+        if (time.isNegative() || time.compareTo(LONGEST_ADVANCE) > 0) {
+            throw new IllegalArgumentException("time advances by 0 to 100 years, and not by " + time);
+        }
+        new IdleTime(cluster).advance(TimeUnit.MICROSECONDS.convert(time));
     }
 
     /** Ends every fault, starts what has crashed, and waits until every node is ready. */

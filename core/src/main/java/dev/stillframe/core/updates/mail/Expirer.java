@@ -79,6 +79,11 @@ final class Expirer {
         return RowExpiry.NEVER;
     }
 
+    /** The time of day at which it next has work, which is 0 while it has some. */
+    long nextMicros() {
+        return busy ? 0 : readAtMicros;
+    }
+
     private void read(long vouchedMicros) {
         ExpiringTable table = Collections.min(tables.values(), Comparator.comparingLong(ExpiringTable::readAtMicros));
         Range stretch = table.first();

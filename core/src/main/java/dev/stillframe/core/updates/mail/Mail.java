@@ -13,6 +13,7 @@ import dev.stillframe.core.across.message.Stalled;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.message.WaitingQueue;
 import dev.stillframe.core.across.reshard.Reshard;
+import dev.stillframe.core.app.RowExpiry;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.MemoryPool;
@@ -266,6 +267,9 @@ public final class Mail {
         FailedMessages.Totals failed = FailedMessages.totals(state);
         List<WaitingQueue> queues = leading.courier().queues();
 
+        if (expirer.nextMicros() != RowExpiry.NEVER) {
+            gauge.accept("next_expiry_ms", expirer.nextMicros() / 1000);
+        }
         gauge.accept("busy_channels", (long) leading.courier().busyChannels());
         gauge.accept(
                 "waiting_messages",
