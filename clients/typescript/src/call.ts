@@ -1,9 +1,9 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { CallError, type Code } from "./error.js";
 import type { Node, Nodes } from "./nodes.js";
 import type { Pace } from "./pace.js";
+import { sleep } from "./platform.js";
 import { THROTTLED_REASON } from "./throttle.js";
-import type { Answered, Attempt, Refused, Token } from "./transport.js";
+import { type Answered, type Attempt, errorOf, type Refused, type Token } from "./transport.js";
 
 export const DEFAULT_DEADLINE_MS = 10_000;
 /** Half the time for which a cluster keeps idempotency keys by default. A later retry could run an update twice. */
@@ -11,7 +11,7 @@ export const MAX_DEADLINE_MS = 300_000;
 /** How long the first attempt may take. It doubles whenever that proves too short. */
 export const FIRST_PATIENCE_MS = 1_000;
 /** The most that a cluster allows by default. */
-const MAX_PATIENCE_MS = 5_000;
+export const MAX_PATIENCE_MS = 5_000;
 /** A request gets more for its upload, as over a link this slow. A node's time begins only once it has all of it. */
 export const SLOWEST_BYTES_PER_MS = 8;
 /** A retry with less time than this would only get a healthy node blamed. */
@@ -19,11 +19,11 @@ const MIN_RETRY_MS = 20;
 /** A node that is busy, or waits for a leader, needs this long to refuse an update. Less would end in doubt. */
 const MIN_BUSY_RETRY_MS = 250;
 /** An attempt that takes this long to fail has stalled. */
-const STALL_MS = FIRST_PATIENCE_MS / 2;
+export const STALL_MS = FIRST_PATIENCE_MS / 2;
 const FIRST_PAUSE_MS = 4;
 const MAX_PAUSE_MS = 500;
 
-const WORTH_RETRYING: readonly Code[] = ["unavailable", "overloaded", "outcome_unknown", "deadline", "conflict"];
+export const WORTH_RETRYING: readonly Code[] = ["unavailable", "overloaded", "outcome_unknown", "deadline", "conflict"];
 
 /** The client's own refusal of a read. */
 const HELD_BACK: Refused = {
@@ -67,8 +67,7 @@ export function conclude({ attempt, inDoubt, unsettled }: Ending, idempotencyKey
   if (attempt.kind === "answered") {
     return attempt;
   }
-  const rejectionCode = attempt.kind === "refused" ? attempt.rejectionCode : undefined;
-  const last = new CallError(attempt.code, attempt.message, idempotencyKey, { rejectionCode });
+  const last = errorOf(attempt, idempotencyKey);
   if (idempotencyKey === undefined || !(inDoubt || unsettled) || last.code === "outcome_unknown") {
     throw last;
   }
@@ -170,7 +169,7 @@ function ask(sender: Sender, node: Node, waitMs: number, mostMs: number, isRead:
   });
 }
 
-function judge(nodes: Nodes, node: Node, attempt: Attempt, stalled: boolean): void {
+export function judge(nodes: Nodes, node: Node, attempt: Attempt, stalled: boolean): void {
   const code = attempt.kind === "refused" ? attempt.code : undefined;
   const unable = code === "unavailable" || code === "outcome_unknown";
   if (attempt.kind === "refused" && attempt.reason === THROTTLED_REASON) {

@@ -1,20 +1,25 @@
-import { randomInt, randomUUID } from "node:crypto";
 import { call, conclude, DEFAULT_DEADLINE_MS, type Ending, MAX_DEADLINE_MS, type Sender } from "./call.js";
+import { Credential, type UserToken } from "./credential.js";
 import { Discovery, nodeUrl } from "./discovery.js";
 import { Follower } from "./follower.js";
 import { stringify } from "./json.js";
 import { BulkLoad } from "./load.js";
 import { Nodes } from "./nodes.js";
 import { Pace } from "./pace.js";
+import { randomId, utf8Length } from "./platform.js";
 import { SeenTokens } from "./seen-tokens.js";
 import { Settlement } from "./settlement.js";
-import { type Answered, type Token, Transport } from "./transport.js";
+import type { Answered, Token, Transport } from "./transport.js";
+import type { Methods, TypedClient } from "./typed.js";
+import { type Live, Watch, type Watched, type WatchOptions } from "./watch.js";
+import { MOST_READS, WatchConnection } from "./watch-connection.js";
 
 /** What a header would alter, and what looks like the escape of that. Either would make different keys one. */
 const ALTERED_IN_A_HEADER = /^ +| +$|[^ -~]+|%(?=[0-9A-F]{2})/g;
 /** Under such a key, a shard refuses rows that are not its own. */
 const LOAD_KEY_PREFIX = "stillframe-load-";
 const TABLES = "/v1/tables/";
+const OF_JSON = { "Content-Type": "application/json" };
 const HALF_A_PAIR = /\p{Surrogate}/u;
 
 /** A cluster on loopback needs only its nodes. Any other needs a key and its authority too. */
@@ -23,7 +28,9 @@ export interface ClientOptions {
   readonly nodes: readonly string[];
   /** A client key, such as the text of the cluster folder's `client.key`. */
   readonly key?: string;
-  /** The cluster's `ca.pem`, as its text or as a file URL, which follows a rotation. No other authority will do. */
+  /** In place of a key: gives the token of the end user for whom this client calls. */
+  readonly userToken?: UserToken;
+  /** Only in Node: the cluster's `ca.pem`, as its text or as a file URL, which follows a rotation. No other authority will do. */
   readonly authority?: string | URL;
   /** Keeps to the given nodes, and does not look for the cluster's readers. */
   readonly onlyGivenNodes?: boolean;
@@ -65,30 +72,38 @@ export interface Answer<R> {
  * One user's view of a cluster: no call sees an older state than an earlier call did. A call that has no result
  * rejects with a `CallError`. A result is taken to be an `R`, and not checked.
  */
-export class StillframeClient {
+export class Client {
   readonly #nodes: Nodes;
   readonly #pace = new Pace();
   readonly #discovery: Discovery | undefined;
   readonly #transport: Transport;
-  readonly #authorization: Record<string, string>;
+  readonly #credential: Credential;
   readonly #settlement: Settlement;
   readonly #tokens = new SeenTokens();
+  readonly #watching: WatchConnection[] = [];
   #closed = false;
   #underWay = 0;
 
-  constructor({ nodes, key, authority, onlyGivenNodes }: ClientOptions) {
+  constructor({ nodes, key, userToken, onlyGivenNodes }: ClientOptions, transport: Transport) {
     if (nodes.length === 0) {
       throw new RangeError("a client needs the URL of at least one node");
     }
-    this.#nodes = new Nodes(nodes.map(nodeUrl), randomInt(2 ** 31), () => performance.now());
-    this.#transport = new Transport(authority);
-    this.#authorization = key?.trim() ? { Authorization: `Bearer ${key.trim()}` } : {};
-    this.#settlement = new Settlement("Authorization" in this.#authorization);
-    this.#discovery = onlyGivenNodes
-      ? undefined
-      : new Discovery(this.#nodes, (url) =>
-          this.#transport.get(`${url}/v1/nodes`, this.#aimed(url, this.#authorization)),
-        );
+    this.#nodes = new Nodes(nodes.map(nodeUrl), Math.floor(Math.random() * 2 ** 31), () => performance.now());
+    this.#transport = transport;
+    this.#credential = new Credential(key, userToken);
+    this.#settlement = new Settlement(!this.#credential.isNone);
+    // A cluster does not list its nodes to end users.
+    this.#discovery =
+      onlyGivenNodes || userToken
+        ? undefined
+        : new Discovery(this.#nodes, (url) =>
+            transport.get(`${url}/v1/nodes`, this.#aimed(url, this.#credential.ofKey)),
+          );
+  }
+
+  /** This same client, as one that takes only the calls of an `Api`, which `stillframe types` writes. */
+  typed<Api extends Methods>(): TypedClient<Api> {
+    return this as unknown as TypedClient<Api>;
   }
 
   async read<R = unknown>(
@@ -113,8 +128,29 @@ export class StillframeClient {
       throw new RangeError("the idempotency key has half a surrogate pair");
     }
     return this.#call(["update", service, method], stringify(argument), options, {
-      "Idempotency-Key": options.idempotencyKey ?? randomUUID(),
+      "Idempotency-Key": options.idempotencyKey ?? randomId(),
     });
+  }
+
+  /**
+   * Gives what a read answers, and again whenever that changes or goes stale. A slow loop skips to the latest. Leaving the
+   * loop ends the watch. It throws a `CallError` if there is no first answer in time, or if the watch itself is refused.
+   */
+  watch<R = unknown>(
+    service: string,
+    method: string,
+    argument?: unknown,
+    options: WatchOptions = {},
+  ): AsyncIterableIterator<Live<R>> {
+    return this.#watch([[service, method, argument]], options, ([only]) => only as Live<R>);
+  }
+
+  /** Watches several reads as one. Each step has them all, in their order, at one frame. */
+  watchAll<R extends readonly unknown[] = unknown[]>(
+    reads: readonly Watched[],
+    options: WatchOptions = {},
+  ): AsyncIterableIterator<{ readonly [I in keyof R]: Live<R[I]> }> {
+    return this.#watch(reads, options, (all) => all as { [I in keyof R]: Live<R[I]> });
   }
 
   /**
@@ -130,7 +166,7 @@ export class StillframeClient {
           ["update", target, method],
           json,
           { deadlineMs },
-          { "Idempotency-Key": LOAD_KEY_PREFIX + randomUUID() },
+          { "Idempotency-Key": LOAD_KEY_PREFIX + randomId() },
         ),
     ).run(rows);
   }
@@ -147,7 +183,7 @@ export class StillframeClient {
     return new Follower(
       (rest) =>
         this.#run(undefined, () =>
-          call({ ...this.#sender(pace, path + rest, this.#authorization), patient: true }, false, DEFAULT_DEADLINE_MS),
+          call({ ...this.#sender(pace, path + rest, {}), patient: true }, false, DEFAULT_DEADLINE_MS),
         ),
       position ?? undefined,
     );
@@ -168,12 +204,47 @@ export class StillframeClient {
     this.#tokens.forget();
   }
 
-  /** Refuses new calls, and drops the connections once those under way have ended. */
+  /** Ends the watches, refuses new calls, and drops the connections once those under way have ended. */
   close(): void {
     this.#closed = true;
+    for (const connection of this.#watching) {
+      connection.close();
+    }
     if (this.#underWay === 0) {
       this.#transport.close();
     }
+  }
+
+  #watch<T>(reads: readonly Watched[], options: WatchOptions, view: (state: readonly Live<unknown>[]) => T) {
+    this.#requireOpen();
+    if (reads.length === 0 || reads.length > MOST_READS) {
+      throw new RangeError(`1 to ${MOST_READS} reads can be watched as one, not ${reads.length}`);
+    }
+    const deadlineMs = deadlineOf(options);
+    const { signal } = options;
+    const watch = new Watch(reads);
+    const end = () => watch.end();
+    return watch.iterator(() => {
+      if (this.#closed || signal?.aborted) {
+        return end();
+      }
+      signal?.addEventListener("abort", end);
+      watch.whenEnded(() => signal?.removeEventListener("abort", end));
+      (this.#watching.find((each) => each.hasRoomFor(watch)) ?? this.#newWatchConnection()).add(watch, deadlineMs);
+    }, view);
+  }
+
+  #newWatchConnection(): WatchConnection {
+    const connection = new WatchConnection({
+      nodes: this.#nodes,
+      tokens: this.#tokens,
+      credential: this.#credential,
+      open: (url, headers, body, abandon) =>
+        this.#transport.open(`${url}/v1/watch`, this.#aimed(url, { ...headers, ...OF_JSON }), body, abandon),
+      reached: (url) => this.#discovery?.reached(url),
+    });
+    this.#watching.push(connection);
+    return connection;
   }
 
   async #call<R>(
@@ -182,18 +253,14 @@ export class StillframeClient {
     options: CallOptions,
     own: Readonly<Record<string, string | undefined>>,
   ): Promise<Answer<R>> {
-    const deadlineMs = options.deadlineMs ?? DEFAULT_DEADLINE_MS;
-    if (!(deadlineMs > 0 && deadlineMs <= MAX_DEADLINE_MS)) {
-      throw new RangeError(`a deadline is above zero and 5 minutes at most, not ${deadlineMs} ms`);
-    }
+    const deadlineMs = deadlineOf(options);
     const target = `${encodeURIComponent(service)}/${encodeURIComponent(method)}`;
     const key = own["Idempotency-Key"];
     const named = defined({
       ...own,
       "Idempotency-Key": key?.replace(ALTERED_IN_A_HEADER, encodeURIComponent),
-      "Stillframe-Call": key === undefined ? undefined : randomUUID(),
-      "Content-Type": "application/json",
-      ...this.#authorization,
+      "Stillframe-Call": key === undefined ? undefined : randomId(),
+      ...OF_JSON,
     });
     const headers = defined({
       ...named,
@@ -202,7 +269,7 @@ export class StillframeClient {
       traceparent: options.traceparent,
     });
     const tries = this.#sender(this.#pace, `/v1/${kind}/${target}`, headers, text);
-    const check = () => this.#sender(this.#pace, `/v1/settle/${target}`, this.#authorization);
+    const check = () => this.#sender(this.#pace, `/v1/settle/${target}`, {});
     const settle = (whole: boolean) => this.#sender(this.#pace, `/v1/settle/${target}`, named, whole ? text : "");
     const { token, body, json } = await this.#run(key, () =>
       key === undefined
@@ -217,9 +284,13 @@ export class StillframeClient {
     return {
       nodes: this.#nodes,
       pace,
-      requestBytes: Buffer.byteLength(text ?? ""),
+      requestBytes: utf8Length(text ?? ""),
       send: (url, waitMs, mostMs, abandon) =>
-        this.#transport.attempt(url + path, this.#aimed(url, headers), text, waitMs, mostMs, abandon),
+        this.#credential.attempt(Math.min(mostMs, DEFAULT_DEADLINE_MS), (credential, spentMs) => {
+          const leftMs = Math.max(1, Math.floor(mostMs - spentMs));
+          const all = this.#aimed(url, { ...headers, ...credential });
+          return this.#transport.attempt(url + path, all, text, Math.min(waitMs, leftMs), leftMs, abandon);
+        }),
       heard: (url, token) => {
         if (path.startsWith(TABLES)) {
           this.#tokens.observe(token);
@@ -236,10 +307,14 @@ export class StillframeClient {
     return defined({ ...headers, "Stillframe-Cluster": this.#nodes.clusterOf(url) });
   }
 
-  async #run(idempotencyKey: string | undefined, attempts: () => Promise<Ending>): Promise<Answered> {
+  #requireOpen(): void {
     if (this.#closed) {
       throw new Error("the client is closed");
     }
+  }
+
+  async #run(idempotencyKey: string | undefined, attempts: () => Promise<Ending>): Promise<Answered> {
+    this.#requireOpen();
     this.#underWay++;
     try {
       return conclude(await attempts(), idempotencyKey);
@@ -250,6 +325,14 @@ export class StillframeClient {
       }
     }
   }
+}
+
+function deadlineOf(options: CallOptions): number {
+  const deadlineMs = options.deadlineMs ?? DEFAULT_DEADLINE_MS;
+  if (!(deadlineMs > 0 && deadlineMs <= MAX_DEADLINE_MS)) {
+    throw new RangeError(`a deadline is above zero and 5 minutes at most, not ${deadlineMs} ms`);
+  }
+  return deadlineMs;
 }
 
 function defined(headers: Record<string, string | undefined>): Record<string, string> {

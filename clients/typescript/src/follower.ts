@@ -1,8 +1,11 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { CallError } from "./error.js";
+import { parse } from "./json.js";
+import { sleep } from "./platform.js";
 import type { Answered, Token } from "./transport.js";
 
 const PAUSE_MS = 100;
+/** How long a batch waits for the next page to be asked for. Nothing can be sent while its rows are parsed. */
+const HEAD_START_MS = 20;
 
 /** A token, and after it the next page while there is one. */
 const POSITION = /^[\w-]+(\.[\w-]+)?$/;
@@ -34,17 +37,22 @@ export interface Batch<K, V> {
   readonly position: string;
 }
 
+/** A batch as it has arrived. Its page's rows have yet to be parsed, and come after its changes. */
+type Step<K, V> = Batch<K, V> & { readonly page?: Answered };
+
 /**
  * Gives the batches that keep a copy of one table: its rows, then its changes, and its rows again whenever the cluster
  * cannot give the changes. Await each batch before asking for the next.
  *
  * It follows the changes between pages, and reads each page at the frame that those have reached. So no token grows old,
- * however large the table is.
+ * however large the table is. While pages remain, it fetches one batch ahead.
  */
 export class Follower<K, V> {
   readonly #get: (rest: string) => Promise<Answered>;
   #position: string | undefined;
   #idle = false;
+  /** The step from the position, if that is being fetched already. */
+  #ahead: Promise<Step<K, V>> | undefined;
 
   /** @param get takes what follows the table's path in a URL */
   constructor(get: (rest: string) => Promise<Answered>, position: string | undefined) {
@@ -64,11 +72,17 @@ export class Follower<K, V> {
     if (this.#idle) {
       await sleep(PAUSE_MS);
     }
-    const resumed = this.#position === undefined ? undefined : await this.#goOn(this.#position);
-    const batch = resumed ?? withPage<K, V>(true, [], await this.#get("rows"));
+    const fetching = this.#ahead ?? this.#fetch(() => {});
+    this.#ahead = undefined;
+    const { page, ...batch } = await fetching;
     this.#position = batch.position;
     this.#idle = !batch.more;
-    return batch;
+    if (!batch.exact) {
+      await this.#fetchAhead();
+    }
+    return page
+      ? { ...batch, changes: batch.changes.concat((parse(page.json) as { rows: Change<K, V>[] }).rows) }
+      : batch;
   }
 
   async *[Symbol.asyncIterator](): AsyncGenerator<Batch<K, V>, never> {
@@ -77,17 +91,35 @@ export class Follower<K, V> {
     }
   }
 
+  async #fetchAhead(): Promise<void> {
+    const asked = new AbortController();
+    const goOn = () => asked.abort();
+    this.#ahead = this.#fetch(goOn);
+    // Its failure is the next call's.
+    this.#ahead.then(goOn, goOn);
+    await sleep(HEAD_START_MS, asked.signal);
+    // The request leaves at the next turn of the event loop.
+    await sleep(0);
+  }
+
+  async #fetch(beforePage: () => void): Promise<Step<K, V>> {
+    const resumed = this.#position === undefined ? undefined : await this.#goOn(this.#position, beforePage);
+    return resumed ?? withPage(true, [], await this.#get("rows"));
+  }
+
   /** Undefined if it has to begin again. */
-  async #goOn(from: string): Promise<Batch<K, V> | undefined> {
+  async #goOn(from: string, beforePage: () => void): Promise<Step<K, V> | undefined> {
     const [token, page] = from.split(".");
     for (let tries = page === undefined ? 1 : TRIES_OF_A_PAGE; tries > 0; tries--) {
       try {
         const changed = await this.#get(`changes?token=${token}`);
         const changes = changed.body.changes as Change<K, V>[];
         const more = changed.body.more === true;
-        return page === undefined || more
-          ? batchOf(false, changes, more, changed.token, page)
-          : withPage(false, changes, await this.#get(`rows?token=${changed.token.text}&page=${page}`));
+        if (page === undefined || more) {
+          return batchOf(false, changes, more, changed.token, page);
+        }
+        beforePage();
+        return withPage(false, changes, await this.#get(`rows?token=${changed.token.text}&page=${page}`));
       } catch (error) {
         if (!(error instanceof CallError && error.code === "bad_token")) {
           throw error;
@@ -99,9 +131,9 @@ export class Follower<K, V> {
   }
 }
 
-function withPage<K, V>(first: boolean, before: Change<K, V>[], { body, token }: Answered): Batch<K, V> {
-  const next = body.next ?? undefined;
-  return batchOf(first, before.concat(body.rows as Change<K, V>[]), next !== undefined, token, next);
+function withPage<K, V>(first: boolean, before: Change<K, V>[], page: Answered): Step<K, V> {
+  const next = page.body.next ?? undefined;
+  return { ...batchOf(first, before, next !== undefined, page.token, next), page };
 }
 
 function batchOf<K, V>(

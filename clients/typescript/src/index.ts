@@ -1,6 +1,11 @@
-export type { CallOptions, ReadOptions, UpdateOptions } from "./client.js";
-export { type Answer, type ClientOptions, StillframeClient } from "./client.js";
-export { Decimal } from "./decimal.js";
-export { CallError, type Code } from "./error.js";
-export type { Batch, Change, Follower } from "./follower.js";
-export type { Token } from "./transport.js";
+// The package in Node.
+import { Client, type ClientOptions } from "./client.js";
+import { NodeTransport } from "./node/transport.js";
+
+export * from "./common.js";
+
+export class StillframeClient extends Client {
+  constructor(options: ClientOptions) {
+    super(options, new NodeTransport(options.authority));
+  }
+}

@@ -1,13 +1,22 @@
 // JSON in which every Java number keeps its digits. One that a number would round is a bigint or a Decimal.
-import { randomUUID } from "node:crypto";
+
 import { Decimal } from "./decimal.js";
 import { ordered } from "./ordered.js";
+import { base64, randomId } from "./platform.js";
 
 /** Starts the strings that stand in for those, and for keys that would be moved. It never leaves this process, so no data can pass for one. */
-const MARK = randomUUID();
+const MARK = randomId();
 const MARKED = new RegExp(`"${MARK}([^"]+)"`, "g");
-/** A string ends at a quote after whole pairs of backslashes. A group for each escape would overflow V8's stack. */
-const STRING_OR_NUMBER = /".*?(?<!\\)(?:\\\\)*"|-?\d[\d.eE+-]*/gs;
+const QUOTE = 0x22;
+const PLUS = 0x2b;
+const MINUS = 0x2d;
+const POINT = 0x2e;
+const ZERO = 0x30;
+const NINE = 0x39;
+const CAPITAL_E = 0x45;
+const BACKSLASH = 0x5c;
+const SMALL_E = 0x65;
+const SAFE_DIGITS = 15;
 /** Not every such key is an array index, but marking one too many does no harm. */
 const INDEX_KEY = /^"\d{1,10}"$/;
 const INTEGER = /^-?\d+$/;
@@ -34,7 +43,7 @@ function withoutLoss(value: unknown): unknown {
     return `${MARK}-0`;
   }
   if (value instanceof Uint8Array) {
-    return Buffer.from(value).toString("base64");
+    return base64(value);
   }
   if (typeof value === "number" && !Number.isFinite(value)) {
     return String(value);
@@ -60,34 +69,75 @@ function mapOf(entries: readonly (readonly [unknown, unknown])[]): unknown {
 }
 
 export function parse(text: string): unknown {
-  const marked = text.replace(STRING_OR_NUMBER, (token, at: number) => {
-    if (text[at + token.length] === ":" && INDEX_KEY.test(token)) {
-      return `"${MARK}${token.slice(1)}`;
-    }
-    return wouldRound(token) ? `"${MARK}${token}"` : token;
-  });
-  if (marked.length === text.length) {
-    return JSON.parse(text);
-  }
-  return JSON.parse(marked, (_, each) => unmarked(each));
+  const marked = withMarks(text);
+  return marked.length === text.length ? JSON.parse(text) : unmarked(JSON.parse(marked));
 }
 
+/** It looks closer only at long numbers and at keys that begin with a digit, so it costs less than `JSON.parse` does. */
+function withMarks(text: string): string {
+  let marked = "";
+  let copied = 0;
+  for (let start = 0, end = 0; start < text.length; start = end) {
+    const first = text.charCodeAt(start);
+    let stoodFor: string | undefined;
+    end = start + 1;
+    if (first === QUOTE) {
+      for (; end < text.length && text.charCodeAt(end) !== QUOTE; end++) {
+        end += text.charCodeAt(end) === BACKSLASH ? 1 : 0;
+      }
+      end++;
+      if (isDigit(text.charCodeAt(start + 1)) && text[end] === ":" && INDEX_KEY.test(text.slice(start, end))) {
+        stoodFor = text.slice(start + 1, end - 1);
+      }
+    } else if (isDigit(first) || first === MINUS) {
+      let isPlain = true;
+      for (; isInNumber(text.charCodeAt(end)); end++) {
+        isPlain &&= text.charCodeAt(end) <= NINE;
+      }
+      if ((!isPlain || end - start > SAFE_DIGITS) && wouldRound(text.slice(start, end))) {
+        stoodFor = text.slice(start, end);
+      }
+    }
+    if (stoodFor !== undefined) {
+      marked += `${text.slice(copied, start)}"${MARK}${stoodFor}"`;
+      copied = end;
+    }
+  }
+  return marked + text.slice(copied);
+}
+
+function isDigit(code: number): boolean {
+  return code >= ZERO && code <= NINE;
+}
+
+function isInNumber(code: number): boolean {
+  return isDigit(code) || code === POINT || code === SMALL_E || code === CAPITAL_E || code === MINUS || code === PLUS;
+}
+
+/** A reviver would make `JSON.parse` several times slower. */
 function unmarked(value: unknown): unknown {
   if (typeof value === "string") {
     return value.startsWith(MARK) ? exact(value.slice(MARK.length)) : value;
   }
-  if (typeof value !== "object" || value === null || Array.isArray(value)) {
+  if (typeof value !== "object" || value === null) {
     return value;
   }
-  const entries = Object.entries(value);
-  return entries.some(([key]) => key.startsWith(MARK))
-    ? ordered(entries.map(([key, each]) => [key.replace(MARK, ""), each]))
-    : value;
+  if (Array.isArray(value)) {
+    return value.map(unmarked);
+  }
+  const members = value as Record<string, unknown>;
+  const keys = Object.keys(members);
+  for (const key of keys) {
+    members[key] = unmarked(members[key]);
+  }
+  return keys.some((key) => key.startsWith(MARK))
+    ? ordered(keys.map((key) => [key.replace(MARK, ""), members[key]]))
+    : members;
 }
 
 /** A fraction is kept if its number prints as the same value, as that of every Java float and double does. */
 function wouldRound(token: string): boolean {
-  if (token.startsWith('"') || ALWAYS_FITS.test(token)) {
+  if (ALWAYS_FITS.test(token)) {
     return false;
   }
   const number = Number(token);

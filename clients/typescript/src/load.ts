@@ -1,9 +1,10 @@
 // Sends rows to their shards, a batch at a time. Only a node knows the type of their shard key, so a batch goes to the
 // whole service first as a read, which can change nothing, and whose refusal names each row's shard.
-import { setTimeout as sleep } from "node:timers/promises";
+
 import { DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS, SLOWEST_BYTES_PER_MS } from "./call.js";
 import { CallError } from "./error.js";
 import { stringify } from "./json.js";
+import { sleep, utf8Length } from "./platform.js";
 
 const BATCH_ROWS = 2_000;
 const BATCH_BYTES = 512 * 1024;
@@ -35,7 +36,7 @@ export class BulkLoad {
     let batch: Row[] = [];
     for await (const row of rows) {
       const json = stringify(row);
-      const size = Buffer.byteLength(json);
+      const size = utf8Length(json);
       if (batch.length === BATCH_ROWS || (batch.length > 0 && bytes + size > BATCH_BYTES)) {
         await this.#send(batch, 1);
         batch = [];
@@ -151,7 +152,7 @@ function listOf(rows: Row[]): string {
 
 /** With time for the slowest link. The attempts that prove too short take up to twice as long as the upload. */
 function deadlineMsFor(rows: Row[]): number {
-  const uploadMs = Buffer.byteLength(listOf(rows)) / SLOWEST_BYTES_PER_MS;
+  const uploadMs = utf8Length(listOf(rows)) / SLOWEST_BYTES_PER_MS;
   return Math.min(DEFAULT_DEADLINE_MS + 3 * uploadMs, MAX_DEADLINE_MS);
 }
 

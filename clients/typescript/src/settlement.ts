@@ -1,7 +1,6 @@
 import { call, type Ending, FIRST_PATIENCE_MS, type Sender } from "./call.js";
-import { NOT_RUN, type Refused } from "./transport.js";
+import { NOT_RUN, type Refused, TOO_LARGE } from "./transport.js";
 
-const TOO_LARGE = 413;
 const MOST_CHECKED = 1024;
 /** What a node says of a request's head, before any group is asked, and so of every try alike. */
 const MALFORMED: readonly unknown[] = [400, 404, 414, 431];

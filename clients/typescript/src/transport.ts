@@ -1,15 +1,11 @@
-import http from "node:http";
-import https from "node:https";
-import { json as readJson } from "node:stream/consumers";
-import { Authority } from "./authority.js";
-import type { Code } from "./error.js";
+import { CallError, type Code } from "./error.js";
 import { parse } from "./json.js";
-import { Tickets } from "./tickets.js";
 
-const MAX_ANSWER_BYTES = 256 << 20;
+export const MAX_ANSWER_BYTES = 256 << 20;
 /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
-const VERDICT = "stillframe-verdict";
-const UPDATE_PATH = /\/v1\/update\/.*/;
+export const VERDICT = "stillframe-verdict";
+export const TOO_LARGE = 413;
+const PAGE_START = '{"rows":[';
 
 /** What a client has seen: a frame in decimal, and the text by which the cluster vouches for it. */
 export interface Token {
@@ -28,6 +24,13 @@ export interface AnswerBody {
   next?: string | null;
   changes?: unknown[];
   more?: boolean;
+}
+
+export interface ErrorBody {
+  code: Code;
+  reason?: string;
+  rejection_code?: string;
+  message?: string;
 }
 
 export interface Answered {
@@ -62,7 +65,7 @@ export const NOT_RUN: Refused = {
 };
 
 /** Nothing came back, or nothing that a node said. */
-interface Lost {
+export interface Lost {
   readonly kind: "lost";
   readonly code: "deadline" | "unavailable";
   readonly message: string;
@@ -72,178 +75,98 @@ interface Lost {
 /** How one request to one node ended. */
 export type Attempt = Answered | Refused | Lost;
 
-interface Reply {
-  readonly kind: "reply";
-  readonly direct: boolean;
-  readonly response: http.IncomingMessage;
-  readonly json: string;
+export type Headers = Record<string, string>;
+
+export interface Head {
+  readonly status: number | undefined;
+  readonly isVerdict: boolean;
 }
 
-/** Makes single attempts. Not with `fetch`, which takes no private authority and hides whether a request has left. */
-export class Transport {
-  readonly #plain = new http.Agent({ keepAlive: true });
-  readonly #secure = new https.Agent({ keepAlive: true, rejectUnauthorized: true });
-  readonly #tickets = new Tickets();
-  readonly #authority: Authority | undefined;
+/** A reply whose body is still arriving. */
+export interface Stream extends Head {
+  readonly parts: AsyncIterable<Uint8Array>;
+}
 
-  constructor(authority: string | URL | undefined) {
-    this.#authority = authority === undefined ? undefined : new Authority(authority);
-  }
-
-  get(url: string, headers: Record<string, string>): Promise<unknown> {
-    return new Promise((resolve, reject) => {
-      this.#request(url, { headers, signal: AbortSignal.timeout(1_000) })
-        .on("response", (response) => resolve(readJson(response)))
-        .on("error", reject)
-        .end();
-    });
-  }
-
+/** Makes single requests. It is all that differs between Node and browsers. */
+export interface Transport {
+  /** Gives up after a second. */
+  get(url: string, headers: Headers): Promise<unknown>;
   /** With no body it is a GET. With the wait for a ticket, or for an answer that keeps arriving, it may take `mostMs`. */
-  async attempt(
+  attempt(
     url: string,
-    headers: Record<string, string>,
+    headers: Headers,
     body: string | undefined,
     waitMs: number,
     mostMs: number,
     abandon: AbortSignal,
-  ): Promise<Attempt> {
-    const origin = UPDATE_PATH.test(url) ? new URL(url).origin : undefined;
-    const ticketsOf = () => (origin !== undefined && this.#tickets.areGivenBy(origin) ? origin : undefined);
-    let spentMs = 0;
-    if (ticketsOf() && !this.#tickets.isAtHand(`${origin}`, url.startsWith("https:") ? this.#secure : this.#plain)) {
-      const began = performance.now();
-      const health = url.replace(UPDATE_PATH, "/v1/health");
-      const asked = await this.#send(health, {}, undefined, origin, waitMs, waitMs, abandon);
-      if (asked.kind === "lost") {
-        return { ...asked, sent: false };
-      }
-      spentMs = Math.floor(performance.now() - began);
-      if (spentMs >= mostMs) {
-        return { kind: "lost", code: "deadline", message: `connecting took ${spentMs} ms`, sent: false };
-      }
-    }
-    const leftMs = Math.max(1, Math.min(waitMs, Math.floor(mostMs - spentMs)));
-    // The node gets less than we wait, so that its own account of a delay can still reach us.
-    const timed = { ...headers, "Stillframe-Deadline-Ms": `${leftMs - Math.floor(leftMs / 10)}` };
-    const reply = await this.#send(url, timed, body, ticketsOf(), leftMs, mostMs - spentMs, abandon);
-    return reply.kind === "lost" ? reply : interpret(reply.direct, reply.response, reply.json);
-  }
-
-  #send(
-    url: string,
-    headers: Record<string, string>,
-    body: string | undefined,
-    ticketsOf: string | undefined,
-    waitMs: number,
-    mostMs: number,
-    abandon: AbortSignal,
-  ): Promise<Reply | Lost> {
-    const secure = url.startsWith("https:");
-    const request = this.#request(url, { method: body === undefined ? "GET" : "POST", headers });
-    return new Promise((resolve) => {
-      let sent = false;
-      let tookTicket: ReturnType<Tickets["spend"]> | undefined;
-      const end = performance.now() + mostMs;
-      const expire = () => {
-        if (request.reusedSocket) {
-          this.#dropIdleConnections();
-        }
-        lose("deadline", `no answer in ${waitMs} ms`);
-      };
-      let timer = setTimeout(expire, waitMs);
-      function lose(code: "deadline" | "unavailable", message: string): void {
-        clearTimeout(timer);
-        request.destroy();
-        resolve({ kind: "lost", code, message, sent });
-      }
-      // Nothing is written before this, so a request that fails earlier is certain to have no effect.
-      function send(): void {
-        sent = true;
-        request.end(body);
-      }
-      const giveUp = () => lose("deadline", "abandoned");
-      abandon.addEventListener("abort", giveUp);
-      request.on("socket", (socket) => {
-        tookTicket = ticketsOf === undefined ? undefined : this.#tickets.spend(ticketsOf, request, socket);
-        socket.connecting ? socket.once(secure ? "secureConnect" : "connect", send) : send();
-      });
-      request.on("error", (error) => lose("unavailable", String(error)));
-      request.on("response", (response) => {
-        const direct = tookTicket?.(response, VERDICT in response.headers) ?? false;
-        const chunks: Buffer[] = [];
-        let size = 0;
-        response.on("error", (error) => lose("unavailable", String(error)));
-        response.on("data", (chunk: Buffer) => {
-          if (performance.now() < end) {
-            clearTimeout(timer);
-            timer = setTimeout(expire, Math.min(waitMs, end - performance.now()));
-          }
-          chunks.push(chunk);
-          size += chunk.length;
-          if (size > MAX_ANSWER_BYTES) {
-            lose("unavailable", "the answer has no end");
-          }
-        });
-        response.on("end", () => {
-          clearTimeout(timer);
-          abandon.removeEventListener("abort", giveUp);
-          resolve({ kind: "reply", direct, response, json: Buffer.concat(chunks).toString() });
-        });
-      });
-    });
-  }
-
-  close(): void {
-    this.#plain.destroy();
-    this.#secure.destroy();
-  }
-
-  /** A firewall may forget all of them at once, and each would then cost an attempt. */
-  #dropIdleConnections(): void {
-    for (const agent of [this.#plain, this.#secure]) {
-      for (const socket of Object.values(agent.freeSockets).flat()) {
-        socket?.destroy();
-      }
-    }
-  }
-
-  #request(url: string, options: http.RequestOptions): http.ClientRequest {
-    return url.startsWith("https:")
-      ? https.request(url, { ...options, ca: this.#authority?.text(), agent: this.#secure })
-      : http.request(url, { ...options, agent: this.#plain });
-  }
+  ): Promise<Attempt>;
+  /** Posts a request whose reply may have no end. */
+  open(url: string, headers: Headers, body: string, abandon: AbortSignal): Promise<Stream>;
+  close(): void;
 }
 
-function interpret(direct: boolean, { statusCode, headers }: http.IncomingMessage, json: string): Attempt {
-  const body = tryParse(json);
+/** The node gets less than we wait, so that its own account of a delay can still reach us. */
+export function withDeadline(headers: Headers, waitMs: number): Headers {
+  return { ...headers, "Stillframe-Deadline-Ms": `${waitMs - Math.floor(waitMs / 10)}` };
+}
+
+/** @param heard runs as each part comes */
+export async function textOf({ parts }: Stream, heard?: () => void): Promise<string> {
+  const decoder = new TextDecoder();
+  let text = "";
+  for await (const part of parts) {
+    heard?.();
+    text += decoder.decode(part, { stream: true });
+    if (text.length > MAX_ANSWER_BYTES) {
+      throw new Error("the answer has no end");
+    }
+  }
+  return text;
+}
+
+export function refusalOf({ code, reason, rejection_code: rejectionCode, message = "" }: ErrorBody): Refused {
+  return { kind: "refused", code, reason, rejectionCode, message, token: undefined, status: undefined, proxied: false };
+}
+
+export function errorOf(failure: Refused | Lost, idempotencyKey?: string): CallError {
+  const rejectionCode = failure.kind === "refused" ? failure.rejectionCode : undefined;
+  return new CallError(failure.code, failure.message, idempotencyKey, { rejectionCode });
+}
+
+export function interpret(direct: boolean, { status, isVerdict }: Head, json: string): Attempt {
+  const body = withoutRows(json) ?? tryParse(json);
   const token =
     typeof body.token === "string" && /^-?\d+$/.test(`${body.frame}`)
       ? { frame: `${body.frame}`, text: body.token }
       : undefined;
   const answers = body.result !== undefined || Array.isArray(body.rows ?? body.changes);
-  if (statusCode === 200 && answers && token) {
+  if (status === 200 && answers && token) {
     return { kind: "answered", token, body: body as AnswerBody, json };
   }
-  if (statusCode === 200 && body.ran === false) {
+  if (status === 200 && body.ran === false) {
     return NOT_RUN;
   }
-  if (VERDICT in headers && typeof body.error?.code === "string") {
-    const { code, reason, rejection_code: rejectionCode, message = "" } = body.error;
-    return { kind: "refused", code, reason, rejectionCode, message, token, status: statusCode, proxied: !direct };
+  if (isVerdict && typeof body.error?.code === "string") {
+    return { ...refusalOf(body.error), token, status, proxied: !direct };
   }
   // Such as a gateway's error, which says nothing of what the node did.
   return {
     kind: "lost",
     code: "unavailable",
-    message: `status ${statusCode} in a reply that is not a node's`,
+    message: `status ${status} in a reply that is not a node's`,
     sent: true,
   };
 }
 
+/** All of a table's page but its rows, which a follower parses while the node makes the next page. */
+function withoutRows(json: string): ReturnType<typeof tryParse> | undefined {
+  const rest = json.startsWith(PAGE_START) ? tryParse(PAGE_START + json.slice(json.lastIndexOf("]"))) : {};
+  return rest.next !== undefined && rest.frame && rest.token ? rest : undefined;
+}
+
 function tryParse(json: string): Partial<AnswerBody> & {
   ran?: unknown;
-  error?: { code?: Code; reason?: string; rejection_code?: string; message?: string };
+  error?: ErrorBody;
 } {
   try {
     return parse(json) ?? {};

@@ -65,3 +65,18 @@ test("a position that was never stored begins with the rows", async (t) => {
 test("text that is no position is refused", async (t) => {
   await assert.rejects(follow(t, "t1&page=x", []), RangeError);
 });
+
+test("a page that was fetched ahead in vain fails the next call, and loses nothing", async (t) => {
+  const script = [
+    rows(1, 10, "p2"),
+    deletion(2, 10, false),
+    refuse("not_found"),
+    deletion(3, 10, false),
+    rows(3, 12, null),
+  ];
+  const { follower } = await follow(t, undefined, script);
+
+  assert.deepEqual(brief(await follower.next()), [true, [row(10)], false, "t1.p2"]);
+  await assert.rejects(follower.next(), { code: "not_found" });
+  assert.deepEqual(brief(await follower.next()), [false, [deleted(10), row(12)], true, "t3"]);
+});

@@ -92,3 +92,56 @@ async function listen(server: http.Server): Promise<number> {
     }
   }
 }
+
+/** One stream of a watch, which a test writes event by event. */
+export class MockStream {
+  readonly #response: Promise<http.ServerResponse>;
+  #begin: Step = freeze;
+
+  constructor(silenceMs = 60_000) {
+    this.#response = new Promise((resolve) => {
+      this.#begin = resolve;
+    });
+    void this.send("open", { silence_ms: silenceMs });
+  }
+
+  readonly step: Step = (response) => this.#begin(response);
+
+  /** A result that is an `Error` stands for the service's refusal. */
+  answers(frame: number, results: Record<number, unknown>, freshMs = 60_000): Promise<void> {
+    const answers = Object.entries(results).map(([place, result]) => [
+      place,
+      result instanceof Error
+        ? { error: { code: "rejected", message: result.message } }
+        : { result, heights: { g0: frame } },
+    ]);
+    return this.send(answers.length > 0 ? "answers" : "heartbeat", {
+      ...(answers.length > 0 && { answers: Object.fromEntries(answers) }),
+      frame: `${frame}`,
+      token: `t${frame}`,
+      fresh_ms: freshMs,
+    });
+  }
+
+  async send(name: string, data: object): Promise<void> {
+    (await this.#response).write(`event: ${name}\ndata: ${JSON.stringify(data)}\n\n`);
+  }
+
+  async break(): Promise<void> {
+    (await this.#response).destroy();
+  }
+
+  async closed(): Promise<void> {
+    const response = await this.#response;
+    await (response.closed || once(response, "close"));
+  }
+}
+
+/** A stream with these first answers, and no others. */
+export function streams(frame: number, ...results: unknown[]): Step {
+  return (response) => {
+    const stream = new MockStream();
+    stream.step(response);
+    void stream.answers(frame, results);
+  };
+}

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How one request to one node ended. */
 sealed interface Attempt {
+    /** @param tree all but the application's data */
     record Answered(Token token, JsonNode tree, String json) implements Attempt {}
 
     /**
@@ -24,11 +25,30 @@ sealed interface Attempt {
             String rejectionCode)
             implements Attempt {
         /** The client's own refusal of a read. */
-        static final Refused HELD_BACK = new Refused(
-                Code.OVERLOADED, "the reader is too busy, so the read was not sent", null, 0, false, "", "");
+        static final Refused HELD_BACK = byClient(Code.OVERLOADED, "the reader is too busy, so the read was not sent");
 
         /** A group's word that no try of an update has run, and that none can. */
         static final Refused NOT_RUN = new Refused(Code.OTHER, "the update has not run", null, 200, false, "", "");
+
+        /** What a node has said in a reply's {@code error}. */
+        static Refused of(JsonNode error, @Nullable Token token, int status, boolean proxied) {
+            return new Refused(
+                    Code.of(error.path("code").asText()),
+                    error.path("message").asText(),
+                    token,
+                    status,
+                    proxied,
+                    error.path("reason").asText(),
+                    error.path("rejection_code").asText());
+        }
+
+        static Refused byClient(Code code, String message) {
+            return new Refused(code, message, null, 0, false, "", "");
+        }
+
+        CallException exception(@Nullable String idempotencyKey) {
+            return new CallException(code, rejectionCode, message, idempotencyKey, null);
+        }
     }
 
     /**

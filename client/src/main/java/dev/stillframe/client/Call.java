@@ -14,7 +14,7 @@ final class Call {
     static final long FIRST_PATIENCE_MS = 1_000;
 
     /** The most that a cluster allows by default. */
-    private static final long MAX_PATIENCE_MS = 5_000;
+    static final long MAX_PATIENCE_MS = 5_000;
 
     /** A request gets more for its upload, as over a link this slow. A node's time begins only once it has all of it. */
     static final long SLOWEST_BYTES_PER_MS = 8;
@@ -26,7 +26,7 @@ final class Call {
     private static final long MIN_BUSY_RETRY_MS = 250;
 
     /** An attempt that takes this long to fail has stalled. */
-    private static final long STALL_MS = FIRST_PATIENCE_MS / 2;
+    static final long STALL_MS = FIRST_PATIENCE_MS / 2;
 
     private static final long FIRST_PAUSE_MS = 4;
     private static final long MAX_PAUSE_MS = 500;
@@ -113,16 +113,20 @@ final class Call {
             Ended ended = attempt();
             boolean stalled = leftMs - remainingMs() >= STALL_MS;
             Nodes.Node node = ended.node();
-            Attempt.Refused failure;
-            switch (ended.attempt()) {
-                case Attempt.Answered answered -> {
-                    nodes.served(node);
-                    pace.answered();
-                    sender.heard(node.address, answered.token());
-                    return answered;
-                }
-                case Attempt.Refused refused -> failure = onRefused(node, refused, stalled);
-                case Attempt.Lost lost -> failure = onLost(node, lost);
+            if (ended.attempt() instanceof Attempt.Answered answered) {
+                nodes.served(node);
+                pace.answered();
+                sender.heard(node.address, answered.token());
+                return answered;
+            }
+            Attempt.Refused failure = judge(nodes, node, ended.attempt(), stalled);
+            inDoubt |=
+                    ended.attempt() instanceof Attempt.Lost lost ? lost.sent() : failure.code() == Code.OUTCOME_UNKNOWN;
+            unsettled |= failure.proxied() && idempotencyKey != null;
+            if (failure.token() != null) {
+                // The update is in the log under its key, so this is what became of every attempt.
+                settle();
+                sender.heard(node.address, failure.token());
             }
             if (stalled) {
                 stalledOn.add(node);
@@ -174,7 +178,14 @@ final class Call {
         return new Ended(slow, attempt);
     }
 
-    private Attempt.Refused onRefused(Nodes.Node node, Attempt.Refused refused, boolean stalled) {
+    /** Holds a failed attempt against its node, as far as that is to blame, and gives it as a refusal. */
+    static Attempt.Refused judge(Nodes nodes, Nodes.Node node, Attempt failed, boolean stalled) {
+        if (failed instanceof Attempt.Lost lost) {
+            nodes.silent(node);
+            return Attempt.Refused.byClient(
+                    lost.timedOut() ? Code.DEADLINE : Code.UNAVAILABLE, node.address.url() + ": " + lost.message());
+        }
+        var refused = (Attempt.Refused) failed;
         switch (refused.code()) {
             case OVERLOADED -> nodes.overloaded(node);
             case UNAVAILABLE, OUTCOME_UNKNOWN -> {
@@ -189,27 +200,7 @@ final class Call {
         if (refused.reason().equals(Throttle.REASON)) {
             nodes.refusedRead(node);
         }
-        inDoubt |= refused.code() == Code.OUTCOME_UNKNOWN;
-        unsettled |= refused.proxied() && idempotencyKey != null;
-        if (refused.token() != null) {
-            // The update is in the log under its key, so this is what became of every attempt.
-            settle();
-            sender.heard(node.address, refused.token());
-        }
         return refused;
-    }
-
-    private Attempt.Refused onLost(Nodes.Node node, Attempt.Lost lost) {
-        nodes.silent(node);
-        inDoubt |= lost.sent();
-        return new Attempt.Refused(
-                lost.timedOut() ? Code.DEADLINE : Code.UNAVAILABLE,
-                node.address.url() + ": " + lost.message(),
-                null,
-                0,
-                false,
-                "",
-                "");
     }
 
     private long minRetryMsAfter(Attempt last) {
@@ -257,8 +248,7 @@ final class Call {
     }
 
     private CallException exception(Attempt.Refused last) {
-        CallException plain =
-                new CallException(last.code(), last.rejectionCode(), last.message(), idempotencyKey, null);
+        CallException plain = last.exception(idempotencyKey);
         if (idempotencyKey == null || !(inDoubt || unsettled) || last.code() == Code.OUTCOME_UNKNOWN) {
             return plain;
         }

@@ -26,6 +26,12 @@ public final class CallException extends RuntimeException {
         this.idempotencyKey = idempotencyKey;
     }
 
+    /** The interrupt stays set. */
+    static CallException interrupted(InterruptedException cause) {
+        Thread.currentThread().interrupt();
+        return new CallException(Code.UNAVAILABLE, "interrupted", null, cause);
+    }
+
     public Code code() {
         return code;
     }

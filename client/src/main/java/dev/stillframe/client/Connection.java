@@ -1,6 +1,7 @@
 package dev.stillframe.client;
 
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -44,6 +45,11 @@ final class Connection implements AutoCloseable {
         boolean mayShowAProxy() {
             return !isVerdict || status == MISDIRECTED;
         }
+    }
+
+    interface Lines {
+        /** Returns null to go on. */
+        Attempt.@Nullable Refused take(String line) throws IOException;
     }
 
     private final SocketChannel channel = SocketChannel.open();
@@ -99,19 +105,7 @@ final class Connection implements AutoCloseable {
     /** With no body it is a GET. {@code heard} runs as each part of the answer comes. */
     Reply exchange(HttpRequest head, byte @Nullable [] body, boolean withTicket, Runnable heard)
             throws IOException, HttpException {
-        URI url = head.uri();
-        String target = url.getRawQuery() == null ? url.getRawPath() : url.getRawPath() + "?" + url.getRawQuery();
-        var request = new BasicClassicHttpRequest(body == null ? "GET" : "POST", null, null, target);
-        request.addHeader("Host", url.getRawAuthority());
-        head.headers().map().forEach((name, values) -> values.forEach(value -> request.addHeader(name, value)));
-        if (withTicket) {
-            request.addHeader(TICKET, ticket);
-            ticket = null;
-        }
-        if (body != null) {
-            request.addHeader("Content-Length", body.length);
-            request.setEntity(new ByteArrayEntity(body, null));
-        }
+        BasicClassicHttpRequest request = requestOf(head, body, withTicket);
         boolean sentWhole = send(request);
         ClassicHttpResponse response = finalHead();
         String text = bodyOf(response, heard);
@@ -125,6 +119,63 @@ final class Connection implements AutoCloseable {
             ticket = next.getValue().substring(NEXT_TICKET.length());
         }
         return new Reply(response.getCode(), text, response.containsHeader(VERDICT), withTicket && hasTicket());
+    }
+
+    /**
+     * Gives an endless reply to {@code lines}, until that returns a refusal. A reply of another status than 200 is itself the
+     * refusal. The connection is then of no more use.
+     */
+    Attempt stream(HttpRequest head, byte[] body, Runnable heard, Lines lines) throws IOException, HttpException {
+        var _ = send(requestOf(head, body, false));
+        ClassicHttpResponse response = finalHead();
+        if (response.getCode() != 200) {
+            return Flight.interpret(
+                    new Reply(response.getCode(), bodyOf(response, heard), response.containsHeader(VERDICT), false));
+        }
+        http.receiveResponseEntity(response);
+        InputStream arriving = response.getEntity().getContent();
+        var line = new ByteArrayOutputStream();
+        for (int length = arriving.read(part); length >= 0; length = arriving.read(part)) {
+            heard.run();
+            int start = 0;
+            for (int end = 0; end < length; end++) {
+                if (part[end] == '\n') {
+                    line.write(part, start, end - start);
+                    Attempt.Refused refusal = lines.take(line.toString(StandardCharsets.UTF_8));
+                    if (refusal != null) {
+                        return refusal;
+                    }
+                    line.reset();
+                    start = end + 1;
+                }
+            }
+            gather(line, start, length);
+        }
+        throw new EOFException("the stream ended");
+    }
+
+    private void gather(ByteArrayOutputStream answer, int start, int end) throws IOException {
+        answer.write(part, start, end - start);
+        if (answer.size() > MAX_ANSWER_BYTES) {
+            throw new IOException("the answer has no end");
+        }
+    }
+
+    private BasicClassicHttpRequest requestOf(HttpRequest head, byte @Nullable [] body, boolean withTicket) {
+        URI url = head.uri();
+        String target = url.getRawQuery() == null ? url.getRawPath() : url.getRawPath() + "?" + url.getRawQuery();
+        var request = new BasicClassicHttpRequest(body == null ? "GET" : "POST", null, null, target);
+        request.addHeader("Host", url.getRawAuthority());
+        head.headers().map().forEach((name, values) -> values.forEach(value -> request.addHeader(name, value)));
+        if (withTicket) {
+            request.addHeader(TICKET, ticket);
+            ticket = null;
+        }
+        if (body != null) {
+            request.addHeader("Content-Length", body.length);
+            request.setEntity(new ByteArrayEntity(body, null));
+        }
+        return request;
     }
 
     private boolean send(BasicClassicHttpRequest request) throws HttpException {
@@ -159,10 +210,7 @@ final class Connection implements AutoCloseable {
         var whole = new ByteArrayOutputStream();
         for (int length = arriving.read(part); length >= 0; length = arriving.read(part)) {
             heard.run();
-            whole.write(part, 0, length);
-            if (whole.size() > MAX_ANSWER_BYTES) {
-                throw new IOException("the answer has no end");
-            }
+            gather(whole, 0, length);
         }
         return whole.toString(StandardCharsets.UTF_8);
     }

@@ -1,7 +1,7 @@
 package dev.stillframe.client;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -87,9 +87,9 @@ final class Flight {
         exchange.abandon();
     }
 
-    private static Attempt interpret(Connection.Reply response) {
+    static Attempt interpret(Connection.Reply response) {
         try {
-            JsonNode tree = Json.MAPPER.readTree(Json.parsable(response.body()));
+            JsonNode tree = Json.envelope(response.body());
             JsonNode error = tree.path("error");
             Token token = tokenOf(tree);
             boolean answers = tree.has("result") || tree.has("rows") || tree.has("changes");
@@ -100,22 +100,15 @@ final class Flight {
                 return Attempt.Refused.NOT_RUN;
             }
             if (response.isVerdict() && error.path("code").isTextual()) {
-                return new Attempt.Refused(
-                        Code.of(error.path("code").asText()),
-                        error.path("message").asText(),
-                        token,
-                        response.status(),
-                        !response.direct(),
-                        error.path("reason").asText(),
-                        tree.at("/error/rejection_code").asText());
+                return Attempt.Refused.of(error, token, response.status(), !response.direct());
             }
             return foreign(response);
-        } catch (JsonProcessingException | NumberFormatException e) {
+        } catch (IOException | NumberFormatException e) {
             return foreign(response);
         }
     }
 
-    private static @Nullable Token tokenOf(JsonNode tree) {
+    static @Nullable Token tokenOf(JsonNode tree) {
         return tree.path("token").isTextual()
                 ? new Token(
                         Long.parseLong(tree.path("frame").asText()),

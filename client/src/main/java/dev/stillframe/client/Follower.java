@@ -3,8 +3,10 @@ package dev.stillframe.client;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JavaType;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * cannot give the changes. One thread at a time may use it.
  *
  * <p>It follows the changes between pages, and reads each page at the frame that those have reached. So no token grows old,
- * however large the table is.
+ * however large the table is. While pages remain, it fetches one batch ahead.
  */
 public final class Follower<K, V> {
     private static final Duration PAUSE = Duration.ofMillis(100);
@@ -25,10 +27,32 @@ public final class Follower<K, V> {
     /** A page's frame may leave the window while a node is slow, and that need not cost the pages before it. */
     private static final int TRIES_OF_A_PAGE = 2;
 
+    /**
+     * A batch as it has arrived: changes, a page, or changes and then a page.
+     *
+     * @param nextPage null once there is none
+     */
+    private record Step(
+            boolean beginsAgain,
+            List<Attempt.Answered> answers,
+            boolean more,
+            @Nullable String nextPage) {
+        Token token() {
+            return answers.getLast().token();
+        }
+
+        String position() {
+            return nextPage == null ? token().text() : token().text() + "." + nextPage;
+        }
+    }
+
     private final Function<String, Attempt.Answered> get;
     private final JavaType changesType;
     private @Nullable String position;
     private boolean idle;
+
+    /** The step from the position, if that is being fetched already. */
+    private @Nullable Future<Step> ahead;
 
     /** @param get takes what follows the table's path in a URL */
     Follower(Function<String, Attempt.Answered> get, Class<K> key, Class<V> value, @Nullable String position) {
@@ -52,17 +76,37 @@ public final class Follower<K, V> {
         if (idle) {
             pause();
         }
-        Batch<K, V> batch = position == null ? null : goOn(position);
-        if (batch == null) {
-            batch = withPage(true, List.of(), get.apply("rows"));
+        Step step = ahead == null ? fetch(position) : await(ahead);
+        Future<Step> following = step.nextPage() == null
+                ? null
+                : CompletableFuture.supplyAsync(() -> fetch(step.position()), Thread::startVirtualThread);
+        List<Change<K, V>> changes =
+                step.answers().stream().flatMap(answer -> read(answer).stream()).toList();
+        ahead = following;
+        position = step.position();
+        idle = !step.more();
+        return new Batch<>(
+                step.beginsAgain(), changes, step.nextPage() == null, step.more(), step.token(), step.position());
+    }
+
+    private Step await(Future<Step> fetching) {
+        ahead = null;
+        try {
+            return fetching.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e);
+        } catch (InterruptedException e) {
+            throw CallException.interrupted(e);
         }
-        position = batch.position();
-        idle = !batch.more();
-        return batch;
+    }
+
+    private Step fetch(@Nullable String from) {
+        Step resumed = from == null ? null : goOn(from);
+        return resumed != null ? resumed : endingInAPage(true, List.of(get.apply("rows")));
     }
 
     /** Null if it has to begin again. */
-    private @Nullable Batch<K, V> goOn(String from) {
+    private @Nullable Step goOn(String from) {
         String[] parts = from.split("\\.", -1);
         for (int tries = parts.length > 1 ? TRIES_OF_A_PAGE : 1; tries > 0; tries--) {
             try {
@@ -77,32 +121,23 @@ public final class Follower<K, V> {
         return null;
     }
 
-    private Batch<K, V> step(String token, @Nullable String page) {
+    private Step step(String token, @Nullable String page) {
         Attempt.Answered changed = get.apply("changes?token=" + token);
-        List<Change<K, V>> changes = read(changed, "/changes");
         boolean more = changed.tree().path("more").asBoolean();
-        return page == null || more
-                ? batch(false, changes, more, changed.token(), page)
-                : withPage(
-                        false,
-                        changes,
-                        get.apply("rows?token=" + changed.token().text() + "&page=" + page));
+        if (page == null || more) {
+            return new Step(false, List.of(changed), more, page);
+        }
+        String rows = "rows?token=" + changed.token().text() + "&page=" + page;
+        return endingInAPage(false, List.of(changed, get.apply(rows)));
     }
 
-    private Batch<K, V> withPage(boolean first, List<Change<K, V>> before, Attempt.Answered page) {
-        List<Change<K, V>> changes = new ArrayList<>(before);
-        changes.addAll(read(page, "/rows"));
-        String next = page.tree().path("next").textValue();
-        return batch(first, changes, next != null, page.token(), next);
+    private static Step endingInAPage(boolean first, List<Attempt.Answered> answers) {
+        String next = answers.getLast().tree().path("next").textValue();
+        return new Step(first, answers, next != null, next);
     }
 
-    private Batch<K, V> batch(
-            boolean first, List<Change<K, V>> changes, boolean more, Token token, @Nullable String page) {
-        String reached = page == null ? token.text() : token.text() + "." + page;
-        return new Batch<>(first, List.copyOf(changes), page == null, more, token, reached);
-    }
-
-    private List<Change<K, V>> read(Attempt.Answered answer, String field) {
+    private List<Change<K, V>> read(Attempt.Answered answer) {
+        String field = answer.tree().has("rows") ? "/rows" : "/changes";
         try {
             return Json.MAPPER.readerFor(changesType).at(field).readValue(Json.parsable(answer.json()));
         } catch (JsonProcessingException e) {
@@ -114,8 +149,7 @@ public final class Follower<K, V> {
         try {
             Thread.sleep(PAUSE);
         } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CallException(Code.UNAVAILABLE, "interrupted", null, e);
+            throw CallException.interrupted(e);
         }
     }
 }

@@ -2,6 +2,7 @@ package dev.stillframe.client;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -9,6 +10,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.introspect.Annotated;
@@ -16,6 +18,7 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
 import com.fasterxml.jackson.datatype.jsr310.deser.YearMonthDeserializer;
@@ -67,6 +70,8 @@ final class Json {
     private static final Pattern BACKSLASH_OR_SURROGATE =
             Pattern.compile("\\\\(?:\\\\|u([dD][89a-fA-F]\\p{XDigit}{2}))");
 
+    private static final Set<String> DATA = Set.of("result", "rows", "changes", "answers");
+
     private Json() {}
 
     /** Jackson leaves the sign off a month beyond the year 9999. */
@@ -86,6 +91,9 @@ final class Json {
 
     /** A map's key may have half a surrogate pair. Jackson refuses its escape in a name, but takes the character itself. */
     static String parsable(String json) {
+        if (!json.contains("\\u")) {
+            return json;
+        }
         return BACKSLASH_OR_SURROGATE
                 .matcher(json)
                 .replaceAll(escape -> escape.group(1) == null
@@ -103,23 +111,56 @@ final class Json {
 
     static <R> Answer<R> read(Attempt.Answered answered, JavaType resultType) {
         JsonNode tree = answered.tree();
+        return new Answer<>(
+                Json.<R>result(answered.json(), "/result", resultType),
+                answered.token(),
+                heights(tree.path("heights")),
+                heights(tree.path("read_heights")),
+                Optional.ofNullable(tree.get("trace")),
+                answered.json());
+    }
+
+    @SuppressWarnings("TypeParameterUnusedInFormals") // The caller has made the type from an R.
+    static <R> R result(String json, String pointer, JavaType type) {
         try {
-            // From the text, because the tree has rounded decimals to doubles.
-            R result = MAPPER.readerFor(resultType).at("/result").readValue(parsable(answered.json()));
-            return new Answer<>(
-                    result,
-                    answered.token(),
-                    heights(tree.path("heights")),
-                    heights(tree.path("read_heights")),
-                    Optional.ofNullable(tree.get("trace")),
-                    answered.json());
+            ObjectReader reader = MAPPER.readerFor(type);
+            return (pointer.isEmpty() ? reader : reader.at(pointer)).readValue(parsable(json));
         } catch (JsonProcessingException e) {
-            throw new IllegalArgumentException(
-                    "the call succeeded, but its result is not a " + resultType.toCanonical(), e);
+            throw new IllegalArgumentException("the call succeeded, but its result is not a " + type.toCanonical(), e);
         }
     }
 
-    private static Map<String, Long> heights(JsonNode byGroup) {
+    /** A reply with null in place of the application's data, which is read from the text, straight into its own types. */
+    static JsonNode envelope(String json) throws IOException {
+        ObjectNode envelope = MAPPER.createObjectNode();
+        try (JsonParser in = MAPPER.createParser(parsable(json))) {
+            in.nextToken();
+            for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+                in.nextToken();
+                envelope.set(name, DATA.contains(name) ? null : MAPPER.readTree(in));
+                in.skipChildren();
+            }
+        }
+        return envelope;
+    }
+
+    /** The text of each member of an object, which must be {@link #parsable}. */
+    static Map<String, String> members(String json) throws IOException {
+        Map<String, String> members = new LinkedHashMap<>();
+        try (JsonParser in = MAPPER.createParser(json.toCharArray())) {
+            in.nextToken();
+            for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+                in.nextToken();
+                int start = (int) in.currentTokenLocation().getCharOffset();
+                in.skipChildren().finishToken();
+                members.put(
+                        name, json.substring(start, (int) in.currentLocation().getCharOffset()));
+            }
+        }
+        return members;
+    }
+
+    static Map<String, Long> heights(JsonNode byGroup) {
         Map<String, Long> heights = new LinkedHashMap<>();
         byGroup.properties()
                 .forEach(group -> heights.put(group.getKey(), group.getValue().asLong()));

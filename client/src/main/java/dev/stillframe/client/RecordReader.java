@@ -16,6 +16,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,11 @@ final class RecordReader extends JsonDeserializer<Object> {
     private final List<String> names;
     private final List<JavaType> types;
 
+    /** Found at their first use, since a record may hold itself. Threads that race find equal ones. */
+    private final AtomicReferenceArray<JsonDeserializer<Object>> readers;
+
+    private volatile @Nullable Constructor<?> canonical;
+
     RecordReader(JavaType type, TypeFactory factory) {
         this.type = type;
         this.variant = Shapes.isVariant(type.getRawClass());
@@ -35,6 +41,7 @@ final class RecordReader extends JsonDeserializer<Object> {
         this.types = fields.stream()
                 .map(field -> factory.resolveMemberType(field.getGenericType(), type.getBindings()))
                 .toList();
+        this.readers = new AtomicReferenceArray<>(fields.size());
     }
 
     @Override
@@ -57,7 +64,7 @@ final class RecordReader extends JsonDeserializer<Object> {
             int place = names.indexOf(name);
             boolean isNull = in.nextToken() == JsonToken.VALUE_NULL;
             if (place >= 0) {
-                JsonDeserializer<Object> reader = context.findRootValueDeserializer(types.get(place));
+                JsonDeserializer<Object> reader = readerOf(place, context);
                 values[place] = isNull ? reader.getNullValue(context) : reader.deserialize(in, context);
                 found.set(place);
             } else if (variant && name.equals(Shapes.DISCRIMINATOR) && !isOwnName(in.getText())) {
@@ -70,6 +77,13 @@ final class RecordReader extends JsonDeserializer<Object> {
             values[place] = absent(place, context);
         }
         return construct(values, in);
+    }
+
+    private JsonDeserializer<Object> readerOf(int place, DeserializationContext context) throws JsonMappingException {
+        if (readers.get(place) == null) {
+            readers.set(place, context.findRootValueDeserializer(types.get(place)));
+        }
+        return readers.get(place);
     }
 
     private boolean isOwnName(String subtype) {
@@ -86,7 +100,7 @@ final class RecordReader extends JsonDeserializer<Object> {
                     type, "there is no field %s, and a record's annotations do not rename its fields", field.getName());
         }
         JavaType lacking = types.get(place);
-        JsonDeserializer<Object> reader = context.findRootValueDeserializer(lacking);
+        JsonDeserializer<Object> reader = readerOf(place, context);
         return lacking.isCollectionLikeType() || lacking.isMapLikeType()
                 ? reader.getEmptyValue(context)
                 : reader.getNullValue(context);
@@ -94,10 +108,15 @@ final class RecordReader extends JsonDeserializer<Object> {
 
     private Object construct(@Nullable Object[] values, JsonParser in) throws JsonMappingException {
         try {
-            Constructor<?> canonical = type.getRawClass()
-                    .getDeclaredConstructor(fields.stream().map(Field::getType).toArray(Class<?>[]::new));
-            canonical.setAccessible(true);
-            return canonical.newInstance(values);
+            Constructor<?> known = canonical;
+            if (known == null) {
+                known = type.getRawClass()
+                        .getDeclaredConstructor(
+                                fields.stream().map(Field::getType).toArray(Class<?>[]::new));
+                known.setAccessible(true);
+                canonical = known;
+            }
+            return known.newInstance(values);
         } catch (ReflectiveOperationException e) {
             throw JsonMappingException.from(in, "the constructor of " + type.toCanonical() + " failed", e);
         }

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -41,6 +43,7 @@ public final class StillframeClient implements AutoCloseable {
     private final UnderWay underWay = new UnderWay();
     private final @Nullable String key;
     private final SeenTokens tokens = new SeenTokens();
+    private final Set<Watch<?>> watches = ConcurrentHashMap.newKeySet();
 
     private StillframeClient(Builder from) {
         this.nodes = new Nodes(from.urls, ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE), System::nanoTime);
@@ -87,6 +90,24 @@ public final class StillframeClient implements AutoCloseable {
     public <R> Answer<R> update(
             String service, String method, @Nullable Object argument, TypeReference<R> result, Options options) {
         return Json.read(call(true, service, method, argument, options), Json.MAPPER.constructType(result));
+    }
+
+    /** Watches a read, from now until the watch is closed. Later calls see all that it has given. */
+    public <R> Watch<Live<R>> watch(String service, String method, @Nullable Object argument, Class<R> result) {
+        return watch(Query.of(service, method, argument, result));
+    }
+
+    public <R> Watch<Live<R>> watch(Query<R> query) {
+        return start(new Watch<>(List.of(query), snapshot -> snapshot.get(query)));
+    }
+
+    /** Watches several reads on one connection. Each step has them all at one frame. */
+    public Watch<Snapshot> watchAll(List<? extends Query<?>> queries) {
+        if (queries.isEmpty() || queries.size() > WatchKeeper.MOST_QUERIES) {
+            throw new IllegalArgumentException(
+                    "1 to " + WatchKeeper.MOST_QUERIES + " reads can be watched as one, not " + queries.size());
+        }
+        return start(new Watch<>(List.copyOf(queries), snapshot -> snapshot));
     }
 
     /**
@@ -144,11 +165,31 @@ public final class StillframeClient implements AutoCloseable {
         tokens.forget();
     }
 
-    /** Refuses new calls, and waits for those that are under way. */
+    /** Refuses new calls, waits for those that are under way, and ends the watches. */
     @Override
     public void close() {
         underWay.close();
+        watches.forEach(Watch::close);
         transport.close();
+    }
+
+    private <T> Watch<T> start(Watch<T> watch) {
+        return underWay.during(() -> {
+            watches.add(watch);
+            watch.whenEnded(() -> watches.remove(watch));
+            HttpRequest.Builder head = posting();
+            WatchKeeper.start(
+                    new WatchKeeper.Watcher(
+                            nodes, tokens, transport, node -> aimed(head.copy(), node, "/v1/watch"), this::reached),
+                    watch);
+            return watch;
+        });
+    }
+
+    private void reached(Address node) {
+        if (discovery != null) {
+            discovery.reached(node);
+        }
     }
 
     private Attempt.Answered call(
@@ -206,9 +247,7 @@ public final class StillframeClient implements AutoCloseable {
                 } else {
                     tokens.answered(seen);
                 }
-                if (discovery != null) {
-                    discovery.reached(node);
-                }
+                reached(node);
             }
         };
     }

@@ -24,11 +24,20 @@ final class Transport implements AutoCloseable {
         long beganNanos = System.nanoTime();
         Supplier<HttpRequest> head = () -> {
             long leftMs = Math.min(waitMs, mostMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
-            // The node gets less than we wait, so that its own account of a delay can still reach us.
-            String allowedMs = Long.toString(Math.max(1, leftMs - leftMs / 10));
-            return request.setHeader("Stillframe-Deadline-Ms", allowedMs).build();
+            return withDeadline(request, leftMs);
         };
         return new Flight(start(head, argument), waitMs, connections::wasSilent);
+    }
+
+    /** Returns how the stream failed. It has a connection of its own. */
+    Attempt listen(WatchStream stream, HttpRequest.Builder request, long waitMs) {
+        return stream.run(withDeadline(request, waitMs), tls, waitMs);
+    }
+
+    /** The node gets less than we wait, so that its own account of a delay can still reach us. */
+    private static HttpRequest withDeadline(HttpRequest.Builder request, long waitMs) {
+        return request.setHeader("Stillframe-Deadline-Ms", Long.toString(Math.max(1, waitMs - waitMs / 10)))
+                .build();
     }
 
     /** Gives up after a second. */

@@ -74,6 +74,21 @@ class FollowerTest {
     }
 
     @Test
+    void aPageThatWasFetchedAheadInVainFailsTheNextCallAndLosesNothing() throws IOException {
+        var follower = follow(
+                null,
+                rows(1, 10, "p2"),
+                deletion(2, 10, false),
+                refuse("not_found"),
+                deletion(3, 10, false),
+                rows(3, 12, null));
+
+        assertThat(follower.next().position()).isEqualTo("t1.p2");
+        assertThatThrownBy(follower::next).hasMessageStartingWith("not_found");
+        assertThat(follower.next().changes()).containsExactly(deleted(10), row(12));
+    }
+
+    @Test
     void textThatIsNoPositionIsRefused() {
         assertThatIllegalArgumentException().isThrownBy(() -> follow("t1&page=x", HANG_UP));
     }

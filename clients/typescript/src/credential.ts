@@ -1,0 +1,125 @@
+import { type Attempt, type Headers, type Lost, NOT_RUN, type Refused, refusalOf } from "./transport.js";
+
+export const UNAUTHENTICATED = 401;
+
+/**
+ * Gives an end user's token, or null once they have signed out. It is asked before each request, so it should keep the
+ * token. With `renew`, a node has refused the last one, and it should get a new one.
+ */
+export type UserToken = (renew: boolean) => string | null | Promise<string | null>;
+
+type Granted = { readonly kind: "granted"; readonly headers: Headers };
+
+/** What a client's requests show of their caller: nothing, a fixed key, or a user's token. */
+export class Credential {
+  /** The headers that bear the fixed key, if there is one. */
+  readonly ofKey: Headers;
+  readonly #userToken: UserToken | undefined;
+  /** Calls that are refused together share one renewal. */
+  #renewal: Promise<Granted | Refused | Lost> | undefined;
+  #user: string | undefined;
+
+  constructor(key: string | undefined, userToken: UserToken | undefined) {
+    if (key?.trim() && userToken) {
+      throw new RangeError("a client has a key or a userToken, and not both");
+    }
+    this.ofKey = key?.trim() ? bearing(key) : {};
+    this.#userToken = userToken;
+  }
+
+  get isUsers(): boolean {
+    return this.#userToken !== undefined;
+  }
+
+  get isNone(): boolean {
+    return !this.isUsers && !("Authorization" in this.ofKey);
+  }
+
+  /** Makes one attempt, and makes it again with a new token if the node refuses the user's. */
+  attempt(waitMs: number, send: (headers: Headers, spentMs: number) => Promise<Attempt>): Promise<Attempt> {
+    return this.isUsers ? this.#attemptAsUser(waitMs, send) : send(this.ofKey, 0);
+  }
+
+  /** The headers of one request, or else why it cannot be sent. */
+  async ask(renew: boolean, waitMs: number): Promise<Granted | Refused | Lost> {
+    if (!this.#userToken) {
+      return { kind: "granted", headers: this.ofKey };
+    }
+    if (renew) {
+      this.#renewal ??= this.#askPage(this.#userToken, true, waitMs).finally(() => {
+        this.#renewal = undefined;
+      });
+    }
+    return this.#renewal ? within(waitMs, this.#renewal) : this.#askPage(this.#userToken, false, waitMs);
+  }
+
+  async #attemptAsUser(
+    waitMs: number,
+    send: (headers: Headers, spentMs: number) => Promise<Attempt>,
+  ): Promise<Attempt> {
+    const began = performance.now();
+    const once = async (renew: boolean) => {
+      const asked = await this.ask(renew, began + waitMs - performance.now());
+      return asked.kind === "granted" ? send(asked.headers, performance.now() - began) : asked;
+    };
+    const first = await once(false);
+    if (first.kind !== "refused" || first.status !== UNAUTHENTICATED) {
+      return first;
+    }
+    const second = await once(true);
+    if (second.kind === "answered" || second === NOT_RUN || !first.proxied) {
+      return second;
+    }
+    // A proxy's earlier try of the first request may have run while the token was still good.
+    return second.kind === "lost" ? { ...second, sent: true } : { ...second, proxied: true };
+  }
+
+  #askPage(userToken: UserToken, renew: boolean, waitMs: number): Promise<Granted | Refused | Lost> {
+    const asking = async () => this.#check(await userToken(renew));
+    return within(
+      waitMs,
+      asking().catch((error) => unsent(`userToken failed: ${error}`)),
+    );
+  }
+
+  /** Idempotency keys and answers are one user's, so neither a retry nor a watch may go on as another. */
+  #check(token: string | null): Granted | Refused {
+    if (!token) {
+      return denied("the user is not signed in");
+    }
+    const user = userOf(token);
+    this.#user ??= user;
+    return user === undefined || user === this.#user
+      ? { kind: "granted", headers: bearing(token) }
+      : denied("the token is another user's: make a new client for each user who signs in");
+  }
+}
+
+function bearing(secret: string): Headers {
+  return { Authorization: `Bearer ${secret.trim()}` };
+}
+
+/** Undefined for what is no JWT, which every node refuses. */
+function userOf(token: string): string | undefined {
+  try {
+    const { iss, sub } = JSON.parse(atob(`${token.split(".")[1]}`.replaceAll("-", "+").replaceAll("_", "/")));
+    return JSON.stringify([iss, sub]);
+  } catch {
+    return undefined;
+  }
+}
+
+function within<T>(waitMs: number, asked: Promise<T>): Promise<T | Lost> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(() => resolve(unsent("userToken gave no token in time")), waitMs);
+    asked.then(resolve).finally(() => clearTimeout(timer));
+  });
+}
+
+function unsent(message: string): Lost {
+  return { kind: "lost", code: "unavailable", message, sent: false };
+}
+
+function denied(message: string): Refused {
+  return refusalOf({ code: "unauthorized", message });
+}

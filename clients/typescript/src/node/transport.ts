@@ -1,0 +1,179 @@
+import http from "node:http";
+import https from "node:https";
+import { json as readJson } from "node:stream/consumers";
+import {
+  type Attempt,
+  type Head,
+  interpret,
+  type Lost,
+  MAX_ANSWER_BYTES,
+  type Stream,
+  type Transport,
+  VERDICT,
+  withDeadline,
+} from "../transport.js";
+import { Authority } from "./authority.js";
+import { Tickets } from "./tickets.js";
+
+const UPDATE_PATH = /\/v1\/update\/.*/;
+
+interface Reply {
+  readonly kind: "reply";
+  readonly direct: boolean;
+  readonly response: http.IncomingMessage;
+  readonly json: string;
+}
+
+/** Makes single attempts. Not with `fetch`, which takes no private authority and hides whether a request has left. */
+export class NodeTransport implements Transport {
+  readonly #plain = new http.Agent({ keepAlive: true });
+  readonly #secure = new https.Agent({ keepAlive: true, rejectUnauthorized: true });
+  readonly #tickets = new Tickets();
+  readonly #authority: Authority | undefined;
+
+  constructor(authority: string | URL | undefined) {
+    this.#authority = authority === undefined ? undefined : new Authority(authority);
+  }
+
+  get(url: string, headers: Record<string, string>): Promise<unknown> {
+    return new Promise((resolve, reject) => {
+      this.#request(url, { headers, signal: AbortSignal.timeout(1_000) })
+        .on("response", (response) => resolve(readJson(response)))
+        .on("error", reject)
+        .end();
+    });
+  }
+
+  async attempt(
+    url: string,
+    headers: Record<string, string>,
+    body: string | undefined,
+    waitMs: number,
+    mostMs: number,
+    abandon: AbortSignal,
+  ): Promise<Attempt> {
+    const origin = UPDATE_PATH.test(url) ? new URL(url).origin : undefined;
+    const ticketsOf = () => (origin !== undefined && this.#tickets.areGivenBy(origin) ? origin : undefined);
+    let spentMs = 0;
+    if (ticketsOf() && !this.#tickets.isAtHand(`${origin}`, url.startsWith("https:") ? this.#secure : this.#plain)) {
+      const began = performance.now();
+      const health = url.replace(UPDATE_PATH, "/v1/health");
+      const asked = await this.#send(health, {}, undefined, origin, waitMs, waitMs, abandon);
+      if (asked.kind === "lost") {
+        return { ...asked, sent: false };
+      }
+      spentMs = Math.floor(performance.now() - began);
+      if (spentMs >= mostMs) {
+        return { kind: "lost", code: "deadline", message: `connecting took ${spentMs} ms`, sent: false };
+      }
+    }
+    const leftMs = Math.max(1, Math.min(waitMs, Math.floor(mostMs - spentMs)));
+    const reply = await this.#send(
+      url,
+      withDeadline(headers, leftMs),
+      body,
+      ticketsOf(),
+      leftMs,
+      mostMs - spentMs,
+      abandon,
+    );
+    return reply.kind === "lost" ? reply : interpret(reply.direct, headOf(reply.response), reply.json);
+  }
+
+  open(url: string, headers: Record<string, string>, body: string, signal: AbortSignal): Promise<Stream> {
+    return new Promise((resolve, reject) => {
+      this.#request(url, { method: "POST", headers, signal })
+        .on("response", (response) => resolve({ ...headOf(response), parts: response }))
+        .on("error", reject)
+        .end(body);
+    });
+  }
+
+  #send(
+    url: string,
+    headers: Record<string, string>,
+    body: string | undefined,
+    ticketsOf: string | undefined,
+    waitMs: number,
+    mostMs: number,
+    abandon: AbortSignal,
+  ): Promise<Reply | Lost> {
+    const secure = url.startsWith("https:");
+    const request = this.#request(url, { method: body === undefined ? "GET" : "POST", headers });
+    return new Promise((resolve) => {
+      let sent = false;
+      let tookTicket: ReturnType<Tickets["spend"]> | undefined;
+      const end = performance.now() + mostMs;
+      const expire = () => {
+        if (request.reusedSocket) {
+          this.#dropIdleConnections();
+        }
+        lose("deadline", `no answer in ${waitMs} ms`);
+      };
+      let timer = setTimeout(expire, waitMs);
+      function lose(code: "deadline" | "unavailable", message: string): void {
+        clearTimeout(timer);
+        request.destroy();
+        resolve({ kind: "lost", code, message, sent });
+      }
+      // Nothing is written before this, so a request that fails earlier is certain to have no effect.
+      function send(): void {
+        sent = true;
+        request.end(body);
+      }
+      const giveUp = () => lose("deadline", "abandoned");
+      abandon.addEventListener("abort", giveUp);
+      request.on("socket", (socket) => {
+        tookTicket = ticketsOf === undefined ? undefined : this.#tickets.spend(ticketsOf, request, socket);
+        socket.connecting ? socket.once(secure ? "secureConnect" : "connect", send) : send();
+      });
+      request.on("error", (error) => lose("unavailable", String(error)));
+      request.on("response", (response) => {
+        const direct = tookTicket?.(response, VERDICT in response.headers) ?? false;
+        const chunks: Buffer[] = [];
+        let size = 0;
+        response.on("error", (error) => lose("unavailable", String(error)));
+        response.on("data", (chunk: Buffer) => {
+          if (performance.now() < end) {
+            clearTimeout(timer);
+            timer = setTimeout(expire, Math.min(waitMs, end - performance.now()));
+          }
+          chunks.push(chunk);
+          size += chunk.length;
+          if (size > MAX_ANSWER_BYTES) {
+            lose("unavailable", "the answer has no end");
+          }
+        });
+        response.on("end", () => {
+          clearTimeout(timer);
+          abandon.removeEventListener("abort", giveUp);
+          resolve({ kind: "reply", direct, response, json: Buffer.concat(chunks).toString() });
+        });
+      });
+    });
+  }
+
+  close(): void {
+    this.#plain.destroy();
+    this.#secure.destroy();
+  }
+
+  /** A firewall may forget all of them at once, and each would then cost an attempt. */
+  #dropIdleConnections(): void {
+    for (const agent of [this.#plain, this.#secure]) {
+      for (const socket of Object.values(agent.freeSockets).flat()) {
+        socket?.destroy();
+      }
+    }
+  }
+
+  #request(url: string, options: http.RequestOptions): http.ClientRequest {
+    return url.startsWith("https:")
+      ? https.request(url, { ...options, ca: this.#authority?.text(), agent: this.#secure })
+      : http.request(url, { ...options, agent: this.#plain });
+  }
+}
+
+function headOf({ statusCode, headers }: http.IncomingMessage): Head {
+  return { status: statusCode, isVerdict: VERDICT in headers };
+}

@@ -1,0 +1,33 @@
+// What both Node and browsers can do, by Node's faster way where there is one.
+
+interface Buffers {
+  byteLength(text: string): number;
+  from(bytes: Uint8Array): { toString(encoding: "base64"): string };
+}
+
+const buffers = (globalThis as { Buffer?: Buffers }).Buffer;
+
+export function sleep(ms: number, cutShort?: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(resolve, ms);
+    cutShort?.addEventListener("abort", () => resolve(clearTimeout(timer)));
+  });
+}
+
+/** A page that came over plain HTTP has no `randomUUID`. */
+export function randomId(): string {
+  return (
+    crypto.randomUUID?.() ??
+    Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("")
+  );
+}
+
+export function utf8Length(text: string): number {
+  return buffers ? buffers.byteLength(text) : new TextEncoder().encode(text).length;
+}
+
+export function base64(bytes: Uint8Array): string {
+  return buffers
+    ? buffers.from(bytes).toString("base64")
+    : btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+}

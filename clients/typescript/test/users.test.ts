@@ -1,0 +1,75 @@
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { StillframeClient, type UserToken } from "../src/browser.js";
+import { answer, hangUp, MockStream, mockNode, type Step, streams, verdict } from "./mock.js";
+
+const EXPIRED = { error: { code: "unauthorized", message: "the token has expired" } };
+const expired = verdict(EXPIRED, 401);
+const jwt = (sub: string, signature: unknown) =>
+  `e30.${Buffer.from(JSON.stringify({ sub })).toString("base64url")}.${signature}`;
+
+function renewing(): UserToken {
+  let renewals = 0;
+  return async (renew) => jwt("ann", renew ? ++renewals : renewals);
+}
+
+async function start(t: TestContext, userToken: UserToken, ...script: Step[]) {
+  const node = await mockNode(t, script);
+  const client = new StillframeClient({ nodes: [node.url], userToken });
+  t.after(() => client.close());
+  return { node, client, signatures: () => node.header("authorization").map((each) => `${each}`.split(".")[2]) };
+}
+
+test("a refused token is renewed, and the update goes on under its key", async (t) => {
+  const { node, client, signatures } = await start(t, renewing(), expired, answer(1, "true"));
+
+  assert.equal((await client.update("shop", "buy")).result, true);
+  assert.deepEqual(signatures(), ["0", "1"]);
+  assert.equal(new Set(node.header("idempotency-key")).size, 1);
+});
+
+test("a token that is refused again ends a read and a watch", async (t) => {
+  const { client, signatures } = await start(t, renewing(), expired);
+
+  await assert.rejects(client.read("shop", "item"), { code: "unauthorized" });
+  await assert.rejects(client.watch("shop", "item").next(), { code: "unauthorized" });
+  assert.deepEqual(signatures(), ["0", "1", "1", "2"]);
+});
+
+test("a watch outlives its tokens, and is not stale for that", async (t) => {
+  const [first, second] = [new MockStream(), new MockStream()];
+  const { client, signatures } = await start(t, renewing(), first.step, second.step, streams(2, "newer"));
+  const watch = client.watch("shop", "item");
+  void first.answers(1, ["ink"]);
+  await watch.next();
+  void first.send("error", EXPIRED);
+  void second.answers(1, ["ink"]).then(() => second.send("error", EXPIRED));
+
+  assert.equal((await watch.next()).value.result, "newer");
+  assert.deepEqual(signatures(), ["0", "1", "2"]);
+});
+
+test("an update in doubt is not sent again as another user", async (t) => {
+  const started = await start(
+    t,
+    (): string => jwt(started.node.seen.length === 0 ? "ann" : "bob", 0),
+    hangUp,
+    answer(1, "1"),
+  );
+
+  await assert.rejects(started.client.update("shop", "buy"), { code: "outcome_unknown", reason: /another user/ });
+  assert.equal(started.node.seen.length, 1);
+});
+
+test("nothing is sent for a user who has signed out, or whose token does not come", async (t) => {
+  for (const [userToken, code] of [
+    [() => null, "unauthorized"],
+    [() => Promise.reject(new Error("offline")), "unavailable"],
+    [() => new Promise<string>(() => {}), "unavailable"],
+  ] as const) {
+    const { node, client } = await start(t, userToken, answer(1, "1"));
+
+    await assert.rejects(client.update("shop", "buy", null, { deadlineMs: 60 }), { code });
+    assert.deepEqual(node.seen, []);
+  }
+});

@@ -1,0 +1,167 @@
+import assert from "node:assert/strict";
+import { describe, type TestContext, test } from "node:test";
+import { StillframeClient as InBrowser } from "../src/browser.js";
+import { EventParser } from "../src/events.js";
+import { StillframeClient as InNode, type Live } from "../src/index.js";
+import { sleep } from "../src/platform.js";
+import { hangUp, MockStream, mockNode, refuse, type Step, streams } from "./mock.js";
+
+const brief = ({ result, error, stale }: Live<unknown>) => `${error?.message ?? result}${stale ? ", stale" : ""}`;
+const next = async (watch: AsyncIterator<Live<unknown>>) => brief((await watch.next()).value);
+
+for (const [name, StillframeClient] of Object.entries({ "in Node": InNode, "with fetch": InBrowser })) {
+  describe(`a watch ${name}`, () => {
+    async function start(t: TestContext, ...script: Step[]) {
+      const node = await mockNode(t, script);
+      const client = new StillframeClient({ nodes: [node.url] });
+      t.after(() => client.close());
+      return { node, client };
+    }
+
+    test("gives results and refusals, until its loop is left", async (t) => {
+      const stream = new MockStream();
+      const { node, client } = await start(t, stream.step);
+      const pushes = [new Error("sold out"), "back"];
+      const seen = [];
+      void stream.answers(1, ["ink"]);
+      for await (const live of client.watch("shop", "item", { id: 2n ** 60n })) {
+        if (seen.push(brief(live)) === 3) {
+          break;
+        }
+        await stream.send("unknown", {});
+        await stream.answers(1 + seen.length, [pushes.shift()]);
+      }
+
+      assert.deepEqual(seen, ["ink", "rejected: sold out", "back"]);
+      assert.equal(
+        node.seen[0]?.body,
+        '{"watches":[{"service":"shop","method":"item","argument":{"id":1152921504606846976}}]}',
+      );
+      assert.equal(client.token?.text, "t3");
+      await stream.closed();
+    });
+
+    test("skips to the latest state for a slow loop", async (t) => {
+      const stream = new MockStream();
+      const { client } = await start(t, stream.step);
+      const watch = client.watchAll([
+        ["shop", "a"],
+        ["shop", "b"],
+        ["shop", "c"],
+      ]);
+      void stream.answers(1, ["a1", "b1", "c1"]);
+      await watch.next();
+      await stream.answers(2, { 0: "a2" });
+      await stream.answers(3, { 0: "a3", 2: "c3" });
+      while (client.token?.frame !== "3") {
+        await sleep(1);
+      }
+
+      assert.deepEqual((await watch.next()).value.map(brief), ["a3", "b1", "c3"]);
+    });
+
+    test("is stale once a heartbeat is missed, and current again at the next", async (t) => {
+      const stream = new MockStream();
+      const { node, client } = await start(t, stream.step);
+      const watch = client.watch("shop", "item");
+      void stream.answers(1, ["ink"], 20);
+
+      assert.deepEqual([await next(watch), await next(watch)], ["ink", "ink, stale"]);
+      await stream.answers(2, []);
+      assert.equal(await next(watch), "ink");
+      assert.equal(node.seen.length, 1);
+    });
+
+    test("resumes from its newest token, and shows nothing of a node that goes back", async (t) => {
+      const [first, last] = [new MockStream(), new MockStream()];
+      const { node, client } = await start(t, first.step, hangUp, streams(4, "older"), last.step);
+      const watch = client.watch("shop", "item");
+      void first.answers(5, ["ink"]);
+      await watch.next();
+      await first.break();
+
+      assert.equal(await next(watch), "ink, stale");
+      void last.answers(6, ["newer"]);
+      assert.equal(await next(watch), "newer");
+      assert.deepEqual(node.header("stillframe-token"), [undefined, "t5", "t5", "t5"]);
+    });
+
+    test("leaves a silent node for another", async (t) => {
+      const silent = new MockStream(30);
+      const steps = [silent.step, streams(2, "newer")];
+      const inTurn: Step = (response) => steps.shift()?.(response);
+      const nodes = [await mockNode(t, [inTurn]), await mockNode(t, [inTurn])];
+      const client = new StillframeClient({ nodes: nodes.map((node) => node.url) });
+      void silent.answers(1, ["ink"]);
+      for await (const { result } of client.watch("shop", "item")) {
+        if (result === "newer") {
+          client.close();
+        }
+      }
+
+      assert.deepEqual(
+        nodes.map((node) => node.seen.length),
+        [1, 1],
+      );
+    });
+
+    test("shares a connection, and is not disturbed by a watch that comes, goes or is wrong", async (t) => {
+      const last = new MockStream();
+      const byRequest: Step = (response) => {
+        const methods = JSON.parse(`${node.seen.at(-1)?.body}`).watches.map((each: { method: string }) => each.method);
+        (methods.includes("wrong")
+          ? refuse("not_found")
+          : isLast && methods.length === 1
+            ? last.step
+            : streams(1, ...methods))(response);
+      };
+      let isLast = false;
+      const { node, client } = await start(t, byRequest);
+      const stop = new AbortController();
+      const kept = client.watch("shop", "a");
+      await kept.next();
+      const keptNext = next(kept);
+      const wrong = assert.rejects(client.watch("shop", "wrong").next(), { code: "not_found" });
+      const passing = client.watch("shop", "b", null, { signal: stop.signal });
+
+      assert.equal(await next(passing), "b");
+      await wrong;
+      assert.match(`${node.seen.at(-1)?.body}`, /"a".*"b"/);
+      const ending = passing.next();
+      isLast = true;
+      stop.abort();
+      assert.equal((await ending).done, true);
+      await last.answers(2, ["a"]);
+      await last.answers(3, ["changed"]);
+      assert.equal(await keptNext, "changed");
+    });
+
+    test("throws if there is no first answer in time, or a deployment removes its method", async (t) => {
+      const { client: unserved } = await start(t, refuse("unavailable"));
+      await assert.rejects(unserved.watch("shop", "item", null, { deadlineMs: 100 }).next(), /unavailable|deadline/);
+
+      const stream = new MockStream();
+      const { client } = await start(t, stream.step);
+      const watch = client.watch("shop", "item");
+      void stream.answers(1, ["ink"]);
+      await watch.next();
+      await stream.send("error", { error: { code: "not_found", message: "no such method" } });
+      await assert.rejects(watch.next(), { code: "not_found", reason: "no such method" });
+      assert.equal((await watch.next()).done, true);
+    });
+  });
+}
+
+test("events are the same wherever the stream is cut", () => {
+  const bytes = Buffer.from('event: answers\ndata: {"a":"é😀"}\n\n: a comment\nevent: heartbeat\ndata: {}\n\n');
+  for (let cut = 0; cut <= bytes.length; cut++) {
+    const parser = new EventParser();
+    assert.deepEqual(
+      [...parser.take(bytes.subarray(0, cut)), ...parser.take(bytes.subarray(cut))],
+      [
+        { name: "answers", data: ' {"a":"é😀"}' },
+        { name: "heartbeat", data: " {}" },
+      ],
+    );
+  }
+});
