@@ -366,6 +366,15 @@ public final class Machine {
         }
     }
 
+    /** {@code client} hears why the stream has ended. */
+    void watch(SimulatedWatch watch, Consumer<Response> client) {
+        if (holder.process == null) {
+            client.accept(REFUSED);
+        } else {
+            holder.process.accept(watch, client);
+        }
+    }
+
     /** After a failed write or sync, the kernel may drop any page that was waiting to be written. */
     void diskFailed(IOException cause) {
         if (!(cause instanceof Drive.Fault)) {

@@ -181,6 +181,14 @@ final class ReplicaProcess implements NodeHost {
         }
     }
 
+    void accept(SimulatedWatch watch, Consumer<Response> client) {
+        if (lanes.isEmpty()) {
+            accept(replicas.own(), (_, reply) -> watch.enter(replica::watch, later -> post(_ -> later.run()), reply), client);
+        } else {
+            lanes.get((int) (calls % lanes.size())).watch(watch, replyTo(machine.node(), client));
+        }
+    }
+
     /** Runs a lane's code, which must keep away from what the replica's thread owns. */
     void onAnotherThread(Runnable work) {
         blamed(() -> Owner.asAnother(() -> {

@@ -320,7 +320,7 @@ public final class SimulatedCluster {
         reach(node, (machine, reply) -> machine.connect(call, reply), done);
     }
 
-    private void reach(int node, BiConsumer<Machine, Consumer<Response>> call, Consumer<Response> done) {
+    void reach(int node, BiConsumer<Machine, Consumer<Response>> call, Consumer<Response> done) {
         Consumer<Response> client = response -> {
             trace.absorb(
                     node,

@@ -39,7 +39,15 @@ final class SimulatedLane implements LaneThread {
     }
 
     void submit(Request read, Consumer<Response> done) {
-        arrived.add(() -> intake.submit(read, done));
+        take(() -> intake.submit(read, done));
+    }
+
+    void watch(SimulatedWatch watch, Consumer<Response> reply) {
+        take(() -> watch.enter(intake::watch, this::take, reply));
+    }
+
+    private void take(Runnable request) {
+        arrived.add(request);
         wake();
     }
 

@@ -22,6 +22,9 @@ import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.reads.read.Lane;
 import dev.stillframe.core.reads.read.LaneThread;
 import dev.stillframe.core.reads.read.Rehearsal;
+import dev.stillframe.core.reads.watch.WatchRequest;
+import dev.stillframe.core.reads.watch.WatchStream;
+import dev.stillframe.core.reads.watch.Watcher;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -194,6 +197,12 @@ public final class Replica {
     /** Takes a client's call. {@code done} is called exactly once, by the deadline. */
     public void submit(Request request, Consumer<Response> done) {
         submit(request, null, done);
+    }
+
+    /** Takes a client's watches, on a replica that has opened no lanes. Returns null if the watcher has heard a refusal already. */
+    public @Nullable WatchStream watch(WatchRequest request, Watcher watcher) {
+        node.timers().refresh();
+        return protocols.reads.watch(request, watcher);
     }
 
     /** For a lane's thread: parses an update with the likely code, or gives null if that refuses it. */

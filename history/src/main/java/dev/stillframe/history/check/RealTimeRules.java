@@ -5,6 +5,7 @@ import dev.stillframe.history.Frame;
 import dev.stillframe.history.History;
 import dev.stillframe.history.Operation;
 import dev.stillframe.history.Reply;
+import dev.stillframe.history.Span;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,7 +92,7 @@ final class RealTimeRules {
             return;
         }
         String stale = missed(groups, stamp, sentMicros - history.setup().stalenessMicros());
-        if (stale != null && followsSuspension(operation)) {
+        if (stale != null && followsSuspension(operation.span())) {
             verdict.excuse(Rule.STALENESS_LIMIT, operation + stale);
         } else {
             report(Rule.STALENESS_LIMIT, operation, stale);
@@ -99,11 +100,11 @@ final class RealTimeRules {
     }
 
     /** The read may have been relayed, so any node counts. */
-    private boolean followsSuspension(Operation read) {
+    boolean followsSuspension(Span read) {
         return history.circumstances(Suspension.class).stream()
                 .anyMatch(suspension ->
-                        read.span().toMicros() >= suspension.span().toMicros()
-                                && read.span().fromMicros()
+                        read.toMicros() >= suspension.span().toMicros()
+                                && read.fromMicros()
                                         <= suspension.span().toMicros()
                                                 + history.setup().stalenessMicros());
     }
@@ -125,7 +126,7 @@ final class RealTimeRules {
     }
 
     /** Names an update that these groups acknowledged before a time and stamped after a frame, if there is one. */
-    private @Nullable String missed(Set<String> groups, long stamp, long beforeMicros) {
+    @Nullable String missed(Set<String> groups, long stamp, long beforeMicros) {
         for (String group : groups) {
             var latest = acknowledged.get(group);
             var earlier = latest == null ? null : latest.lowerEntry(beforeMicros);

@@ -22,6 +22,7 @@ public enum Rule {
     LOG_IS_WHOLE("P2", "heights have no gaps, and stamps rise with them"),
     HEIGHTS_MATCH_FRAME("P2", "an answer names its frame's height in each group that it touched"),
     READ_MATCHES_FRAME("P2", "a read's result is what the code computes in its frame"),
+    USERS_STAY_APART("P2", "an end user reaches only methods for users, and gets no answer, receipt or bar of another"),
     CAUSE_BEFORE_EFFECT("P3", "a block is later than the tokens, messages and frames that it depends on"),
     REAL_TIME_ORDER("P3", "nobody sees an update without those acknowledged before it was sent"),
     NO_LOST_CONFLICT("P3", "what a chained update read in its own cell is unchanged since its frame"),
@@ -45,6 +46,9 @@ public enum Rule {
     FRAMES_ARE_WHOLE(
             "P12",
             "a read, a followed table and a backup show all of each atomic update up to their frame, and nothing of a later one"),
+    WATCH_MISSES_NOTHING("P13", "after each event, all that a watcher has is what the code computes in that event's frame"),
+    WATCH_IS_FRESH("P13", "a watcher's frame stays within the staleness limit for as long as its event said"),
+    WATCH_GOES_ON("P13", "a stream answers all of its watches, never goes back, and ends only for a passing reason"),
     RECOVERS("P8", "once the faults end, every replica catches up and every message is delivered"),
     NO_CRASH("P8", "a replica stops only when a fault stops it"),
     RIGHT_TIME("P10", "no minority's clocks put the time of services and timers ahead"),

@@ -83,6 +83,12 @@ final class Arguments {
                 : walk(cell, without(cells, cell), ALL_KEYS).walk();
     }
 
+    /** A walk that is not meant to be refused. */
+    Step watched(List<String> cells) {
+        String cell = dice.pick(cells);
+        return tree(cell, without(cells, cell), PLAIN_KEYS, dice.between(0, 2));
+    }
+
     Argument plainUpdate() {
         return new Argument.Append(key(), value());
     }

@@ -4,6 +4,7 @@ import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.history.check.Violation;
 import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.simulator.tallies.Tallies;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
@@ -38,6 +39,10 @@ final class Reshardings {
             shuffler.start(operator);
         }
     }
+
+    Optional<TallyKeepers> keepers() {
+ return drawn ? Optional.of(keepers) : Optional.empty();
+}
 
     void stop() {
         shuffler.stop();

@@ -8,6 +8,7 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.frame.Tokens;
 import dev.stillframe.history.Json;
 import dev.stillframe.history.check.Rule;
 import dev.stillframe.history.check.Violation;
@@ -73,6 +74,11 @@ final class TallyKeepers {
             return IntStream.iterate(0, owner -> owner < OWNERS, owner -> owner + 4)
                     .allMatch(owner -> echoes[owner + 1] == counts[owner]);
         });
+    }
+
+    /** The count that an owner has at least in a frame, by the token of its latest acknowledged update. */
+    int leastCountAt(int owner, long frame) {
+        return tokens[owner] != null && Tokens.claimedFrameOf(tokens[owner]) <= frame ? counts[owner] : 0;
     }
 
     private void count(int owner) {

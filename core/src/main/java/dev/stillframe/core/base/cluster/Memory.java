@@ -80,6 +80,8 @@ public final class Memory {
         BACKUP,
         /** The same while a peer copies the state, and the log that a leader keeps for it. */
         REPAIR,
+        /** Clients' watches, and what they depend on. */
+        WATCHES,
         /** Answers to updates' reads that have reached a leader, and that no job has counted yet. */
         ANSWERS,
         /** Messages that wait at a leader. A sender repeats whatever finds no room. */
@@ -168,6 +170,7 @@ public final class Memory {
             case READS -> HeapShare.READS.of(settings.heapBytes());
             case JOBS, ANSWERS -> HeapShare.JOBS.of(settings.heapBytes());
             case INBOXES -> HeapShare.INBOXES.of(settings.heapBytes());
+            case WATCHES -> largeBytes() / 2;
             case HTTP -> httpBytes();
             default -> largeBytes();
         };

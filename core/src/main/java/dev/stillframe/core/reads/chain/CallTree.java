@@ -10,6 +10,7 @@ import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.group.run.DecodingRoom;
 import dev.stillframe.core.group.run.Logged;
+import dev.stillframe.core.reads.reuse.Footprint;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
@@ -36,6 +37,12 @@ final class CallTree {
     /** Set if compiled code has found the first call's JSON, or wants to keep it. */
     @Nullable
     KeptAnswer keptAnswer;
+
+    /** Whether compiled code should leave a {@link #footprint}. */
+    boolean recordsFootprint;
+
+    @Nullable
+    Footprint footprint;
 
     private int unfinishedCalls;
 

@@ -7,6 +7,7 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.run.Budget;
+import dev.stillframe.core.reads.reuse.Footprint;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
@@ -31,6 +32,12 @@ public final class Chain {
     @FunctionalInterface
     public interface Opening {
         Invocation bind(Catalog catalog) throws Refusal;
+    }
+
+    /** Makes a text that holds the result, or gives null if that is too long. */
+    @FunctionalInterface
+    private interface Body {
+        byte @Nullable [] within(long mostBytes, JsonOutput.Text result);
     }
 
     /** Where {@link #advance} has left it. */
@@ -78,6 +85,21 @@ public final class Chain {
             state.holdFetched(0);
         }
         return state.hasEnded() ? Progress.ENDED : state.isTooLong() ? Progress.TOO_LONG : Progress.WAITING;
+    }
+
+    /** Before it first advances: has it note what it depends on. */
+    public void recordFootprint() {
+        tree.recordsFootprint = true;
+    }
+
+    /** Once it has ended: what it depends on, if it was to note that, and ran as compiled code. */
+    public @Nullable Footprint footprint() {
+        return tree.footprint;
+    }
+
+    /** Once it has ended: the lost times of the groups that it entered. */
+    public List<LostTime> lost() {
+        return groups.lost();
     }
 
     /** Ends the chain at once, for a reason that does not depend on which code ran. */
@@ -162,10 +184,18 @@ public final class Chain {
 
     /** The answer's body: the result as JSON, then the other fields. */
     public byte[] toJson(JsonOutput.Text fields) throws Refusal {
+        return write((mostBytes, result) -> Json.resultWithin(mostBytes, result, fields));
+    }
+
+    /** The result alone. */
+    public byte[] resultJson() throws Refusal {
+        return write(JsonOutput::within);
+    }
+
+    private byte[] write(Body body) throws Refusal {
         Call first = first();
         long mostBytes = host.memory.answerBytes();
-        byte[] json =
-                tree.convertResult(first, _ -> Json.resultWithin(mostBytes, out -> tree.writeJson(first, out), fields));
+        byte[] json = tree.convertResult(first, _ -> body.within(mostBytes, out -> tree.writeJson(first, out)));
         if (json == null) {
             throw new Refusal(Json.tooLong(path(), mostBytes));
         }

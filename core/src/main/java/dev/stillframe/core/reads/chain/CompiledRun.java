@@ -71,7 +71,7 @@ final class CompiledRun {
     /** Whether the running call's rows have been sought ahead, or it is part of a lesson. */
     boolean foreseen;
 
-    /** Set while a call runs whose result may be kept. */
+    /** Set while a call runs whose result may be kept, and throughout a watched read. */
     @Nullable
     Dependencies recording;
 
@@ -167,6 +167,9 @@ final class CompiledRun {
                         hops.isEmpty()
                                 ? Topology.NO_GROUP
                                 : code.groupOf(hops.getFirst().shard()));
+        if (chain.recordsFootprint && reuser != null) {
+            recording = reuser.recordWhole();
+        }
         lookups = 0;
         depth = 0;
         spending.begin(chain.state, meter);
@@ -194,6 +197,7 @@ final class CompiledRun {
         chain.keptAnswer = answer;
         if (reuser != null) {
             reuser.succeeded();
+            chain.footprint = chain.recordsFootprint ? reuser.footprint() : null;
         }
         first.shard.countCall(meter);
         chain.lookups.count(first, lookups, 0);
@@ -394,7 +398,7 @@ final class CompiledRun {
     Caller caller(LinkedCode code) {
         callersTold++;
         if (recording != null) {
-            recording.spoil();
+            recording.spoilForReuse();
         }
         return depth == 1
                 ? tree().state.terms.trail().caller()

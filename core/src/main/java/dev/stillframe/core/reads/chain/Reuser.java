@@ -10,6 +10,7 @@ import dev.stillframe.core.reads.reuse.CallKey;
 import dev.stillframe.core.reads.reuse.Charges;
 import dev.stillframe.core.reads.reuse.Dependencies;
 import dev.stillframe.core.reads.reuse.ExpectedResults;
+import dev.stillframe.core.reads.reuse.Footprint;
 import dev.stillframe.core.reads.reuse.Form;
 import dev.stillframe.core.reads.reuse.Freshness;
 import dev.stillframe.core.reads.reuse.KeptResult;
@@ -60,6 +61,7 @@ final class Reuser {
 
     private int methods;
     private long reusedCalls;
+    private long lentBefore;
 
     Reuser(CompiledRun run, ChainHost host, Reuse reuse, Cursor cursor) {
         this.run = run;
@@ -81,6 +83,20 @@ final class Reuser {
         updatingGroup = updating;
         reusedCalls = 0;
         return ring.hasRoom();
+    }
+
+    /** Records all that the read which has just begun depends on. */
+    Dependencies recordWhole() {
+        lentBefore = source.lentLookups();
+        dependencies.open();
+        return dependencies;
+    }
+
+    /** Ends that record. Null if the store's feed would not tell of each change of what was read. */
+    @Nullable
+    Footprint footprint() {
+        long[] marks = dependencies.closeWhole();
+        return marks == null || lentBefore < source.lentLookups() ? null : new Footprint(marks, freshness.stops());
     }
 
     void succeeded() {

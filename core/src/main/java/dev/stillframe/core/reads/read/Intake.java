@@ -1,6 +1,10 @@
 package dev.stillframe.core.reads.read;
 
 import dev.stillframe.core.reads.read.OpenRead.State;
+import dev.stillframe.core.reads.watch.WatchRequest;
+import dev.stillframe.core.reads.watch.WatchStream;
+import dev.stillframe.core.reads.watch.Watcher;
+import dev.stillframe.core.reads.watch.Watches;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Request;
@@ -57,6 +61,10 @@ public final class Intake {
     private final AtomicInteger open = new AtomicInteger();
     private final Letters outgoing;
     private volatile @Nullable Lane lane;
+
+    /** Made for the first watch. */
+    private volatile @Nullable Watches watches;
+
     private long reviewAt;
 
     /** A wait for a stall is no sign of overload, so waits count from here. */
@@ -80,6 +88,27 @@ public final class Intake {
         long deadlineAt = now + request.allowedMicros(reads.node.limits());
         Consumer<Outcome> counted = outcome -> done.accept(reads.countResponse(outcome));
         admit(new OpenRead(new Work.Read(request), Task.Sender.LOCAL, now, deadlineAt, counted), now);
+    }
+
+    /** Takes a client's watches. Returns null if they are refused at once, which the watcher has then heard. */
+    public @Nullable WatchStream watch(WatchRequest request, Watcher watcher) {
+        Watches own = watches;
+        if (own == null) {
+            own = new Watches(reads.node, reads.store, reads.frames, new WatchRunner(reads, this));
+            watches = own;
+        }
+        return own.open(request, watcher);
+    }
+
+    /** Any thread, for a gauge. */
+    int watchCount() {
+        Watches own = watches;
+        return own == null ? 0 : own.count();
+    }
+
+    /** Any thread: has the thread that then has the intake do something. */
+    void post(Runnable letter) {
+        inbox.post(letter);
     }
 
     public boolean hasQueue() {
@@ -144,6 +173,8 @@ public final class Intake {
 
     /** Returns when it needs the next turn, if nothing arrives. While reads queue, the time between turns is theirs too. */
     long endTurn(long now) {
+        Watches own = watches;
+        long watchesAt = own == null ? Long.MAX_VALUE : own.turn(now);
         behind = hasQueue();
         if (taken > 0 || behind) {
             delay.spent(now - busySince, taken);
@@ -151,7 +182,7 @@ public final class Intake {
         busySince = now;
         taken = 0;
         outgoing.send();
-        return aside.isEmpty() ? Long.MAX_VALUE : reviewAt;
+        return Math.min(watchesAt, aside.isEmpty() ? Long.MAX_VALUE : reviewAt);
     }
 
     /** Takes the first of the queue, and returns it unless it is shed after all, or held back. */
@@ -194,17 +225,29 @@ public final class Intake {
 
     /**
      * The rule for shedding. A read is refused as it arrives, when that costs least, if the queue is full. An inquiry
-     * belongs to a call that has been let in already, so it is refused only for lack of room.
+     * belongs to a call that has been let in already, so it is refused only for lack of room. So is the run of a
+     * watch, and those leave most of a slow lane to reads.
      */
-    private void admit(OpenRead read, long now) {
+    void admit(OpenRead read, long now) {
         int others = open.getPlain();
         open.setOpaque(others + 1);
         boolean inquiry = read.work instanceof Inquiry;
         int most = inquiry ? 4 * MOST_READS : slow ? MOST_LONG_READS : MOST_READS;
-        if (others >= most || (!inquiry && isFull(read, now))) {
+        if (read.work instanceof Work.Watched) {
+            admitWatched(read, slow ? others < most / 4 : others < most);
+        } else if (others >= most || (!inquiry && isFull(read, now))) {
             shed(read, now);
         } else {
             queued.add(read);
+        }
+    }
+
+    /** Its stream will ask again, and its refusal is no reason to keep clients' queue short. */
+    private void admitWatched(OpenRead read, boolean hasRoom) {
+        if (hasRoom) {
+            queued.add(read);
+        } else {
+            refuse(read);
         }
     }
 
@@ -219,6 +262,10 @@ public final class Intake {
 
     private void shed(OpenRead read, long now) {
         delay.overflowed(now);
+        refuse(read);
+    }
+
+    private void refuse(OpenRead read) {
         Failure why = slow
                 ? Overload.LONG_CALLS.failure(
                         read.name() + " runs long, and this node has too many such reads under way")

@@ -231,7 +231,7 @@ public final class Lane {
             return null;
         }
         Task task = switch (read.work) {
-            case Work.Read _ -> new ReadTask(this, read);
+            case Work.Read _, Work.Watched _ -> new ReadTask(this, read);
             case Inquiry inquiry -> new InquiryTask(this, read, inquiry);
         };
         read.task = task;

@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.reads.chain.Conclusion;
+import dev.stillframe.core.reads.watch.Observation;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Response;
 import java.util.List;
@@ -20,6 +21,9 @@ sealed interface Outcome {
     /** One conclusion for each of an inquiry's questions. */
     record Concluded(List<Conclusion> conclusions) implements Outcome {}
 
+    /** What a run of a watched read came to. */
+    record Observed(Observation observation) implements Outcome {}
+
     /** Nobody has run it, or not to its end, and another node may do better. */
     record Declined() implements Outcome {}
 
@@ -28,10 +32,11 @@ sealed interface Outcome {
     }
 
     static Outcome read(Decoder in) {
-        return switch (in.below(3)) {
+        return switch (in.below(4)) {
             case 0 -> new Replied(Response.read(in), in.below(Topology.MOST_GROUPS + 1) - 1);
             case 1 -> new Concluded(in.list(Conclusion::read));
-            default -> new Declined();
+            case 2 -> new Declined();
+ default -> new Observed(Observation.read(in));
         };
     }
 
@@ -43,6 +48,7 @@ sealed interface Outcome {
             }
             case Concluded concluded -> out.varint(1).list(concluded.conclusions(), Conclusion::write);
             case Declined _ -> out.varint(2);
+ case Observed observed -> observed.observation().write(out.varint(3));
         }
     }
 }

@@ -17,6 +17,7 @@ import dev.stillframe.core.reads.chain.Trail;
 import dev.stillframe.core.reads.fetch.FetchBudget;
 import dev.stillframe.core.reads.proof.Proven;
 import dev.stillframe.core.reads.proof.TraceDigest;
+import dev.stillframe.core.reads.watch.Observation;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client's read. On a reader it takes one step: it picks a frame, runs its chain, has the frame judged and writes the
- * answer. Any other node sends it to a reader, and runs it only if none will.
+ * answer. Any other node sends it to a reader, and runs it only if none will. A run of a watched read is the same, but for its frame.
  */
 final class ReadTask extends Task {
     /** How long a read waits for this node to vouch for a frame, which is about what an election takes. */
@@ -155,6 +156,8 @@ final class ReadTask extends Task {
         if (outcome instanceof Outcome.Replied replied && !mayBeOfItsRelease(replied)) {
             lane.learn(request, replied);
             end(replied);
+        } else if (isObserved(outcome)) {
+            end(outcome);
         } else {
             lane.reviewIn(this, PATIENCE_MICROS);
             wake();
@@ -182,11 +185,19 @@ final class ReadTask extends Task {
                 && (failure.code() == Code.NOT_FOUND || failure.code() == Code.BAD_REQUEST);
     }
 
+    private boolean isObserved(Outcome outcome) {
+        return outcome instanceof Outcome.Observed && work instanceof Work.Watched;
+    }
+
     private boolean isFresh() {
         return request.consistency() != Consistency.FRAME;
     }
 
     private void begin(boolean atFreshFrame) throws Refusal {
+        if (work instanceof Work.Watched) {
+            run();
+            return;
+        }
         fresh = atFreshFrame;
         choice = reads.frames.choose(token, fresh);
         follow(choice.begin());
@@ -204,7 +215,8 @@ final class ReadTask extends Task {
     private void run() throws Refusal {
         closeChain();
         Limits limits = reads.node.limits();
-        Terms terms = new Terms(choice().frame(), deadlineAt, Trail.outside(request.caller()), Budget.of(limits));
+        long frame = work instanceof Work.Watched watched ? watched.frame() : choice().frame();
+        Terms terms = new Terms(frame, deadlineAt, Trail.outside(request.caller()), Budget.of(limits));
         Extras extras = new Extras(
                 request.trace(),
                 request.proof(),
@@ -214,6 +226,9 @@ final class ReadTask extends Task {
                 mostRowBytes());
         int home = Chains.homeGroup(reads.node.settings());
         chain = lane.chains.start(terms, extras, catalog -> Arguments.bind(request, catalog, limits, home), this::wake);
+        if (work instanceof Work.Watched) {
+            chain.recordFootprint();
+        }
         state = State.RUNNING;
         advance();
     }
@@ -315,7 +330,9 @@ final class ReadTask extends Task {
     private void ended(Chain ran) throws Refusal {
         Failure failure = ran.failure();
         Code code = failure == null ? null : failure.code();
-        if (code == Code.NOT_FOUND && !fresh) {
+        if (work instanceof Work.Watched) {
+            observe(ran, failure);
+        } else if (code == Code.NOT_FOUND && !fresh) {
             // The frame may be from just before an acknowledged deployment. A fresh one is not.
             begin(true);
         } else if (code == Code.UNAVAILABLE && mayMoveOn() && choice().moveOn()) {
@@ -331,6 +348,14 @@ final class ReadTask extends Task {
             }
             response = responseOf(ran);
             follow(choice().judge(ran.heights()));
+        }
+    }
+
+    private void observe(Chain ran, @Nullable Failure failure) throws Refusal {
+        if (failure != null && failure.code().isPassing()) {
+            refuse(failure);
+        } else {
+            end(new Outcome.Observed(Observation.of(ran, failure != null ? failure : new Answer(ran.resultJson()))));
         }
     }
 
@@ -480,6 +505,8 @@ final class ReadTask extends Task {
                 && !(replied.response() instanceof Failure failure
                         && failure.code().isPassing())) {
             end(replied);
+        } else if (isObserved(outcome)) {
+            end(outcome);
         } else if (state == State.UNAVAILABLE && response instanceof Failure failure) {
             refuse(failure);
         }

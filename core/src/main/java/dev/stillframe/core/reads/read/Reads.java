@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.read;
 
+import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.reads.fetch.FetchBatch;
@@ -9,6 +10,9 @@ import dev.stillframe.core.reads.proof.Proofs;
 import dev.stillframe.core.reads.proof.RowsBeingProved;
 import dev.stillframe.core.reads.reuse.Reuse;
 import dev.stillframe.core.reads.store.Store;
+import dev.stillframe.core.reads.watch.WatchRequest;
+import dev.stillframe.core.reads.watch.WatchStream;
+import dev.stillframe.core.reads.watch.Watcher;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
@@ -143,6 +147,15 @@ public final class Reads {
                 new Work.Read(request), Task.Sender.LOCAL, deadlineAt, outcome -> done.accept(countResponse(outcome)));
     }
 
+    /** Takes a client's watches on a node whose lanes run in the replica's turns. Any other takes them at an {@link Intake}. */
+    public @Nullable WatchStream watch(WatchRequest request, Watcher watcher) {
+        ensureLanes();
+        if (ownLanes == null) {
+            throw new IllegalStateException("this node's lanes have threads of their own");
+        }
+        return assignments.intakes().getFirst().watch(request, watcher);
+    }
+
     public Rehearsal rehearsal() {
         return rehearsal;
     }
@@ -208,6 +221,9 @@ public final class Reads {
         gauge.accept("open_reads", (long) count());
         gauge.accept("open_long_reads", sum(intake -> intake.slow ? intake.assigned : 0));
         gauge.accept("queued_reads", sum(intake -> intake.slow ? 0 : intake.queuedCount()));
+        gauge.accept("open_watches", sum(Intake::watchCount));
+        gauge.accept("watch_bytes", node.memory().pool(Memory.Holder.WATCHES).bytes());
+        gauge.accept("watch_limit_bytes", node.memory().pool(Memory.Holder.WATCHES).shareBytes());
         gauge.accept("slow_reads", watchdog.relievedLanes());
         gauge.accept("open_relays", (long) relays.count());
         gauge.accept("open_fetches", (long) fetches.count());

@@ -2,9 +2,11 @@ package dev.stillframe.core.reads.reuse;
 
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.reads.store.ChangeStamps;
 import dev.stillframe.core.reads.store.TableHandle;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records what parts of one thread's read depend on, as the marks of {@link ChangeStamps}. Parts nest: each that is
@@ -28,6 +30,9 @@ public final class Dependencies {
     private int open;
     /** So many of the open parts, from the outermost, are unknown. */
     private int spoiled;
+
+    /** Whether the read has used anything that even a {@link Footprint} cannot stand for. */
+    private boolean untraceable;
 
     public Dependencies(ChangeStamps stamps) {
         this.stamps = stamps;
@@ -64,11 +69,25 @@ public final class Dependencies {
     public void clear() {
         open = 0;
         spoiled = 0;
+        untraceable = false;
     }
 
     /** Says that every open part has used something that no mark stands for, such as the time. */
     public void spoil() {
         spoiled = open;
+        untraceable = true;
+    }
+
+    /** The same for what matters only to a kept result. A watch has one caller, and hears when a row is lent. */
+    public void spoilForReuse() {
+        spoiled = open;
+    }
+
+    /** Ends the part that spans a whole read, and returns the marks of its {@link Footprint}, or null if it has none. */
+    public long @Nullable [] closeWhole() {
+        compact();
+        open = 0;
+        return untraceable ? null : Arrays.copyOf(marks, count);
     }
 
     /** A group that was entered, whether or not its rows are read. */
@@ -81,7 +100,9 @@ public final class Dependencies {
     }
 
     public void addRow(int group, Encoder key) {
-        if (isStamped(key.buffer())) {
+        if (isOfLoan(key.buffer(), key.size())) {
+            spoilForReuse();
+        } else if (isStamped(key.buffer())) {
             add(stamps.markOfRow(group, key.buffer(), key.size()));
         } else {
             spoil();
@@ -89,7 +110,9 @@ public final class Dependencies {
     }
 
     public void addRange(int group, Range range) {
-        if (isStamped(range.from())) {
+        if (isOfLoan(range.from(), range.from().length)) {
+            spoilForReuse();
+        } else if (isStamped(range.from())) {
             add(stamps.markOfRange(group, range));
         } else {
             spoil();
@@ -110,12 +133,16 @@ public final class Dependencies {
         return key[0] < 0;
     }
 
+    private static boolean isOfLoan(byte[] key, int length) {
+        return !isStamped(key) && Loan.rowStartIn(key, 0, length) > 0;
+    }
+
     private boolean makeRoom() {
         if (count < MOST_MARKS) {
             marks = Arrays.copyOf(marks, 2 * count);
             return true;
         }
-        if (spoiled < open) {
+        if (spoiled < open || !untraceable) {
             compact();
         }
         if (count > MOST_MARKS - MOST_FINE_MARKS) {

@@ -2,10 +2,12 @@ package dev.stillframe.core.reads.store;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.lent.Loan;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 
 /**
  * When the rows of a store's groups last changed, whether or not the store holds them. A <i>mark</i> is one number that stands for
@@ -25,10 +27,13 @@ public final class ChangeStamps {
     private static final int ROW_GRAIN = GRAIN_BYTES.length;
     private static final int TABLE_GRAIN = ROW_GRAIN + 1;
 
-    // A mark is its group, its table's slot, its grain, and the slot of its part of the table.
+    // A mark is its group, its table's slot, its grain, and the hash of its part of the table.
     private static final int GROUP_SHIFT = 48;
     private static final int TABLE_SHIFT = 32;
     private static final int GRAIN_SHIFT = 24;
+
+    /** A mark keeps more of its part's hash than picks a stamp, so that equal marks nearly always mean the same rows. */
+    private static final int PART_HASH_MASK = (1 << GRAIN_SHIFT) - 1;
 
     // A table's slot has these numbers. No table has the first slot, whose stamp stays 0.
     private static final int CHANGED_AT = 0;
@@ -50,6 +55,9 @@ public final class ChangeStamps {
     private final int[] stoppedAt = new int[Topology.MOST_GROUPS];
 
     private final AtomicInteger stops = new AtomicInteger();
+
+    /** When any group's code or shards last changed. */
+    private volatile long codeChangedAt;
 
     ChangeStamps(long storeBytes, long heapBytes) {
         this.tableMask = Integer.highestOneBit(Math.clamp(storeBytes >> 16, 1 << 6, 1 << 14)) - 1;
@@ -97,6 +105,10 @@ public final class ChangeStamps {
         return tables[table + CHANGED_AT] <= frame || isPartUnchangedSince(table, (int) mark, frame);
     }
 
+    public boolean isCodeUnchangedSince(long frame) {
+        return codeChangedAt <= frame;
+    }
+
     /** How often any group has stopped being followed. Take it before looking at a window. */
     public int stops() {
         return stops.get();
@@ -117,19 +129,60 @@ public final class ChangeStamps {
     void raise(byte[] key, int length, long stamp) {
         long id = Table.idOf(key, length);
         if (id >= 0) {
+            raiseForPlatform(id, key, length, stamp);
             return;
         }
         int table = SLOT_LONGS * slotOf(id);
         for (long grains = grainsOf(table); grains != 0; grains &= grains - 1) {
             int grain = Long.numberOfTrailingZeros(grains);
-            int counted = grain == ROW_GRAIN ? length : Long.BYTES + GRAIN_BYTES[grain];
+            int counted = countedBytes(grain, length);
             if (counted <= length) {
-                int part = partOf(Keys.hashOfRow(key, counted));
+                int part = partOf(Keys.hashOfRow(key, counted)) & partMask;
                 parts[part] = Math.max(parts[part], stamp);
             }
         }
         if (tables[table + CHANGED_AT] < stamp) {
             tables[table + CHANGED_AT] = stamp;
+        }
+    }
+
+    int tableSlots() {
+        return tableMask + 1;
+    }
+
+    static int slotIn(long mark) {
+        return (char) (mark >>> TABLE_SHIFT);
+    }
+
+    static int grainIn(long mark) {
+        return (int) mark >>> GRAIN_SHIFT;
+    }
+
+    /** Gives the marks that stand for a row of a service's table, at each of some grains. */
+    void forEachMark(int group, byte[] key, int length, int grains, LongConsumer action) {
+        long table = Table.idOf(key, length);
+        for (int left = grains; left != 0; left &= left - 1) {
+            int grain = Integer.numberOfTrailingZeros(left);
+            if (grain == TABLE_GRAIN) {
+                action.accept(mark(group, table, grain, 0));
+            } else if (countedBytes(grain, length) <= length) {
+                action.accept(mark(group, table, grain, partOf(Keys.hashOfRow(key, countedBytes(grain, length)))));
+            }
+        }
+    }
+
+    private static int countedBytes(int grain, int keyLength) {
+        return grain == ROW_GRAIN ? keyLength : Long.BYTES + GRAIN_BYTES[grain];
+    }
+
+    /** A row that is lent counts as changed, since its value may now change in another group. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
+    private void raiseForPlatform(long id, byte[] key, int length, long stamp) {
+        int rowStart = Loan.rowStartIn(key, 0, length);
+        if (rowStart > 0) {
+            raise(Arrays.copyOfRange(key, rowStart, length), length - rowStart, stamp);
+        } else if (id == Table.DEPLOYMENT) {
+            codeChangedAt = Math.max(codeChangedAt, stamp);
         }
     }
 
@@ -171,11 +224,11 @@ public final class ChangeStamps {
     }
 
     /** Ids are hashes already. */
-    private int slotOf(long table) {
+    int slotOf(long table) {
         return Math.max(1, (int) table & tableMask);
     }
 
     private int partOf(long hash) {
-        return (int) (hash >>> Integer.SIZE) & partMask;
+        return (int) (hash >>> Integer.SIZE) & PART_HASH_MASK;
     }
 }

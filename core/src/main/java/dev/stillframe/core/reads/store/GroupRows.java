@@ -72,6 +72,7 @@ public final class GroupRows {
         }
         freeVersions(Long.MAX_VALUE);
         store.stamps().stop(number);
+        ChangeQueue.stopped(store, number);
     }
 
     public boolean isFollowed() {
@@ -109,6 +110,7 @@ public final class GroupRows {
         }
         editor.flush();
         store.hashWriter.flush();
+        ChangeQueue.applied(store, number, stamp, changes);
         window = window.with(stamp);
         store.makeRoom();
     }

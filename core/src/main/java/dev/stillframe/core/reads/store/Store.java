@@ -8,6 +8,8 @@ import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.metrics.Counters;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +76,10 @@ public final class Store {
     private final HashIndexes hashIndexes;
     private final DiskTier disk;
     private final ChangeStamps stamps;
+
+    /** One for each lane that has watches. Those lanes add and remove them. */
+    final List<ChangeQueue> queues = new CopyOnWriteArrayList<>();
+
     private final ResultRing results;
     private final long mostHeapBytes;
     private final byte[] key = new byte[Rows.MAX_KEY_BYTES];

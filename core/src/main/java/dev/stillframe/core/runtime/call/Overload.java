@@ -29,7 +29,9 @@ public enum Overload {
     USER_RATE,
     USER_WATCHES,
     /** The time that a lane may spend on new tokens of users. */
-    TOKEN_CHECKS;
+    TOKEN_CHECKS,
+    /** A node's memory or time for watches. */
+    WATCHES;
 
     /** The name that clients and operators see. */
     public String label() {

@@ -129,6 +129,13 @@ public final class Choice {
         return since == arrivedAt;
     }
 
+    /** Once it stands: how much newer its frame is known to be than the first rule asks. */
+    long spareMicros() {
+        return vantage != null && touched != null && vantage.includes(touched)
+                ? Math.min(vantage.vouchedAt(), arrivedAt) - since
+                : 0;
+    }
+
     @Nullable
     Heights touched() {
         return touched;

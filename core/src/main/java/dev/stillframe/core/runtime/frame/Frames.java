@@ -102,6 +102,20 @@ public final class Frames {
 
     /** Any thread: begins the choice for a read that has just arrived, with its token's frame or 0. */
     public Choice choose(long token, boolean fresh) {
+        return choose(token, fresh, 0);
+    }
+
+    /** Any thread: the same for a watch, whose frame must stay within the staleness limit for a quarter of that at least. */
+    public Choice chooseLasting(long token, boolean fresh) {
+        return choose(token, fresh, stalenessMicros / 4);
+    }
+
+    /** Any thread: for how much longer the frame of such a choice, which stands, is within the staleness limit. */
+    public long microsUntilStale(Choice lasting) {
+        return Math.max(0, lasting.arrivedAt + stalenessMicros / 4 + lasting.spareMicros() - node.host().monotonicMicros());
+    }
+
+    private Choice choose(long token, boolean fresh, long lastingMicros) {
         long now = node.host().monotonicMicros();
         noteDemand(now);
 
@@ -110,6 +124,7 @@ public final class Frames {
         boolean suspended = hasJumped(known.wallLeadMicros(), wallLead);
         // Suspensions that are too short to count as jumps have still made the anchors older than they look.
         long lostMicros = Math.clamp(wallLead - known.leastWallLeadMicros(), 0, stalenessMicros);
+        lostMicros = Math.min(stalenessMicros, lostMicros + lastingMicros);
         return new Choice(this, token, now, fresh || suspended ? now : now - stalenessMicros + lostMicros);
     }
 

@@ -26,6 +26,8 @@ public enum Counter {
     GENERAL_READS_PAUSED("reads left to the general engine because others of their method had just been"),
     CALLS_MOVED("calls moved to the group whose rows they kept waiting for"),
     CALLS_REUSED("calls that did not have to run, because their result or a caller's had been kept"),
+    WATCH_RUNS("runs of watched reads"),
+    WATCH_ANSWERS("answers given to watchers, which leaves out heartbeats"),
     RESULTS_KEPT("results of calls that were kept for reuse"),
     RESULTS_OUTDATED("kept results that were not reused, because their rows may have changed"),
     ROWS_READ("rows and ranges that calls asked for"),

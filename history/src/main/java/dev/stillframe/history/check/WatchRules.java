@@ -1,0 +1,50 @@
+package dev.stillframe.history.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.history.Call;
+import dev.stillframe.history.History;
+import dev.stillframe.history.Reply;
+import dev.stillframe.history.Sighting;
+import dev.stillframe.history.Span;
+import dev.stillframe.history.probe.Argument;
+import dev.stillframe.history.probe.Step;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** P13: what a watcher has is right at each event's frame, and that frame is as fresh as the event said. */
+record WatchRules(History history, ReadRules reads, RealTimeRules realTime, Verdict verdict) {
+    void check(List<Sighting> sightings) {
+        reads.check(sightings.stream().map(Sighting::answer).distinct().toList());
+        for (Sighting sighting : sightings) {
+            Call call = sighting.answer().call();
+            if (call.argument() instanceof Argument.Walk walk && sighting.answer().reply() instanceof Reply.Answered answer) {
+                Step first = Step.of(call.cell(), walk);
+                JsonNode expected = reads.cells().walk(first, sighting.frame());
+                if (!expected.equals(answer.result())) {
+                    verdict.broke(Rule.WATCH_MISSES_NOTHING, sighting + " should have " + expected);
+                }
+                checkAge(sighting, first);
+            }
+        }
+    }
+
+    /** While a cell moves, the frame need only be fresh in the group that answered for it, which a heartbeat does not name. */
+    private void checkAge(Sighting sighting, Step first) {
+        Set<String> groups = new TreeSet<>();
+        first.cells()
+                .map(cell -> reads.logs().holders().at(cell, sighting.frame()))
+                .filter(holders -> holders.size() == 1)
+                .forEach(groups::addAll);
+        Span fresh = sighting.fresh();
+        String missed = realTime.missed(groups, sighting.frame(), fresh.toMicros() - history.setup().stalenessMicros());
+        if (missed == null || fresh.lengthMicros() == 0) {
+            return;
+        }
+        if (realTime.followsSuspension(fresh)) {
+            verdict.excuse(Rule.WATCH_IS_FRESH, sighting + missed);
+        } else {
+            verdict.broke(Rule.WATCH_IS_FRESH, sighting + missed);
+        }
+    }
+}

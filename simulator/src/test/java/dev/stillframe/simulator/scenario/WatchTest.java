@@ -1,0 +1,262 @@
+package dev.stillframe.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.reads.store.Table;
+import dev.stillframe.core.reads.watch.WatchEvent;
+import dev.stillframe.core.reads.watch.WatchRequest;
+import dev.stillframe.core.reads.watch.Watcher;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Overload;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.history.Json;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedWatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** P13, for the kinds of read that {@code probe} lacks, and what watches may cost. */
+class WatchTest {
+    private static final int READER = 6;
+
+    private static final String SHOP = """
+            @Application(name = "shop", services = {Front.class, Stock.class}) class Shop {}
+            @Service(name = "front") class Front {
+                @Exposed public static int page(Read cx, int item) { return cx.call(Stock::left, item) + %d; }
+                @Exposed public static long seconds(Read cx) { return cx.now().getEpochSecond(); }
+                @Exposed public static int mine(Read cx, int item) { return cx.caller() == null ? -1 : page(cx, item); }
+                @Exposed public static int logged(Read cx, int item) { cx.log("read"); return page(cx, item); }
+                @Exposed @Atomic public static void buy(Update cx, int item) { cx.update(Stock::add, item); }
+            }
+            @Service(name = "stock") class Stock {
+                static final Table<Integer, Integer> LEFT = Table.of("left", Integer.class, Integer.class);
+                @Exposed public static void add(Update cx, int item) { cx.put(LEFT, item, cx.get(LEFT, item).orElse(0) + 1); }
+                @Exposed public static int left(Read cx, int item) { return cx.get(LEFT, item).orElse(0); }
+                @Exposed public static int known(Read cx, int item) { return cx.get(LEFT, item).orElseThrow(() -> new Rejected("no")); }
+                @Exposed public static int kinds(Read cx) { return cx.scan(LEFT, null, null, 100).size(); }
+            }
+            """;
+
+    private static final byte[] JAR = TestJars.compile(SHOP.formatted(0));
+
+    private final Stage stage = new Stage(JAR, new Topology(2, 3).withReadersApart(1), Limits.DEFAULTS, 80 << 20, 1);
+
+    private final class Client implements Watcher {
+        final List<WatchEvent> events = new ArrayList<>();
+        final String[] answers;
+        final SimulatedWatch connection;
+        boolean ready = true;
+        long freshUntil;
+        long staleMicros;
+        Failure end;
+
+        /** Each call is such as {@code front.page 1}. */
+        Client(int node, String... calls) {
+            List<Request> reads = Arrays.stream(calls)
+                    .map(call -> call.split("[. ]", 3))
+                    .map(parts -> Request.read(parts[0], parts[1], parts[2].getBytes(UTF_8), null))
+                    .toList();
+            answers = new String[calls.length];
+            connection = SimulatedWatch.open(stage.cluster, node, new WatchRequest(reads, null, false), this);
+        }
+
+        @Override
+        public boolean isReady() {
+            return ready;
+        }
+
+        @Override
+        public void show(WatchEvent event) {
+            staleMicros += events.isEmpty() ? 0 : Math.max(0, now() - freshUntil);
+            freshUntil = now() + event.freshMicros();
+            events.add(event);
+            event.changes().forEach(change -> answers[change.index()] = switch (change.response()) {
+                case Answer answer -> Json.parse(answer.json()).path("result").toString();
+                case Failure failure -> failure.code().label();
+            });
+        }
+
+        @Override
+        public void end(Failure why) {
+            end = why;
+        }
+
+        long pushes() {
+            return events.stream().filter(event -> !event.changes().isEmpty()).count();
+        }
+    }
+
+    @Test
+    void aWatchRunsOnlyWhenWhatItReadChanges() {
+        Client client = settled(READER, "front.page 1", "front.mine 1", "stock.known 1");
+        long runs = stage.count(Counter.WATCH_RUNS);
+        add(2);
+        stage.runFor(5_000);
+        assertThat(stage.count(Counter.WATCH_RUNS)).isEqualTo(runs);
+        assertThat(client.answers).containsExactly("0", "0", "rejected");
+
+        add(1);
+        assertThat(client.answers).containsExactly("1", "1", "1");
+        assertThat(client.pushes()).as("they move together").isEqualTo(2);
+        assertThat(client.staleMicros).isZero();
+    }
+
+    @Test
+    void aScanSeesANewRow() {
+        Client client = settled(READER, "stock.kinds {}");
+        add(5);
+        assertThat(client.answers).containsExactly("1");
+    }
+
+    @Test
+    void aReadWithNoRecordIsRunAgain() {
+        Client clock = settled(READER, "front.seconds {}");
+        Client logged = settled(READER, "front.logged 1");
+        Client atVoter = settled(0, "front.page 1");
+        long before = Long.parseLong(clock.answers[0]);
+        add(1);
+        stage.runFor(300);
+        assertThat(logged.answers).containsExactly("1");
+        assertThat(atVoter.answers).containsExactly("1");
+        stage.runFor(5_000);
+        assertThat(Long.parseLong(clock.answers[0]) - before).isBetween(4L, 7L);
+    }
+
+    @Test
+    void equalWatchesShareTheirRuns() {
+        List<Client> clients = IntStream.range(0, 200).mapToObj(_ -> new Client(READER, "front.page 1")).toList();
+        stage.runFor(3_000);
+        long runs = stage.count(Counter.WATCH_RUNS);
+        add(1);
+        assertThat(clients).allSatisfy(client -> assertThat(client.answers).containsExactly("1"));
+        assertThat(stage.count(Counter.WATCH_RUNS) - runs).isBetween(1L, 3L);
+    }
+
+    @Test
+    void aSlowClientSkipsToTheLatest() {
+        Client client = settled(READER, "front.page 1");
+        client.ready = false;
+        int events = client.events.size();
+        IntStream.range(0, 20).forEach(_ -> add(1));
+        assertThat(client.events).hasSize(events);
+
+        client.ready = true;
+        stage.runFor(100);
+        assertThat(client.answers).containsExactly("20");
+        assertThat(client.pushes()).isEqualTo(2);
+    }
+
+    @Test
+    void aDeploymentChangesAnAnswerWhoseRowsAreTheSame() {
+        Client client = settled(READER, "front.page 1");
+        stage.cluster.deploy(TestJars.compile(SHOP.formatted(100)), 1);
+        stage.runFor(1_000);
+        assertThat(client.answers).containsExactly("100");
+        assertThat(client.end).isNull();
+    }
+
+    @Test
+    void anAtomicUpdateShowsWhileItsRowIsStillLent() {
+        add(1);
+        Client client = settled(READER, "stock.left 1");
+        for (int count = 2; count < 8; count++) {
+            Stage.Reply bought = stage.startUpdate(0, "front.buy", 1, null);
+            Map<Long, String> seen = new TreeMap<>();
+            long until = now() + 1_500_000;
+            stage.cluster.timeline().runUntil(() -> {
+                seen.put(client.events.getLast().frame(), client.answers[0]);
+                return now() > until;
+            }, 5_000_000);
+            long frame = bought.body().path("frame").asLong();
+            int expected = count;
+            seen.forEach((at, answer) -> assertThat(answer).isEqualTo(String.valueOf(at >= frame ? expected : expected - 1)));
+        }
+    }
+
+    @Test
+    void aChangeThatTheFeedMissedIsNotMissedByAWatch() {
+        Client client = settled(READER, "front.page 1");
+        client.ready = false;
+        long restarts = stage.count(Counter.FEED_RESTARTS);
+        stage.cluster.isolate(node -> node == READER);
+        add(1);
+        stage.runFor(120_000);
+        stage.cluster.network().heal();
+        stage.runFor(10_000);
+        assertThat(stage.count(Counter.FEED_RESTARTS)).isGreaterThan(restarts);
+
+        client.ready = true;
+        stage.runFor(1_000);
+        assertThat(client.answers).containsExactly("1");
+    }
+
+    @Test
+    void onlyTheWatchesOfASilentGroupGoStaleAndEnd() {
+        Client both = settled(READER, "front.page 1");
+        Client inside = settled(READER, "stock.left 1");
+        stage.cluster.group(stage.cluster.machine(0).replica().status().services().get("front")).forEach(Machine::kill);
+        long killedAt = now();
+        stage.runFor(8_000);
+        assertThat(both.freshUntil).isLessThan(killedAt + 2_500_000);
+        assertThat(both.end.code()).isEqualTo(Code.UNAVAILABLE);
+
+        stage.update(READER, "stock.add", 1).body();
+        stage.runFor(1_100);
+        assertThat(inside.answers).containsExactly("1");
+        assertThat(inside.end).isNull();
+    }
+
+    @Test
+    void watchesPastTheirMemoryAreRefusedAndGiveItAllBack() {
+        List<Client> clients = new ArrayList<>();
+        stage.runFor(2_000);
+        do {
+            int first = clients.size() * 200;
+            clients.add(new Client(READER, IntStream.range(first, first + 200).mapToObj(item -> "front.page " + item).toArray(String[]::new)));
+            stage.runFor(50);
+        } while (clients.getLast().end == null && clients.size() < 500);
+        assertThat(clients.removeLast().end.overload()).isEqualTo(Overload.WATCHES);
+
+        add(1);
+        assertThat(clients).allMatch(client -> client.end == null);
+        assertThat(clients.getFirst().answers[1]).isEqualTo("1");
+        assertThat(stage.read(READER, "front.page", 1).outcome()).isEqualTo("1");
+
+        clients.forEach(client -> client.connection.close());
+        stage.runFor(100);
+        assertThat(stage.cluster.machine(READER).replica().status().gauges()).containsEntry("open_watches", 0L).containsEntry("watch_bytes", 0L);
+    }
+
+    @Test
+    void aWrongCallEndsItsStream() {
+        assertThat(settled(READER, "front.page 1", "front.nothing 1").end.code()).isEqualTo(Code.NOT_FOUND);
+        assertThat(settled(READER, "front.page \"one\"").end.code()).isEqualTo(Code.BAD_REQUEST);
+    }
+
+    private Client settled(int node, String... calls) {
+        Client client = new Client(node, calls);
+        stage.runFor(3_000);
+        return client;
+    }
+
+    private void add(int item) {
+        stage.update(0, "stock.add", item).body();
+        stage.runFor(50);
+    }
+
+    private long now() {
+        return stage.cluster.timeline().nowMicros();
+    }
+}
