@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -42,6 +43,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** What the kernel sends this soon after a write may only fill the buffer of a client that takes nothing. */
     private static final long FILLING_MS = 1_000;
 
+    /** What the system may hold of a stream. The less that is, the sooner a slow client skips to the latest answer. */
+    private static final int STREAM_BUFFER_BYTES = 64 << 10;
+
     private final Channel channel;
     private final RequestDecoder decoder;
     private final HttpListener.Seat seat;
@@ -52,6 +56,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** The request whose body is arriving. It may have been refused already, and then the body is thrown away. */
     private @Nullable Exchange reading;
+
+    /** The rest of its last reply, if that has no end. It is {@link #streaming} once that reply has been written. */
+    private @Nullable EventStream events;
+
+    private boolean streaming;
 
     private HttpServer server;
     private @Nullable Tickets tickets;
@@ -95,7 +104,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     boolean owesReplies() {
-        return unsentReplies > 0 || !(exchanges.isEmpty() || exchanges.element().equals(reading));
+        return streaming || unsentReplies > 0 || !(exchanges.isEmpty() || exchanges.element().equals(reading));
     }
 
     /** Whether a request has begun to arrive, or has yet to be answered. */
@@ -223,6 +232,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 running--;
                 runningBytes -= before;
                 server.budget().ended(bodyBytes);
+                if (reply.events() != null) {
+                    adopt(reply.events(), exchange, server.budget().hasRoomFor(reply));
+                }
                 if (exchange.reply() == null) {
                     // To shed this one would close the connection, with no word to any of its requests.
                     boolean fits = server.budget().hasRoomFor(reply);
@@ -232,6 +244,43 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             });
         }
         regulate();
+    }
+
+    /** No request after one that is answered with a stream is run. */
+    private void adopt(EventStream stream, Exchange exchange, boolean fits) {
+        if (closed || !fits || exchange.reply() != null) {
+            stream.close();
+            return;
+        }
+        events = stream;
+        exchange.makeLast();
+        takesRequests = false;
+        waiting.clear();
+        if (inputEnded) {
+            close();
+        }
+    }
+
+    boolean hasSentAll() {
+        return unsentReplies == 0;
+    }
+
+    /** Writes an event of its stream, which counts against the budget until the system has taken it. */
+    void push(byte[] event, boolean last) {
+        if (!closed && events != null) {
+            long bytes = event.length;
+            streaming = !last;
+            write(events.encode(channel.alloc(), "", event, last), bytes);
+            queueFlush();
+            hold(bytes);
+        }
+    }
+
+    /** Sends a stream's client to another node. */
+    void endStream() {
+        if (events != null) {
+            events.end(Reply.failure(Code.UNAVAILABLE, "this node is stopping"));
+        }
     }
 
     private boolean mayRunNext() {
@@ -317,23 +366,33 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             takesRequests = false;
         }
         ByteBuf bytes = reply.encode(channel.alloc(), exchange.wantsBody(), exchange.hopHeaders());
+        write(bytes, exchange.heldBytes());
+        if (reply.events() != null) {
+            exchanges.clear();
+            streaming = true;
+            channel.config().setOption(ChannelOption.SO_SNDBUF, STREAM_BUFFER_BYTES);
+            reply.events().begin(this);
+        }
+    }
+
+    private void write(ByteBuf bytes, long countedBytes) {
         unsentReplies++;
         channel.write(bytes).addListener(_ -> {
             unsentReplies--;
             quietSeconds = 0;
             stalledSeconds = 0;
-            hold(-exchange.heldBytes());
+            hold(-countedBytes);
             regulate();
         });
     }
 
     /** Stops reading from a client that is too far ahead, and closes once nothing more is owed or expected. */
     void regulate() {
-        if (!takesRequests && exchanges.isEmpty() && unsentReplies == 0) {
+        if (!takesRequests && exchanges.isEmpty() && unsentReplies == 0 && !streaming) {
             linger();
         } else if (!inputEnded) { // To read again then would throw, and cost the client the replies that it is owed.
             // Or a client that always has a request in the pipeline would never leave.
-            boolean emptying = leaving && reading == null;
+            boolean emptying = leaving && reading == null && events == null;
             channel.config().setAutoRead(waiting.isEmpty() && exchanges.size() < MAX_PIPELINED && !emptying);
             if (leaving && !moveQueued && isAtRest()) {
                 moveQueued = true;
@@ -391,6 +450,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         quietSeconds++;
         seat.closeGap();
         noteProgress();
+        if (server.isDraining()) {
+ endStream();
+}
         if (takesRequests && channel.config().isAutoRead() && decoder.waitedTooLong()) {
             giveUp(RequestDecoder.TOO_SLOW);
         } else if (quietSeconds > (outputEnded ? MAX_STALL_S : MAX_IDLE_S)
@@ -426,6 +488,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             waiting.clear();
             server.left(this);
             channel.close();
+ if (events != null) {
+ events.close();
+}
         }
     }
 
@@ -436,11 +501,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** A client that has finished sending still gets its replies. */
+    /** A client that has finished sending still gets its replies. A stream ends, since that is how its client leaves. */
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
+            if (events != null) {
+ close();
+}
             if (takesRequests && reading != null) {
                 giveUp(Reply.failure(Code.BAD_REQUEST, "the body ended before its declared length"));
             }

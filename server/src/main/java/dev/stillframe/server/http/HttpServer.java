@@ -106,6 +106,7 @@ public final class HttpServer {
     /** Closes each connection after its next reply. */
     public void drain(long nowNanos) {
         draining = true;
+        List.copyOf(connections).forEach(HttpConnection::endStream);
         drainNanos = nowNanos;
         quietSinceNanos = nowNanos;
     }

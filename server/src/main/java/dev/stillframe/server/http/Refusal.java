@@ -43,7 +43,7 @@ public final class Refusal extends RuntimeException {
         return reworded(it -> Route.adding(more, it));
     }
 
-    Reply reply() {
+    public Reply reply() {
         return reply;
     }
 }

@@ -12,13 +12,15 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP response.
  *
  * @param headers any others. They are written as they are, so they must hold nothing unchecked from a client
+ * @param events what follows the body, if it has no end
  */
-public record Reply(int status, String contentType, byte[] body, Map<String, String> headers) {
+public record Reply(int status, String contentType, byte[] body, Map<String, String> headers, @Nullable EventStream events) {
     public static final Reply OK = json("{\"ok\":true}");
 
     private static final String JSON = "application/json";
@@ -28,6 +30,14 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
 
     public Reply(int status, String contentType, byte[] body) {
         this(status, contentType, body, Map.of());
+    }
+
+    public Reply(int status, String contentType, byte[] body, Map<String, String> headers) {
+        this(status, contentType, body, headers, null);
+    }
+
+    public static Reply streaming(byte[] firstEvents, EventStream rest) {
+        return new Reply(200, "text/event-stream", firstEvents, Map.of(), rest);
     }
 
     public static Reply redirect(String location) {
@@ -89,11 +99,15 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
     }
 
     public Reply withHeaders(Map<String, String> others) {
-        return new Reply(status, contentType, body, others);
+        return new Reply(status, contentType, body, others, events);
     }
 
     /** Head and body in one buffer, so that they leave in one TLS record and one system call. */
     ByteBuf encode(ByteBufAllocator buffers, boolean withBody, String extraHeader) {
+        if (events != null) {
+            String head = opening(status, contentType) + events.headers() + lines() + extraHeader + "\r\n";
+            return events.encode(buffers, head, body, false);
+        }
         ByteBuf out = buffers.directBuffer(MAX_HEAD_BYTES + (withBody ? body.length : 0));
         out.writeBytes(head());
         ByteBufUtil.writeAscii(out, body.length + "\r\n" + (headers.isEmpty() ? "" : lines()) + extraHeader + "\r\n");
@@ -115,11 +129,13 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
     }
 
     private static byte[] head(int status, String contentType) {
-        return ("HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n"
+        return (opening(status, contentType) + "content-length: ").getBytes(UTF_8);
+    }
+
+    private static String opening(int status, String contentType) {
+        return "HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n"
                         + (status >= 400 ? "stillframe-verdict: true\r\n" : "")
                         + (status == 401 ? "www-authenticate: Bearer\r\n" : "")
-                        + ("content-type: " + contentType + "\r\n")
-                        + "content-length: ")
-                .getBytes(UTF_8);
+                        + ("content-type: " + contentType + "\r\n");
     }
 }

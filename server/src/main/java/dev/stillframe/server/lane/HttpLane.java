@@ -2,6 +2,9 @@ package dev.stillframe.server.lane;
 
 import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.reads.read.Lane;
+import dev.stillframe.core.reads.watch.WatchRequest;
+import dev.stillframe.core.reads.watch.WatchStream;
+import dev.stillframe.core.reads.watch.Watcher;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.updates.submit.Parsed;
@@ -74,6 +77,11 @@ public final class HttpLane implements Executor {
 
     public void read(Request request, Consumer<Response> done) {
         intake.join().submit(request, done);
+    }
+
+    /** Returns null if the watcher has heard a refusal already. */
+    public @Nullable WatchStream watch(WatchRequest request, Watcher watcher) {
+        return intake.join().watch(request, watcher);
     }
 
     /** Parses an update here if it can, which saves that two changes of thread. Otherwise {@code done} gets null. */

@@ -70,6 +70,15 @@ final class CallRoute {
         CHECK
     }
 
+    record Target(String service, String method) {
+        static Target of(String target) {
+        int slash = target.indexOf('/');
+        if (slash <= 0 || slash == target.length() - 1 || target.indexOf('/', slash + 1) >= 0) {
+            throw new Refusal(Code.NOT_FOUND, "a call's path is /v1/read/SERVICE/METHOD or /v1/update/SERVICE/METHOD, and a watch's is /v1/watch/SERVICE/METHOD");
+        }
+return new Target(decode(target.substring(0, slash)), decode(target.substring(slash + 1)));
+}}
+
     /** What a head says, apart from its {@link Particulars}. */
     private record Form(
             Kind kind,
@@ -86,12 +95,7 @@ final class CallRoute {
         BooleanSupplier sameKeys = access.watchKeys();
         Principal who = access.principal(headers);
         boolean update = kind != Kind.READ;
-        int slash = target.indexOf('/');
-        if (slash <= 0 || slash == target.length() - 1 || target.indexOf('/', slash + 1) >= 0) {
-            throw new Refusal(Code.NOT_FOUND, "a call's path is /v1/read/SERVICE/METHOD or /v1/update/SERVICE/METHOD");
-        }
-        String service = decode(target.substring(0, slash));
-        String method = decode(target.substring(slash + 1));
+        Target named = Target.of(target);
         var particulars = new Particulars(
                 single(headers, Particulars.TOKEN),
                 single(headers, Particulars.DEADLINE),
@@ -104,7 +108,7 @@ final class CallRoute {
             throw Access.forbidden("an end user may not ask for a proof, a trace or a replicated read");
         }
         authorize(who.key(), update, proof, trace);
-        var form = new Form(kind, service, method, consistency, proof, trace, who, context(headers, trace));
+        var form = new Form(kind, named.service(), named.method(), consistency, proof, trace, who, context(headers, trace));
         Route route = route(form, particulars);
         // Each call of a trace has a span of its own.
         return form.context() != null
@@ -261,7 +265,7 @@ final class CallRoute {
         }
     }
 
-    private static @Nullable String single(HttpHeaders headers, AsciiString name) {
+    static @Nullable String single(HttpHeaders headers, AsciiString name) {
         if (!headers.contains(name)) {
             return null;
         }
@@ -273,11 +277,20 @@ final class CallRoute {
         return value;
     }
 
-    private static int deadlineMs(@Nullable String text) {
+    static int deadlineMs(@Nullable String text) {
         if (text == null) {
             return 0;
         }
         return (int) Heads.number(Particulars.DEADLINE.toString(), text, 1, Integer.MAX_VALUE);
+    }
+
+    /** Whether a watch's first answer must be fresh. It refuses what only a single read may ask for. */
+    static boolean isFreshWatch(HttpHeaders headers) {
+        Consistency consistency = consistency(single(headers, CONSISTENCY));
+        if (consistency == Consistency.REPLICATED || flag(headers, PROOF) || flag(headers, TRACE)) {
+            throw new Refusal(Code.BAD_REQUEST, "a watch cannot be replicated, proved or traced: use /v1/read for that");
+        }
+        return consistency == Consistency.FRESH;
     }
 
     private static Consistency consistency(@Nullable String text) {

@@ -25,6 +25,7 @@ public final class Routes implements Function<HttpRequest, Route> {
     private final Crossing crossing;
     private final Access access;
     private final CallRoute calls;
+    private final WatchRoute watches;
     private final Reports reports;
     private final AdminRoutes admin;
     private final ReplicaGuard replica;
@@ -34,6 +35,7 @@ public final class Routes implements Function<HttpRequest, Route> {
         this.crossing = new Crossing(lane, shared.replicaThread);
         this.access = shared.access;
         this.calls = new CallRoute(shared, lane, crossing);
+        this.watches = new WatchRoute(shared, lane);
         this.reports = shared.reports;
         this.admin = shared.admin;
         this.replica = shared.replica;
@@ -55,6 +57,9 @@ public final class Routes implements Function<HttpRequest, Route> {
         if (path.startsWith(SETTLE)) {
             return settle(path.substring(SETTLE.length()), head);
         }
+        if (WatchRoute.serves(path)) {
+ return post(head, watches.route(path, head));
+}
         if (path.equals("/v1/health")) {
             return get(head, (_, done) -> done.accept(health.reply()));
         }

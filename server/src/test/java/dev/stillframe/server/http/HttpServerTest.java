@@ -48,6 +48,8 @@ class HttpServerTest {
     private final HttpListener listener = new HttpListener(address, List.of(server), () -> 1, budget);
     private final List<Runnable> held = new ArrayList<>();
     private int echoes;
+    private int streamsOver;
+    private final EventStream events = new EventStream(true, () -> streamsOver++);
 
     private Route route(HttpRequest head) {
         return new Route(
@@ -60,6 +62,7 @@ class HttpServerTest {
                             done.accept(Reply.json(body));
                         };
                     case "/hold" -> (body, done) -> held.add(() -> done.accept(Reply.json(body)));
+                    case "/events" -> (body, done) -> held.add(() -> done.accept(Reply.streaming(body, events)));
                     case "/large" -> (_, done) -> done.accept(Reply.json(new byte[256 << 10]));
                     case "/megabyte" -> (_, done) -> done.accept(Reply.json(new byte[1 << 20]));
                     case "/huge" -> (_, done) -> done.accept(Reply.json(new byte[8 << 20]));
@@ -130,6 +133,54 @@ class HttpServerTest {
 
         held.getFirst().run();
         client.send(post("/echo", "<last>")).await("<last>");
+    }
+
+    @Test
+    void aStreamFollowsEarlierRepliesAndIsItsConnectionsLast() {
+        var client = new Client().send(post("/hold", "<1>") + post("/events", "<2>") + post("/echo", "<never>"));
+        until(() -> held.size() == 2);
+        held.getLast().run();
+        assertThat(events.isReady()).isFalse();
+        held.getFirst().run();
+        until(events::isReady);
+        events.send("<3>".getBytes(UTF_8));
+        events.end(Reply.json("<4>"));
+
+        assertThat(client.awaitClose())
+                .containsSubsequence("<1>", "chunked", "3\r\n<2>\r\n3\r\n<3>\r\n")
+                .endsWith("event: error\ndata: <4>\n\n\r\n0\r\n\r\n");
+        until(() -> gauge("http_buffered_bytes") == 0);
+        assertThat(streamsOver).isOne();
+    }
+
+    @Test
+    void aStreamWhoseClientTakesNothingHoldsOneEventAndIsThenClosed() {
+        var client = new Client().send(post("/events", "<1>"));
+        client.channel.config().setAutoRead(false);
+        until(() -> held.size() == 1);
+        held.getFirst().run();
+
+        until(() -> {
+            if (events.isReady()) {
+                events.send(new byte[256 << 10]);
+            }
+            assertThat(gauge("http_buffered_bytes")).isLessThanOrEqualTo(256 << 10);
+            server.sweep();
+            return streamsOver == 1;
+        });
+        assertThat(gauge("http_buffered_bytes")).isZero();
+    }
+
+    @Test
+    void aStreamIsOverIfItsClientLeftBeforeItBegan() {
+        var client = new Client().send(post("/events", "<1>"));
+        until(() -> held.size() == 1);
+        client.channel.close();
+        new Client().send(post("/echo", "<other>")).await("<other>");
+        held.getFirst().run();
+
+        until(() -> streamsOver == 1);
+        assertThat(events.isReady()).isFalse();
     }
 
     @Test
