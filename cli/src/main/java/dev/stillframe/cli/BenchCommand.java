@@ -38,6 +38,7 @@ import picocli.CommandLine.Option;
         subcommands = {
             BenchCallsCommand.class,
             BenchStagesCommand.class,
+            BenchWatchesCommand.class,
             BenchMergeCommand.class,
             BenchHostCommand.class
         })

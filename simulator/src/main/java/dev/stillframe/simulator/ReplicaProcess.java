@@ -183,7 +183,10 @@ final class ReplicaProcess implements NodeHost {
 
     void accept(SimulatedWatch watch, Consumer<Response> client) {
         if (lanes.isEmpty()) {
-            accept(replicas.own(), (_, reply) -> watch.enter(replica::watch, later -> post(_ -> later.run()), reply), client);
+            accept(
+                    replicas.own(),
+                    (_, reply) -> watch.enter(replica::watch, later -> post(_ -> later.run()), reply),
+                    client);
         } else {
             lanes.get((int) (calls % lanes.size())).watch(watch, replyTo(machine.node(), client));
         }

@@ -43,24 +43,26 @@ public final class SimulatedWatch {
 
     /** On the thread that has the door. {@code onThatThread} runs something there later. */
     void enter(Door door, Consumer<Runnable> onThatThread, Consumer<Response> reply) {
-        WatchStream stream = closed ? null : door.watch(request, new Watcher() {
-            @Override
-            public boolean isReady() {
-                return client.isReady();
-            }
+        WatchStream stream = closed
+                ? null
+                : door.watch(request, new Watcher() {
+                    @Override
+                    public boolean isReady() {
+                        return client.isReady();
+                    }
 
-            @Override
-            public void show(WatchEvent event) {
-                if (!closed) {
-                    client.show(event);
-                }
-            }
+                    @Override
+                    public void show(WatchEvent event) {
+                        if (!closed) {
+                            client.show(event);
+                        }
+                    }
 
-            @Override
-            public void end(Failure why) {
-                reply.accept(why);
-            }
-        });
+                    @Override
+                    public void end(Failure why) {
+                        reply.accept(why);
+                    }
+                });
         if (stream != null) {
             hangUp = () -> onThatThread.accept(stream::close);
         }

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -50,7 +51,15 @@ public final class ClusterCheck {
     }
 
     public static Checked run(Plan plan, Recording recording, Evidence evidence) {
-        return new ClusterCheck(plan, recording, evidence).judge(recording.reads());
+        return run(plan, recording, evidence, _ -> {});
+    }
+
+    /** The same, where {@code others} then checks the answers of other clients. */
+    public static Checked run(Plan plan, Recording recording, Evidence evidence, Consumer<Hindsight> others) {
+        var check = new ClusterCheck(plan, recording, evidence);
+        Checked checked = check.judge(recording.reads());
+        others.accept(new Hindsight(plan.market(), check.history, check.acknowledgements, check.findings));
+        return checked;
     }
 
     private Checked judge(List<Ledger> reads) {

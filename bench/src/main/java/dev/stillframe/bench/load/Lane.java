@@ -1,6 +1,5 @@
 package dev.stillframe.bench.load;
 
-import dev.stillframe.bench.draw.Mixer;
 import dev.stillframe.bench.draw.Shuffle;
 import dev.stillframe.bench.http.Fleet;
 import dev.stillframe.bench.http.Target;
@@ -61,7 +60,7 @@ final class Lane {
         shoppers = workload.phases().stream()
                 .map(phase -> new Shoppers(workload.seed(), plan.market(), phase))
                 .toList();
-        users = new Shuffle(workload.data().users(), Mixer.derive(workload.seed(), Arrivals.Stream.USERS.ordinal()));
+        users = Shoppers.usersByRank(workload);
         firstSellerSlot = share.slot(workload.data().users()) + 1;
         sessions = new Sessions(firstSellerSlot + workload.data().sellers());
         keyPrefix = plan.keyPrefix() + number + ".";

@@ -10,6 +10,7 @@ import dev.stillframe.bench.market.Market;
 import dev.stillframe.bench.workload.PageKind;
 import dev.stillframe.bench.workload.Phase;
 import dev.stillframe.bench.workload.UpdateKind;
+import dev.stillframe.bench.workload.Workload;
 import java.util.random.RandomGenerator;
 
 /** Decides what each arrival of one phase asks for. */
@@ -31,6 +32,11 @@ public final class Shoppers {
         pageMix = new Weighted<>(traffic.pageMix());
         updateMix = new Weighted<>(traffic.updateMix());
         products = new Zipf(market.data().products(), traffic.productSkew());
+    }
+
+    /** From the busiest user down. */
+    public static Shuffle usersByRank(Workload workload) {
+        return new Shuffle(workload.data().users(), Mixer.derive(workload.seed(), Stream.USERS.ordinal()));
     }
 
     public Call draw(RandomGenerator random, long dueNanos, int user, int session) {

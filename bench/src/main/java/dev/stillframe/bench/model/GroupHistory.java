@@ -49,6 +49,11 @@ public final class GroupHistory {
         }
     }
 
+    /** The height before that of the block with this stamp. */
+    long heightBefore(long stamp) {
+        return heights.get(Arrays.binarySearch(stamps.buffer, 0, stamps.size(), stamp)) - 1;
+    }
+
     public long stampAt(long height) {
         int index = Arrays.binarySearch(heights.buffer, 0, heights.size(), height);
         return index < 0 ? NO_STAMP : stamps.get(index);

@@ -9,6 +9,7 @@ import dev.stillframe.bench.market.Table;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -56,6 +57,29 @@ public final class History {
         return new Still(named, frame);
     }
 
+    /** The rows at a frame, in whichever groups. */
+    public Rows at(long frame) {
+        return new Still(new long[groups.size()], frame);
+    }
+
+    /**
+     * The same, where no shard has moved. For each row that is read and changes by a later frame, {@code changes} is given its group's
+     * last height before that change.
+     */
+    public Rows changing(long frame, long laterFrame, Consumer<Heights> changes) {
+        return new Still(new long[groups.size()], frame) {
+            @Override
+            public long[] get(Table table, int id) {
+                int group = market.layout().groupOf(market.layout().shardOf(table.service(), id));
+                long stamp = rows(group).changeAfter(table, id, frame);
+                if (stamp <= laterFrame) {
+                    changes.accept(new Heights(group, group(group).heightBefore(stamp)));
+                }
+                return super.get(table, id);
+            }
+        };
+    }
+
     private void requireInFrame(int group, long height, long frame) {
         long stamp = group(group).stampAt(height);
         long next = group(group).stampAt(height + 1);
@@ -70,7 +94,7 @@ public final class History {
         }
     }
 
-    private final class Still implements Rows {
+    private class Still implements Rows {
         private final long[] named;
         private final long frame;
         private final Layout[] layouts;

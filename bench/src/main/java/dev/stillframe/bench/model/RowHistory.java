@@ -29,6 +29,12 @@ public final class RowHistory {
         return row == null ? market.firstRow(table, id) : row;
     }
 
+    /** As {@link Versions#changeAfter}. */
+    long changeAfter(Table table, int id, long frame) {
+        Versions versions = changed.get(key(table, id));
+        return versions == null ? Long.MAX_VALUE : versions.changeAfter(frame);
+    }
+
     long[] put(Table table, int id, long... row) {
         Versions versions = changed.get(key(table, id));
         if (versions == null) {

@@ -20,6 +20,13 @@ final class Versions {
         rows[size - 1] = row;
     }
 
+    /** The stamp of its first change after this one, or {@link Long#MAX_VALUE}. */
+    long changeAfter(long stamp) {
+        int found = Arrays.binarySearch(stamps, 0, size, stamp + 1);
+        int index = found >= 0 ? found : ~found;
+        return index < size ? stamps[index] : Long.MAX_VALUE;
+    }
+
     /** Null if the row had not yet changed. */
     long @Nullable [] at(long stamp) {
         int found = Arrays.binarySearch(stamps, 0, size, stamp);

@@ -65,6 +65,10 @@ public record ClusterRun(
 
     /** Without a striker, someone else applies the faults. */
     public Results run(Job job, @Nullable Striker striker) {
+        return run(job, striker, Companion.NONE);
+    }
+
+    Results run(Job job, @Nullable Striker striker, Companion companion) {
         ClusterConfig config = folder.config();
         new Startup(admin, config, progress).await(job.generator());
         Market market =
@@ -86,6 +90,7 @@ public record ClusterRun(
                 // All logins go to one group, whose log would not last.
                 logs.pauseAllBut(market.layout().groupOf(new Shard(Service.AUTH, 0)));
             }
+            companion.begin(plan, target);
             load = Load.play(job, plan, target, watched(agreement, job.generator()), progress);
             strikes = striking.join();
 
@@ -104,7 +109,7 @@ public record ClusterRun(
         Instant began = Instant.now();
         var storefront = new Caller(admin, asked.stream().map(config::member).toList(), READ_BACK_PATIENCE);
         var evidence = new ClusterEvidence(logs, startHeights, agreement, storefront);
-        Checked checked = ClusterCheck.run(load.plan(), load.recording(), evidence);
+        Checked checked = ClusterCheck.run(load.plan(), load.recording(), evidence, companion::check);
         evidence.problem().ifPresent(problems::add);
         return new Results(
                 job.setup(load.plan(), config.topology(), footprint.anyNode(), config.tls()),

@@ -46,6 +46,10 @@ public record LocalRun(
     private static final long MOST_READER_HEAP_MB = 1_100;
 
     public Results run(Job job) {
+        return run(job, Companion.NONE);
+    }
+
+    public Results run(Job job, Companion companion) {
         Path path = temporaryFolder();
         Topology topology = plan.topology();
         ClusterFolder folder = plan.withFirstPort(FreePorts.find(plan.ports())).create(path);
@@ -59,7 +63,7 @@ public record LocalRun(
                 options.storeMegabytes(),
                 options.linkDelayMicros());
         int readerHeap = options.heapMegabytes() > 0 ? heap : Math.max(heap, readerHeapMb(job, topology));
-        var cluster = new LocalCluster(folder, own, own.withHeapMegabytes(readerHeap));
+        var cluster = new LocalCluster(folder, own, companion.readerOptions(own.withHeapMegabytes(readerHeap)));
         Thread onInterrupt = new Thread(() -> dismantle(cluster));
         Runtime.getRuntime().addShutdownHook(onInterrupt);
         try {
@@ -73,7 +77,7 @@ public record LocalRun(
                     path);
             cluster.startAll();
             return new ClusterRun(folder, cluster.admin(), OptionalInt.of(spread), false, footprint, progress)
-                    .run(job, Striker.ofAll(cluster.admin(), folder.config(), cluster))
+                    .run(job, Striker.ofAll(cluster.admin(), folder.config(), cluster), companion)
                     .withProblems(cluster.unplannedExits());
         } catch (RuntimeException e) {
             cluster.unplannedExits().forEach(progress::println);

@@ -102,11 +102,10 @@ final class RealTimeRules {
     /** The read may have been relayed, so any node counts. */
     boolean followsSuspension(Span read) {
         return history.circumstances(Suspension.class).stream()
-                .anyMatch(suspension ->
-                        read.toMicros() >= suspension.span().toMicros()
-                                && read.fromMicros()
-                                        <= suspension.span().toMicros()
-                                                + history.setup().stalenessMicros());
+                .anyMatch(suspension -> read.toMicros() >= suspension.span().toMicros()
+                        && read.fromMicros()
+                                <= suspension.span().toMicros()
+                                        + history.setup().stalenessMicros());
     }
 
     private void acknowledge(Execution update) {
@@ -126,7 +125,8 @@ final class RealTimeRules {
     }
 
     /** Names an update that these groups acknowledged before a time and stamped after a frame, if there is one. */
-    @Nullable String missed(Set<String> groups, long stamp, long beforeMicros) {
+    @Nullable
+    String missed(Set<String> groups, long stamp, long beforeMicros) {
         for (String group : groups) {
             var latest = acknowledged.get(group);
             var earlier = latest == null ? null : latest.lowerEntry(beforeMicros);

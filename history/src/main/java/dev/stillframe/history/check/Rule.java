@@ -46,7 +46,8 @@ public enum Rule {
     FRAMES_ARE_WHOLE(
             "P12",
             "a read, a followed table and a backup show all of each atomic update up to their frame, and nothing of a later one"),
-    WATCH_MISSES_NOTHING("P13", "after each event, all that a watcher has is what the code computes in that event's frame"),
+    WATCH_MISSES_NOTHING(
+            "P13", "after each event, all that a watcher has is what the code computes in that event's frame"),
     WATCH_IS_FRESH("P13", "a watcher's frame stays within the staleness limit for as long as its event said"),
     WATCH_GOES_ON("P13", "a stream answers all of its watches, never goes back, and ends only for a passing reason"),
     RECOVERS("P8", "once the faults end, every replica catches up and every message is delivered"),

@@ -18,7 +18,8 @@ record WatchRules(History history, ReadRules reads, RealTimeRules realTime, Verd
         reads.check(sightings.stream().map(Sighting::answer).distinct().toList());
         for (Sighting sighting : sightings) {
             Call call = sighting.answer().call();
-            if (call.argument() instanceof Argument.Walk walk && sighting.answer().reply() instanceof Reply.Answered answer) {
+            if (call.argument() instanceof Argument.Walk walk
+                    && sighting.answer().reply() instanceof Reply.Answered answer) {
                 Step first = Step.of(call.cell(), walk);
                 JsonNode expected = reads.cells().walk(first, sighting.frame());
                 if (!expected.equals(answer.result())) {
@@ -37,7 +38,8 @@ record WatchRules(History history, ReadRules reads, RealTimeRules realTime, Verd
                 .filter(holders -> holders.size() == 1)
                 .forEach(groups::addAll);
         Span fresh = sighting.fresh();
-        String missed = realTime.missed(groups, sighting.frame(), fresh.toMicros() - history.setup().stalenessMicros());
+        String missed = realTime.missed(
+                groups, sighting.frame(), fresh.toMicros() - history.setup().stalenessMicros());
         if (missed == null || fresh.lengthMicros() == 0) {
             return;
         }

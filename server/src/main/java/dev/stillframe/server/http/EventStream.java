@@ -51,7 +51,12 @@ public final class EventStream {
             return;
         }
         close();
-        lastEvent = new Encoder().raw("event: error\ndata: ".getBytes(US_ASCII)).raw(failure.body()).u8('\n').u8('\n').toBytes();
+        lastEvent = new Encoder()
+                .raw("event: error\ndata: ".getBytes(US_ASCII))
+                .raw(failure.body())
+                .u8('\n')
+                .u8('\n')
+                .toBytes();
         if (connection != null) {
             connection.push(lastEvent, true);
         }
@@ -74,7 +79,8 @@ public final class EventStream {
 
     /** The last keeps nginx from holding events back. */
     String headers() {
-        return (chunked ? "transfer-encoding: chunked\r\n" : "") + "cache-control: no-store\r\nx-accel-buffering: no\r\n";
+        return (chunked ? "transfer-encoding: chunked\r\n" : "")
+                + "cache-control: no-store\r\nx-accel-buffering: no\r\n";
     }
 
     ByteBuf encode(ByteBufAllocator buffers, String head, byte[] events, boolean last) {

@@ -104,7 +104,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     boolean owesReplies() {
-        return streaming || unsentReplies > 0 || !(exchanges.isEmpty() || exchanges.element().equals(reading));
+        return streaming
+                || unsentReplies > 0
+                || !(exchanges.isEmpty() || exchanges.element().equals(reading));
     }
 
     /** Whether a request has begun to arrive, or has yet to be answered. */
@@ -451,8 +453,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         seat.closeGap();
         noteProgress();
         if (server.isDraining()) {
- endStream();
-}
+            endStream();
+        }
         if (takesRequests && channel.config().isAutoRead() && decoder.waitedTooLong()) {
             giveUp(RequestDecoder.TOO_SLOW);
         } else if (quietSeconds > (outputEnded ? MAX_STALL_S : MAX_IDLE_S)
@@ -488,9 +490,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             waiting.clear();
             server.left(this);
             channel.close();
- if (events != null) {
- events.close();
-}
+            if (events != null) {
+                events.close();
+            }
         }
     }
 
@@ -507,8 +509,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
             if (events != null) {
- close();
-}
+                close();
+            }
             if (takesRequests && reading != null) {
                 giveUp(Reply.failure(Code.BAD_REQUEST, "the body ended before its declared length"));
             }

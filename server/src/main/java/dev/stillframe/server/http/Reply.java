@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param headers any others. They are written as they are, so they must hold nothing unchecked from a client
  * @param events what follows the body, if it has no end
  */
-public record Reply(int status, String contentType, byte[] body, Map<String, String> headers, @Nullable EventStream events) {
+public record Reply(
+        int status,
+        String contentType,
+        byte[] body,
+        Map<String, String> headers,
+        @Nullable EventStream events) {
     public static final Reply OK = json("{\"ok\":true}");
 
     private static final String JSON = "application/json";
@@ -134,8 +139,8 @@ public record Reply(int status, String contentType, byte[] body, Map<String, Str
 
     private static String opening(int status, String contentType) {
         return "HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n"
-                        + (status >= 400 ? "stillframe-verdict: true\r\n" : "")
-                        + (status == 401 ? "www-authenticate: Bearer\r\n" : "")
-                        + ("content-type: " + contentType + "\r\n");
+                + (status >= 400 ? "stillframe-verdict: true\r\n" : "")
+                + (status == 401 ? "www-authenticate: Bearer\r\n" : "")
+                + ("content-type: " + contentType + "\r\n");
     }
 }

@@ -72,12 +72,15 @@ final class CallRoute {
 
     record Target(String service, String method) {
         static Target of(String target) {
-        int slash = target.indexOf('/');
-        if (slash <= 0 || slash == target.length() - 1 || target.indexOf('/', slash + 1) >= 0) {
-            throw new Refusal(Code.NOT_FOUND, "a call's path is /v1/read/SERVICE/METHOD or /v1/update/SERVICE/METHOD, and a watch's is /v1/watch/SERVICE/METHOD");
+            int slash = target.indexOf('/');
+            if (slash <= 0 || slash == target.length() - 1 || target.indexOf('/', slash + 1) >= 0) {
+                throw new Refusal(
+                        Code.NOT_FOUND,
+                        "a call's path is /v1/read/SERVICE/METHOD or /v1/update/SERVICE/METHOD, and a watch's is /v1/watch/SERVICE/METHOD");
+            }
+            return new Target(decode(target.substring(0, slash)), decode(target.substring(slash + 1)));
         }
-return new Target(decode(target.substring(0, slash)), decode(target.substring(slash + 1)));
-}}
+    }
 
     /** What a head says, apart from its {@link Particulars}. */
     private record Form(
@@ -108,7 +111,8 @@ return new Target(decode(target.substring(0, slash)), decode(target.substring(sl
             throw Access.forbidden("an end user may not ask for a proof, a trace or a replicated read");
         }
         authorize(who.key(), update, proof, trace);
-        var form = new Form(kind, named.service(), named.method(), consistency, proof, trace, who, context(headers, trace));
+        var form = new Form(
+                kind, named.service(), named.method(), consistency, proof, trace, who, context(headers, trace));
         Route route = route(form, particulars);
         // Each call of a trace has a span of its own.
         return form.context() != null
@@ -288,7 +292,8 @@ return new Target(decode(target.substring(0, slash)), decode(target.substring(sl
     static boolean isFreshWatch(HttpHeaders headers) {
         Consistency consistency = consistency(single(headers, CONSISTENCY));
         if (consistency == Consistency.REPLICATED || flag(headers, PROOF) || flag(headers, TRACE)) {
-            throw new Refusal(Code.BAD_REQUEST, "a watch cannot be replicated, proved or traced: use /v1/read for that");
+            throw new Refusal(
+                    Code.BAD_REQUEST, "a watch cannot be replicated, proved or traced: use /v1/read for that");
         }
         return consistency == Consistency.FRESH;
     }

@@ -58,8 +58,8 @@ public final class Routes implements Function<HttpRequest, Route> {
             return settle(path.substring(SETTLE.length()), head);
         }
         if (WatchRoute.serves(path)) {
- return post(head, watches.route(path, head));
-}
+            return post(head, watches.route(path, head));
+        }
         if (path.equals("/v1/health")) {
             return get(head, (_, done) -> done.accept(health.reply()));
         }

@@ -29,7 +29,13 @@ final class WatchClient implements Watcher {
     /** How many of its watches count against its user's limit. */
     private int places;
 
-    WatchClient(Shared shared, Principal who, WatchRequest request, boolean listed, boolean chunked, Consumer<Reply> reply) {
+    WatchClient(
+            Shared shared,
+            Principal who,
+            WatchRequest request,
+            boolean listed,
+            boolean chunked,
+            Consumer<Reply> reply) {
         this.shared = shared;
         this.who = who;
         this.request = request;

@@ -44,7 +44,8 @@ final class WatchEvents {
             parts.add(Arrays.copyOf(body, body.length - 1));
         }
         text.accept(",\"fresh_ms\":" + event.freshMicros() / 1000 + "}\n\n");
-        ByteBuffer joined = ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
+        ByteBuffer joined =
+                ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
         parts.forEach(joined::put);
         return joined.array();
     }

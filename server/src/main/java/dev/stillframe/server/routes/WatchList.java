@@ -13,8 +13,10 @@ import java.util.List;
 
 /** Parses the body of {@code POST /v1/watch}. Each argument stays the text that the client sent. */
 final class WatchList {
-    private static final JsonFactory JSON =
-            JsonFactory.builder().disable(JsonFactory.Feature.INTERN_FIELD_NAMES).disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .build();
 
     private static final int MOST_NAME_CHARS = 255;
 

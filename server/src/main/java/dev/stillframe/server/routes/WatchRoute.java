@@ -40,20 +40,40 @@ final class WatchRoute {
         Route.Handler handler = (body, done) -> {
             List<WatchList.Item> items;
             try {
-                items = single == null ? WatchList.parse(body) : List.of(new WatchList.Item(single.service(), single.method(), body));
+                items = single == null
+                        ? WatchList.parse(body)
+                        : List.of(new WatchList.Item(single.service(), single.method(), body));
             } catch (Refusal e) {
                 done.accept(e.reply());
                 return;
             }
-            List<Request> reads = items.stream().map(item -> readOf(item, deadlineMs, who)).toList();
+            List<Request> reads =
+                    items.stream().map(item -> readOf(item, deadlineMs, who)).toList();
             var request = new WatchRequest(reads, token == null || token.isEmpty() ? null : token, fresh);
             new WatchClient(shared, who, request, single == null, chunked, done).open(lane);
         };
         // It runs beside no other request, so that a connection never has two streams.
-        return new Route((int) shared.limits.get(Limit.VALUE_BYTES), shared.limits.describe(Limit.VALUE_BYTES), handler, 1, true);
+        return new Route(
+                (int) shared.limits.get(Limit.VALUE_BYTES),
+                shared.limits.describe(Limit.VALUE_BYTES),
+                handler,
+                1,
+                true);
     }
 
     private static Request readOf(WatchList.Item item, int deadlineMs, Principal who) {
-        return new Request(false, item.service(), item.method(), item.argument(), null, deadlineMs, Consistency.FRAME, null, false, false, who.caller(), who.key().admin());
+        return new Request(
+                false,
+                item.service(),
+                item.method(),
+                item.argument(),
+                null,
+                deadlineMs,
+                Consistency.FRAME,
+                null,
+                false,
+                false,
+                who.caller(),
+                who.key().admin());
     }
 }

@@ -26,7 +26,16 @@ class WatchListTest {
     @Test
     void anythingElseIsRefused() {
         assertThat(parse(listOf(256))).hasSize(256);
-        for (String body : List.of("", "[]", "{'watches': [1]}", "{'watches': [{'service':'s'}]}", "{'watches': [" + ONE, "{'watches': [{'service':1,'method':'m'}]}", listOf(0), listOf(257), listOf(1) + "{}")) {
+        for (String body : List.of(
+                "",
+                "[]",
+                "{'watches': [1]}",
+                "{'watches': [{'service':'s'}]}",
+                "{'watches': [" + ONE,
+                "{'watches': [{'service':1,'method':'m'}]}",
+                listOf(0),
+                listOf(257),
+                listOf(1) + "{}")) {
             assertThatThrownBy(() -> parse(body), body).isInstanceOf(Refusal.class);
         }
     }

@@ -41,8 +41,8 @@ final class Reshardings {
     }
 
     Optional<TallyKeepers> keepers() {
- return drawn ? Optional.of(keepers) : Optional.empty();
-}
+        return drawn ? Optional.of(keepers) : Optional.empty();
+    }
 
     void stop() {
         shuffler.stop();

@@ -19,7 +19,11 @@ record TallyWatchers(TallyKeepers keepers, Consumer<Violation> violations) {
     private static final int OWNERS = 3;
 
     static final List<Request> READS = IntStream.rangeClosed(0, OWNERS)
-            .mapToObj(owner -> Request.read("tally", owner < OWNERS ? "holding" : "census", Integer.toString(owner).getBytes(UTF_8), null))
+            .mapToObj(owner -> Request.read(
+                    "tally",
+                    owner < OWNERS ? "holding" : "census",
+                    Integer.toString(owner).getBytes(UTF_8),
+                    null))
             .toList();
 
     void check(WatchingClient.View view) {
@@ -31,7 +35,9 @@ record TallyWatchers(TallyKeepers keepers, Consumer<Violation> violations) {
             if (count < keepers.leastCountAt(owner, view.event().frame())) {
                 broke(view, "owner " + owner + " has a later count than " + holding);
             }
-            List<JsonNode> counted = census.valueStream().filter(other -> other.path("owner").asInt() == owner).toList();
+            List<JsonNode> counted = census.valueStream()
+                    .filter(other -> other.path("owner").asInt() == owner)
+                    .toList();
             if (!counted.equals(count == 0 ? List.of() : List.of(holding))) {
                 broke(view, holding + " is not of the same state as the census, which has " + counted);
             }
@@ -39,10 +45,14 @@ record TallyWatchers(TallyKeepers keepers, Consumer<Violation> violations) {
     }
 
     private static JsonNode resultOf(Response response) {
-        return response instanceof Answer answer ? Json.parse(answer.json()).path("result") : new TextNode(response.toString());
+        return response instanceof Answer answer
+                ? Json.parse(answer.json()).path("result")
+                : new TextNode(response.toString());
     }
 
     private void broke(WatchingClient.View view, String how) {
-        violations.accept(new Violation(Rule.WATCH_MISSES_NOTHING, "at " + view.node() + " in frame " + view.event().frame() + ", " + how));
+        violations.accept(new Violation(
+                Rule.WATCH_MISSES_NOTHING,
+                "at " + view.node() + " in frame " + view.event().frame() + ", " + how));
     }
 }

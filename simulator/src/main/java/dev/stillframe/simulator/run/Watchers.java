@@ -46,9 +46,11 @@ final class Watchers {
             return;
         }
         var arguments = new Arguments(dice, (int) cluster.limits().get(Limit.CALL_DEPTH));
-        List<String> cells = Arguments.ALL_CELLS.subList(0, Math.clamp(cluster.topology().groupBound(), 2, Arguments.ALL_CELLS.size()));
+        List<String> cells = Arguments.ALL_CELLS.subList(
+                0, Math.clamp(cluster.topology().groupBound(), 2, Arguments.ALL_CELLS.size()));
         // So few that streams share some.
-        List<Step> walks = IntStream.range(0, 5).mapToObj(_ -> arguments.watched(cells)).toList();
+        List<Step> walks =
+                IntStream.range(0, 5).mapToObj(_ -> arguments.watched(cells)).toList();
         for (int left = dice.between(2, 5); left > 0; left--) {
             watch(dice.some(walks, dice.oneOf(1, 1, 2, 3)));
         }
@@ -85,7 +87,8 @@ final class Watchers {
                 answers[change.index()] = new Operation(call, new Span(view.atMicros(), view.atMicros()), reply);
             }
             for (Operation answer : answers) {
-                sightings.add(new Sighting(answer, view.event().frame(), new Span(view.atMicros(), view.freshUntilMicros())));
+                sightings.add(
+                        new Sighting(answer, view.event().frame(), new Span(view.atMicros(), view.freshUntilMicros())));
             }
         });
     }

@@ -47,7 +47,13 @@ final class WatchingClient implements Watcher {
     private long heardAt;
     private boolean stopped;
 
-    WatchingClient(SimulatedCluster cluster, Coverage coverage, Dice dice, List<Request> reads, Consumer<View> views, Consumer<Violation> violations) {
+    WatchingClient(
+            SimulatedCluster cluster,
+            Coverage coverage,
+            Dice dice,
+            List<Request> reads,
+            Consumer<View> views,
+            Consumer<Violation> violations) {
         this.cluster = cluster;
         this.coverage = coverage;
         this.dice = dice;
@@ -61,7 +67,9 @@ final class WatchingClient implements Watcher {
         if (stopped) {
             return;
         }
-        List<Machine> readers = cluster.machines().stream().filter(machine -> machine.settings().isReader()).toList();
+        List<Machine> readers = cluster.machines().stream()
+                .filter(machine -> machine.settings().isReader())
+                .toList();
         Machine machine = dice.pick(readers.isEmpty() || dice.chance(0.25) ? cluster.machines() : readers);
         node = machine.name();
         answers.clear();
@@ -87,7 +95,9 @@ final class WatchingClient implements Watcher {
     @Override
     public void show(WatchEvent event) {
         heardAt = cluster.timeline().nowMicros();
-        cluster.trace().note(() -> "a watcher at " + node + " gets frame " + event.frame() + " with " + event.changes().size() + " answers");
+        cluster.trace()
+                .note(() -> "a watcher at " + node + " gets frame " + event.frame() + " with "
+                        + event.changes().size() + " answers");
         coverage.add(event.changes().isEmpty() ? "watch_heartbeats" : "watch_events", 1);
         event.changes().forEach(change -> answers.put(change.index(), change.response()));
         if (event.frame() < frame || answers.size() < reads.size()) {

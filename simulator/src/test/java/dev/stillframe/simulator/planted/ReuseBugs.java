@@ -48,7 +48,8 @@ final class ReuseBugs {
                     "chain/MethodTemplate",
                     "&& first.number() > run.callsBeforeRecord",
                     "")),
-            onStore(bug("a result that knows its caller is kept", "chain/CompiledRun", "recording.spoilForReuse();", "")),
+            onStore(bug(
+                    "a result that knows its caller is kept", "chain/CompiledRun", "recording.spoilForReuse();", "")),
             onStore(bug(
                     "a result that knows the time is kept",
                     "reuse/Dependencies",

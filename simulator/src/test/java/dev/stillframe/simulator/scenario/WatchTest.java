@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.reads.store.Table;
 import dev.stillframe.core.reads.watch.WatchEvent;
 import dev.stillframe.core.reads.watch.WatchRequest;
 import dev.stillframe.core.reads.watch.Watcher;
@@ -82,10 +81,12 @@ class WatchTest {
             staleMicros += events.isEmpty() ? 0 : Math.max(0, now() - freshUntil);
             freshUntil = now() + event.freshMicros();
             events.add(event);
-            event.changes().forEach(change -> answers[change.index()] = switch (change.response()) {
-                case Answer answer -> Json.parse(answer.json()).path("result").toString();
-                case Failure failure -> failure.code().label();
-            });
+            event.changes()
+                    .forEach(change -> answers[change.index()] = switch (change.response()) {
+                        case Answer answer ->
+                            Json.parse(answer.json()).path("result").toString();
+                        case Failure failure -> failure.code().label();
+                    });
         }
 
         @Override
@@ -136,7 +137,9 @@ class WatchTest {
 
     @Test
     void equalWatchesShareTheirRuns() {
-        List<Client> clients = IntStream.range(0, 200).mapToObj(_ -> new Client(READER, "front.page 1")).toList();
+        List<Client> clients = IntStream.range(0, 200)
+                .mapToObj(_ -> new Client(READER, "front.page 1"))
+                .toList();
         stage.runFor(3_000);
         long runs = stage.count(Counter.WATCH_RUNS);
         add(1);
@@ -175,13 +178,18 @@ class WatchTest {
             Stage.Reply bought = stage.startUpdate(0, "front.buy", 1, null);
             Map<Long, String> seen = new TreeMap<>();
             long until = now() + 1_500_000;
-            stage.cluster.timeline().runUntil(() -> {
-                seen.put(client.events.getLast().frame(), client.answers[0]);
-                return now() > until;
-            }, 5_000_000);
+            stage.cluster
+                    .timeline()
+                    .runUntil(
+                            () -> {
+                                seen.put(client.events.getLast().frame(), client.answers[0]);
+                                return now() > until;
+                            },
+                            5_000_000);
             long frame = bought.body().path("frame").asLong();
             int expected = count;
-            seen.forEach((at, answer) -> assertThat(answer).isEqualTo(String.valueOf(at >= frame ? expected : expected - 1)));
+            seen.forEach((at, answer) ->
+                    assertThat(answer).isEqualTo(String.valueOf(at >= frame ? expected : expected - 1)));
         }
     }
 
@@ -206,7 +214,9 @@ class WatchTest {
     void onlyTheWatchesOfASilentGroupGoStaleAndEnd() {
         Client both = settled(READER, "front.page 1");
         Client inside = settled(READER, "stock.left 1");
-        stage.cluster.group(stage.cluster.machine(0).replica().status().services().get("front")).forEach(Machine::kill);
+        stage.cluster
+                .group(stage.cluster.machine(0).replica().status().services().get("front"))
+                .forEach(Machine::kill);
         long killedAt = now();
         stage.runFor(8_000);
         assertThat(both.freshUntil).isLessThan(killedAt + 2_500_000);
@@ -224,7 +234,11 @@ class WatchTest {
         stage.runFor(2_000);
         do {
             int first = clients.size() * 200;
-            clients.add(new Client(READER, IntStream.range(first, first + 200).mapToObj(item -> "front.page " + item).toArray(String[]::new)));
+            clients.add(new Client(
+                    READER,
+                    IntStream.range(first, first + 200)
+                            .mapToObj(item -> "front.page " + item)
+                            .toArray(String[]::new)));
             stage.runFor(50);
         } while (clients.getLast().end == null && clients.size() < 500);
         assertThat(clients.removeLast().end.overload()).isEqualTo(Overload.WATCHES);
@@ -236,12 +250,15 @@ class WatchTest {
 
         clients.forEach(client -> client.connection.close());
         stage.runFor(100);
-        assertThat(stage.cluster.machine(READER).replica().status().gauges()).containsEntry("open_watches", 0L).containsEntry("watch_bytes", 0L);
+        assertThat(stage.cluster.machine(READER).replica().status().gauges())
+                .containsEntry("open_watches", 0L)
+                .containsEntry("watch_bytes", 0L);
     }
 
     @Test
     void aWrongCallEndsItsStream() {
-        assertThat(settled(READER, "front.page 1", "front.nothing 1").end.code()).isEqualTo(Code.NOT_FOUND);
+        assertThat(settled(READER, "front.page 1", "front.nothing 1").end.code())
+                .isEqualTo(Code.NOT_FOUND);
         assertThat(settled(READER, "front.page \"one\"").end.code()).isEqualTo(Code.BAD_REQUEST);
     }
 

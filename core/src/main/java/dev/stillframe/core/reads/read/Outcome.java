@@ -36,7 +36,7 @@ sealed interface Outcome {
             case 0 -> new Replied(Response.read(in), in.below(Topology.MOST_GROUPS + 1) - 1);
             case 1 -> new Concluded(in.list(Conclusion::read));
             case 2 -> new Declined();
- default -> new Observed(Observation.read(in));
+            default -> new Observed(Observation.read(in));
         };
     }
 
@@ -48,7 +48,7 @@ sealed interface Outcome {
             }
             case Concluded concluded -> out.varint(1).list(concluded.conclusions(), Conclusion::write);
             case Declined _ -> out.varint(2);
- case Observed observed -> observed.observation().write(out.varint(3));
+            case Observed observed -> observed.observation().write(out.varint(3));
         }
     }
 }

@@ -223,7 +223,8 @@ public final class Reads {
         gauge.accept("queued_reads", sum(intake -> intake.slow ? 0 : intake.queuedCount()));
         gauge.accept("open_watches", sum(Intake::watchCount));
         gauge.accept("watch_bytes", node.memory().pool(Memory.Holder.WATCHES).bytes());
-        gauge.accept("watch_limit_bytes", node.memory().pool(Memory.Holder.WATCHES).shareBytes());
+        gauge.accept(
+                "watch_limit_bytes", node.memory().pool(Memory.Holder.WATCHES).shareBytes());
         gauge.accept("slow_reads", watchdog.relievedLanes());
         gauge.accept("open_relays", (long) relays.count());
         gauge.accept("open_fetches", (long) fetches.count());

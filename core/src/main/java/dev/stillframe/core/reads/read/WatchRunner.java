@@ -81,9 +81,10 @@ final class WatchRunner implements WatchLane {
             if (outcome instanceof Outcome.Observed(Observation observation)) {
                 ended.accept(observation);
             } else {
-                refused.accept(outcome instanceof Outcome.Replied(Failure failure, int _)
-                        ? failure
-                        : new Failure(Code.UNAVAILABLE, "no node could run the watched read"));
+                refused.accept(
+                        outcome instanceof Outcome.Replied(Failure failure, int _)
+                                ? failure
+                                : new Failure(Code.UNAVAILABLE, "no node could run the watched read"));
             }
         };
         var work = new Work.Watched(read, frame);
@@ -91,7 +92,8 @@ final class WatchRunner implements WatchLane {
         if (intake == own) {
             own.admit(new OpenRead(work, Task.Sender.LOCAL, now, deadlineAt, done), now);
         } else {
-            intake.post(new OpenRead(work, Task.Sender.LOCAL, now, deadlineAt, outcome -> own.post(() -> done.accept(outcome))));
+            intake.post(new OpenRead(
+                    work, Task.Sender.LOCAL, now, deadlineAt, outcome -> own.post(() -> done.accept(outcome))));
         }
     }
 

@@ -40,19 +40,19 @@ sealed interface Work permits Work.Read, Work.Watched, Inquiry {
 
     static Work read(Decoder in) {
         return switch (in.below(3)) {
- case 0 -> Inquiry.read(in);
- case 1 -> new Read(Request.parse(in));
- default -> new Watched(Request.parse(in), in.i64());
-};
+            case 0 -> Inquiry.read(in);
+            case 1 -> new Read(Request.parse(in));
+            default -> new Watched(Request.parse(in), in.i64());
+        };
     }
 
     static void write(Work work, Encoder out) {
         switch (work) {
             case Read read -> read.request().write(out.varint(1));
- case Watched watched -> {
- watched.request().write(out.varint(2));
- out.i64(watched.frame());
-}
+            case Watched watched -> {
+                watched.request().write(out.varint(2));
+                out.i64(watched.frame());
+            }
             case Inquiry inquiry -> inquiry.write(out.varint(0));
         }
     }

@@ -30,7 +30,11 @@ public final class ChangeQueue {
     }
 
     /** @param changes null if they are unknown */
-    private record Entry(int group, long fromStamp, long toStamp, @Nullable Changes changes) {
+    private record Entry(
+            int group,
+            long fromStamp,
+            long toStamp,
+            @Nullable Changes changes) {
         long bytes() {
             return ENTRY_BYTES + (changes == null ? 0L : changes.bytes());
         }

@@ -10,8 +10,9 @@ final class Agenda {
 
     private final TreeSet<WatchStream> byTime = new TreeSet<>(
             Comparator.<WatchStream>comparingLong(stream -> stream.dueAt).thenComparingLong(stream -> stream.number));
-    private final TreeSet<WatchStream> byFrame = new TreeSet<>(
-            Comparator.<WatchStream>comparingLong(stream -> stream.dueFrame).thenComparingLong(stream -> stream.number));
+    private final TreeSet<WatchStream> byFrame =
+            new TreeSet<>(Comparator.<WatchStream>comparingLong(stream -> stream.dueFrame)
+                    .thenComparingLong(stream -> stream.number));
     private final ArrayDeque<WatchStream> due = new ArrayDeque<>();
 
     /** The next steps of moves that have waited for something. */

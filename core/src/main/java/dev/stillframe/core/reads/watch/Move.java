@@ -85,7 +85,9 @@ final class Move implements Runs.Waiter {
         for (Changed each : changed) {
             bytes += each.content() instanceof Answer answer ? answer.json().length : 0;
         }
-        if (refusal == null && !Memory.isSmall(bytes) && bytes > watches.node.memory().answerBytes()) {
+        if (refusal == null
+                && !Memory.isSmall(bytes)
+                && bytes > watches.node.memory().answerBytes()) {
             return Json.tooLong("these watches", watches.node.memory().answerBytes());
         }
         return refusal;
@@ -138,11 +140,12 @@ final class Move implements Runs.Waiter {
             JsonOutput.Text position = out -> watches.tokens.writeJson(each.heights(), frame, 0, mark, out);
             Response response = switch (each.content()) {
                 case Failure failure -> failure.at(position);
-                case Answer result -> new Answer(Json.result(result.json(), out -> {
-                    position.write(out);
-                    out.bare(",\"sub_reads\":");
-                    out.number(summaries[each.index()].subReads());
-                }));
+                case Answer result ->
+                    new Answer(Json.result(result.json(), out -> {
+                        position.write(out);
+                        out.bare(",\"sub_reads\":");
+                        out.number(summaries[each.index()].subReads());
+                    }));
             };
             changes.add(new WatchEvent.Change(each.index(), response));
         }
@@ -162,7 +165,8 @@ final class Move implements Runs.Waiter {
         if (!watch.isUnchangedAt(frame)) {
             return false;
         }
-        Heights heights = latest.frame() == frame ? latest.heights() : watches.tracker().heightsAt(latest.heights(), frame);
+        Heights heights =
+                latest.frame() == frame ? latest.heights() : watches.tracker().heightsAt(latest.heights(), frame);
         // The tracker may have just found a change.
         if (heights == null || !watch.isUnchangedAt(frame)) {
             return false;

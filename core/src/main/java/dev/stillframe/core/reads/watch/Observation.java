@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param content the result's JSON alone, or the failure
  * @param footprint null if what it depends on is unknown, as it is for a run on another node
  */
-public record Observation(Summary summary, Response content, @Nullable Footprint footprint) {
+public record Observation(
+        Summary summary, Response content, @Nullable Footprint footprint) {
     public static Observation of(Chain ended, Response content) {
         byte[] hashed = switch (content) {
             case Answer answer -> answer.json();
@@ -31,7 +32,11 @@ public record Observation(Summary summary, Response content, @Nullable Footprint
             }
         };
         var summary = new Summary(
-                ended.terms().frame(), ended.heights(), ended.lost(), ended.subReads(), Sha256.create().digest(hashed));
+                ended.terms().frame(),
+                ended.heights(),
+                ended.lost(),
+                ended.subReads(),
+                Sha256.create().digest(hashed));
         return new Observation(summary, content, ended.footprint());
     }
 

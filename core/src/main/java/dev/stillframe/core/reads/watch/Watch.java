@@ -62,6 +62,9 @@ final class Watch {
     long bytes() {
         return streams.isEmpty()
                 ? 0
-                : OWN_BYTES + 2L * key.capacity() + (long) Dependents.LINK_BYTES * links.length + Observation.bytesOf(content);
+                : OWN_BYTES
+                        + 2L * key.capacity()
+                        + (long) Dependents.LINK_BYTES * links.length
+                        + Observation.bytesOf(content);
     }
 }

@@ -159,8 +159,11 @@ public final class WatchStream {
         switch (verdict) {
             case RUN -> gather();
             case STAND -> show(Objects.requireNonNull(move));
-            case WAIT -> watches.lane.awaitFrame(
-                    choice(), opened ? watches.now() + FRAME_PATIENCE_MICROS : givesUpAt - 1, next -> resume(() -> follow(next)));
+            case WAIT ->
+                watches.lane.awaitFrame(
+                        choice(),
+                        opened ? watches.now() + FRAME_PATIENCE_MICROS : givesUpAt - 1,
+                        next -> resume(() -> follow(next)));
             case REFUSE -> fail(choice().refusal());
         }
     }
@@ -216,7 +219,8 @@ public final class WatchStream {
             return;
         }
         long freshMicros = watches.frames.microsUntilStale(choice());
-        var event = new WatchEvent(judged.changes(mark), judged.frame, watches.tokens.issue(judged.frame, mark), freshMicros);
+        var event = new WatchEvent(
+                judged.changes(mark), judged.frame, watches.tokens.issue(judged.frame, mark), freshMicros);
         groups = judged.groups(groups);
         shown = judged.summaries;
         token = judged.frame;

@@ -24,8 +24,8 @@ public final class Watches {
     static final Failure NO_MEMORY = Overload.WATCHES.failure(
             "this node has no memory for more watches: try another reader, or give this one a larger heap");
 
-    private static final Failure TOO_FAR_BEHIND =
-            Overload.WATCHES.failure("this node is behind with the watches that it has: try another reader, or add one");
+    private static final Failure TOO_FAR_BEHIND = Overload.WATCHES.failure(
+            "this node is behind with the watches that it has: try another reader, or add one");
 
     /** No stream is let in while those that are due wait longer than this. */
     private static final long MOST_LAG_MICROS = 250_000;
@@ -36,7 +36,8 @@ public final class Watches {
     private static final int WATCHES_PER_STEP = 64;
     private static final int WAKES_PER_TURN = 256;
 
-    // Nothing announces a new frame, or room on another lane. The lane looks again, less often while frames stand still.
+    // Nothing announces a new frame, or room on another lane. The lane looks again, less often while frames stand
+    // still.
     private static final long SOONEST_LOOK_MICROS = 1_000;
     private static final long LATEST_LOOK_MICROS = 16_000;
 
@@ -135,7 +136,8 @@ public final class Watches {
             return agenda.nextAt();
         }
         stableSince = Math.min(stableSince, now);
-        return Math.min(agenda.nextAt(), now + Math.clamp((now - stableSince) / 8, SOONEST_LOOK_MICROS, LATEST_LOOK_MICROS));
+        return Math.min(
+                agenda.nextAt(), now + Math.clamp((now - stableSince) / 8, SOONEST_LOOK_MICROS, LATEST_LOOK_MICROS));
     }
 
     /** Any thread: how many watches its streams have. */
@@ -197,7 +199,9 @@ public final class Watches {
             watch.content = null;
             tracker().track(watch, summary.frame(), run.footprint());
         }
-        if (watch.streams.size() > 1 && summary.hasResultOf(watch.latest) && pool.bytes() + Observation.bytesOf(run.content()) < pool.shareBytes() / 2) {
+        if (watch.streams.size() > 1
+                && summary.hasResultOf(watch.latest)
+                && pool.bytes() + Observation.bytesOf(run.content()) < pool.shareBytes() / 2) {
             watch.content = run.content();
         }
         charge(watch);

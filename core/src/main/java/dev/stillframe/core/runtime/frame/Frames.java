@@ -112,7 +112,12 @@ public final class Frames {
 
     /** Any thread: for how much longer the frame of such a choice, which stands, is within the staleness limit. */
     public long microsUntilStale(Choice lasting) {
-        return Math.max(0, lasting.arrivedAt + stalenessMicros / 4 + lasting.spareMicros() - node.host().monotonicMicros());
+        return Math.max(
+                0,
+                lasting.arrivedAt
+                        + stalenessMicros / 4
+                        + lasting.spareMicros()
+                        - node.host().monotonicMicros());
     }
 
     private Choice choose(long token, boolean fresh, long lastingMicros) {

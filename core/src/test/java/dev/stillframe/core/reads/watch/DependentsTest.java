@@ -22,16 +22,23 @@ class DependentsTest {
         for (int step = 0; step < 5_000; step++) {
             int owner = random.nextInt(OWNERS);
             dependents.remove(links[owner]);
-            marks[owner] = random.longs(random.nextInt(20), 0, 1 + random.nextInt(MARKS)).distinct().sorted().toArray();
+            marks[owner] = random.longs(random.nextInt(20), 0, 1 + random.nextInt(MARKS))
+                    .distinct()
+                    .sorted()
+                    .toArray();
             links[owner] = dependents.add(owner, marks[owner]);
 
             long mark = random.nextInt(1 + random.nextInt(MARKS));
             List<Integer> found = new ArrayList<>();
             dependents.forEach(mark, found::add);
             assertThat(found.stream().sorted().toList())
-                    .isEqualTo(IntStream.range(0, OWNERS).filter(each -> Arrays.binarySearch(marks[each], mark) >= 0).boxed().toList());
+                    .isEqualTo(IntStream.range(0, OWNERS)
+                            .filter(each -> Arrays.binarySearch(marks[each], mark) >= 0)
+                            .boxed()
+                            .toList());
             int other = random.nextInt(OWNERS);
-            assertThat(dependents.areFor(links[owner], marks[other])).isEqualTo(Arrays.equals(marks[owner], marks[other]));
+            assertThat(dependents.areFor(links[owner], marks[other]))
+                    .isEqualTo(Arrays.equals(marks[owner], marks[other]));
         }
     }
 }
