@@ -112,6 +112,6 @@ final class Dependents<T> {
     }
 
     private int bucketOf(long mark) {
-        return (int) (mark * 0x9E3779B97F4A7C15L >>> Long.numberOfLeadingZeros(heads.length - 1L));
+        return (int) ((mark * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(heads.length - 1L));
     }
 }
