@@ -31,6 +31,7 @@ final class Health implements Observer {
     private final SimulatedCluster cluster;
     private final Set<Machine> joined = new HashSet<>();
     private final Set<Machine> everJoined = new HashSet<>();
+    private final Set<Machine> justStopped = new HashSet<>();
     private final Set<Machine> mayRepair = new HashSet<>();
     /** How many repairs each of those had begun since its start, when it was last seen serving. */
     private final Map<Machine, Long> repairs = new HashMap<>();
@@ -64,7 +65,13 @@ final class Health implements Observer {
     public void stopping(Machine machine) {
         joined.remove(machine);
         repairs.remove(machine);
-        cluster.timeline().after(0, this::reassess);
+        // A node with no group joins nothing, so only this ends its calm if it starts again at once.
+        justStopped.add(machine);
+        cluster.timeline().after(0, () -> {
+            reassess();
+            justStopped.remove(machine);
+            reassess();
+        });
     }
 
     /** A group owes nothing until the command that adds it has returned. */
@@ -104,6 +111,7 @@ final class Health implements Observer {
         for (Machine reader : cluster.machines()) {
             if (!reader.settings().hasGroup()
                     && reader.isRunning()
+                    && !justStopped.contains(reader)
                     && majorities.stream().noneMatch(List::isEmpty)
                     && areLinked(all, all)
                     && areLinked(List.of(reader), all)) {
