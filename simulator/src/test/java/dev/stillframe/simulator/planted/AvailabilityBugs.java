@@ -6,6 +6,13 @@ import java.util.List;
 final class AvailabilityBugs {
     static final List<ScriptedBug> ALL = List.of(
             bug(
+                    "a reply waits past its deadline for distant timekeepers",
+                    "updates/lead/Replies",
+                    "hold.endHold();",
+                    "searchAt++;",
+                    "ErasTest",
+                    "p8NoUpdateThatAllowsASecondWaitsLongerForDistantTimekeepers"),
+            bug(
                     "a moved call gives up on a silent group",
                     "reads/read/Relays",
                     "trip.silent.isEmpty() ||",

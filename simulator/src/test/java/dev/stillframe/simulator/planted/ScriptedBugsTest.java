@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ScriptedBugsTest {
     private static final List<ScriptedBug> CASES = Stream.of(
                     AtomicBugs.ALL,
+                    AvailabilityBugs.ALL,
                     ChangeBugs.ALL,
                     CompiledBugs.ALL,
                     ReuseBugs.ALL,

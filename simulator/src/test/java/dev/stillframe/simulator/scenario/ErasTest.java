@@ -78,6 +78,21 @@ class ErasTest {
         assertThat(eraOf(stage) - first).isLessThanOrEqualTo(2);
     }
 
+    @Test
+    void p8NoUpdateThatAllowsASecondWaitsLongerForDistantTimekeepers() {
+        Stage stage = start(new Topology(3, 1));
+        assertServedFor(500, stage);
+        stage.cluster.network().add(LinkFault.lag(Set.of(0, 1, 2), Set.of(0, 1, 2), 260_000));
+        List<Stage.Reply> updates = new ArrayList<>();
+
+        for (int passed = 0; passed < 5_000; passed += 50) {
+            updates.add(stage.startUpdateWithin(1_000, 0, "front.note", 0));
+            stage.runFor(50);
+        }
+
+        assertThat(updates).map(update -> stage.await(update).code()).containsOnly("ok");
+    }
+
     private static long eraOf(Stage stage) {
         return stage.cluster.machines().stream()
                 .mapToLong(machine -> machine.replica().status().gauges().get("era"))

@@ -80,6 +80,7 @@ final class OrderGate {
     private long silentSince = NEVER;
     private long longestWaitMicros;
     private long longestWaitAt;
+    private boolean hurried;
 
     /** {@code inherited} is the stamp of the term's first block, which is above all that earlier leaders can acknowledge. */
     OrderGate(Node node, Horizon horizon, long inherited) {
@@ -224,6 +225,18 @@ final class OrderGate {
         return !isIn() || stamp <= low || stamp <= eras.stored();
     }
 
+    /** Whether an update's two waits have together taken nearly twice {@code hold_ms}, as they do only if the timekeepers are far. */
+    boolean isOverdue(long heldSince) {
+        return isIn()
+                && node.timers().isDue(heldSince + node.limits().micros(Limit.HOLD_MS) / 4 * 7 - longestWaitMicros);
+    }
+
+    /** Has it go alone in its next turn, which lets every reply out. */
+    void hurry() {
+        hurried = true;
+        node.timers().wakeIn(0);
+    }
+
     /** Joins a round of this leader's era. */
     void raise(long stamp, Register.Done done) {
         long during = spell;
@@ -248,6 +261,7 @@ final class OrderGate {
             cleared = arrived;
         }
 
+        hurried = false;
         if (era.id() != eras.inUse().id() || groups != node.topology().groupBound()) {
             change(state == State.ALONE ? State.ALONE : State.ENTERING);
         }
@@ -300,6 +314,9 @@ final class OrderGate {
 
     /** An update's two waits together must leave it time to commit, but the second may be as long as rounds are by now. */
     private long giveUpAt(long heldSince) {
+        if (hurried) {
+            return node.now();
+        }
         long since = waiting.isEmpty() || arrived - waiting.size() < cleared
                 ? NEVER
                 : waiting.element().atMicros();

@@ -123,6 +123,16 @@ public final class Seals {
         return released;
     }
 
+    /** Whether replies have waited for distant timekeepers for so long that P8 allows no caller's deadline to pass meanwhile. */
+    public boolean isHoldOverdue() {
+        return gate.isOverdue(stores.heldSince());
+    }
+
+    /** Gives up the timekeepers for now, and with them the reads that join this group with others. */
+    public void endHold() {
+        gate.hurry();
+    }
+
     /** Runs something once a reply with this certified stamp could go out, if the term lasts that long. */
     public void whenReleased(Runnable action, long stamp) {
         want(stamp);

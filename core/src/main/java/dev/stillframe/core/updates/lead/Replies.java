@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 public final class Replies {
     private static final int MOST_KEPT_BYTES = 1024;
 
+    /** How long after a ticket's deadline its sender still listens, and how often overdue replies are searched for such. */
+    private static final long LISTENING_MICROS = 80_000;
+
+    private static final long SEARCH_MICROS = 20_000;
+
     /** A command that was taken, and what has become of it. */
     private static final class Taken {
         /** Null once it has had its reply. What is left outlives many collections, so it is kept small. */
@@ -69,6 +74,7 @@ public final class Replies {
     private long forgottenUpTo;
     private int waitingCount;
     private long heldBytes;
+    private long searchAt = Long.MIN_VALUE;
 
     /** {@code term} is the one that this node leads, or 0 if it has led none since it started. */
     public Replies(Node node, Leaders leaders, long term) {
@@ -199,6 +205,17 @@ public final class Replies {
             heldBytes -= bytesOf(held.element().response());
             release(held.remove());
         }
+        if (!held.isEmpty() && hold.isHoldOverdue() && node.timers().isDue(searchAt)) {
+            searchAt = node.now() + SEARCH_MICROS;
+            node.timers().wakeAt(searchAt);
+            if (held.stream().anyMatch(reply -> reply.stamp() <= ownSeal && isLastChanceOf(reply.taken()))) {
+                hold.endHold();
+            }
+        }
+    }
+
+    private boolean isLastChanceOf(Taken command) {
+        return command.deadlineAt <= node.now() && node.now() < command.deadlineAt + LISTENING_MICROS;
     }
 
     /** Forgets commands as a block forgets their receipts. */
