@@ -47,6 +47,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RotateCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            ExportCommand.class,
             ReaderCommand.class,
             GroupCommand.class,
             ReplicasCommand.class,

@@ -270,6 +270,10 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** Has a node keep its state at a frame, and returns that state's height, digest and number of parts. */
+    JsonNode get(int node, String path) throws IOException {
+        return JSON.readTree(succeed(node, request(node, path), TIMEOUT));
+    }
+
     JsonNode pin(int node, long frame) throws IOException {
         return JSON.readTree(
                 succeed(node, request(node, "/v1/admin/pin?frame=" + frame).POST(BodyPublishers.noBody()), TIMEOUT));

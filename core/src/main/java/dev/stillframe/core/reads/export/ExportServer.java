@@ -12,6 +12,7 @@ import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.reads.fetch.OwnRows;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.node.Node;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -150,8 +151,8 @@ public final class ExportServer {
         }
         long upTo = end;
         boolean more = upTo < log.reached();
-        var custody =
-                new Exported.Custody(table.since(), table.tenures(from, log.reached()), table.borrowersAfter(from));
+        var custody = new Exported.Custody(
+                table.since(), table.tenures(from, log.reached()), table.borrowersAfter(from), List.of());
         TableType type = Objects.requireNonNull(Extract.tableOf(code, ask.service(), ask.table()));
         int group = node.group();
         Limits limits = node.limits();

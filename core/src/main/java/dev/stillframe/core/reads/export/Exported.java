@@ -54,8 +54,9 @@ public record Exported(
      * @param since the replica knows nothing of the table before this stamp, so its group may have held more
      * @param groups for rows, those that had the table's shards at the frame, or had borrowed rows of the page. For changes, those that have
      *     borrowed rows since the frame. A borrower gives each change as it is made, and this group does again once it has the row back
+     * @param columns for rows, {@code key} and {@code value}, or for a record each of its fields, as in {@code value.title}
      */
-    record Custody(long since, List<Tenure> tenures, List<Integer> groups) {}
+    record Custody(long since, List<Tenure> tenures, List<Integer> groups, List<String> columns) {}
 
     /** A row or a change, as a JSON object in UTF-8. */
     @SuppressWarnings("ArrayRecordComponent")
@@ -133,6 +134,10 @@ public record Exported(
         return outcome == Outcome.TOO_OLD ? Long.MAX_VALUE : custody == null ? Long.MIN_VALUE : custody.since();
     }
 
+    List<String> columns() {
+        return custody == null ? List.of() : custody.columns();
+    }
+
     List<Tenure> tenures() {
         return custody == null ? List.of() : custody.tenures();
     }
@@ -145,7 +150,11 @@ public record Exported(
                 in.list(line -> new Line(line.i64(), line.bytes())),
                 in.bool() ? Page.read(in) : null,
                 in.bool()
-                        ? new Custody(in.i64(), in.list(Tenure::read), in.list(_ -> in.below(Topology.MOST_GROUPS)))
+                        ? new Custody(
+                                in.i64(),
+                                in.list(Tenure::read),
+                                in.list(_ -> in.below(Topology.MOST_GROUPS)),
+                                in.list(Decoder::string))
                         : null,
                 in.below(Integer.MAX_VALUE));
     }
@@ -178,7 +187,8 @@ public record Exported(
         if (custody != null) {
             out.i64(custody.since())
                     .list(custody.tenures(), Tenure::write)
-                    .list(custody.groups(), (group, to) -> to.varint(group));
+                    .list(custody.groups(), (group, to) -> to.varint(group))
+                    .list(custody.columns(), (column, to) -> to.string(column));
         }
         out.varint(firstRow);
     }

@@ -5,6 +5,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
@@ -119,8 +120,18 @@ final class Extract {
                 0,
                 lines,
                 next,
-                new Exported.Custody(Long.MIN_VALUE, List.of(), groups),
+                new Exported.Custody(Long.MIN_VALUE, List.of(), groups, columns()),
                 0);
+    }
+
+    private List<String> columns() {
+        return Stream.concat(columnsOf("key", table.key().asValue()), columnsOf("value", table.value()))
+                .toList();
+    }
+
+    private static Stream<String> columnsOf(String part, Codec type) {
+        List<String> fields = type.fieldNames();
+        return fields.isEmpty() ? Stream.of(part) : fields.stream().map(field -> part + "." + field);
     }
 
     /**

@@ -25,13 +25,14 @@ final class Pages {
 
     static Response ofRows(AskExport ask, Exported holder, Tokens tokens, long mostBytes) {
         Page next = holder.next();
-        return answer(
-                ask,
-                holder.lines(),
-                ask.frame(),
-                tokens,
-                mostBytes,
-                out -> out.writeStringField("next", next == null ? null : next.text(tokens.issue(ask.frame()))));
+        return answer(ask, holder.lines(), ask.frame(), tokens, mostBytes, out -> {
+            out.writeArrayFieldStart("columns");
+            for (String column : holder.columns()) {
+                out.writeString(column);
+            }
+            out.writeEndArray();
+            out.writeStringField("next", next == null ? null : next.text(tokens.issue(ask.frame())));
+        });
     }
 
     /** An answer that left a row out would make the follower's copy wrong. */

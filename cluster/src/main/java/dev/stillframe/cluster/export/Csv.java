@@ -1,0 +1,83 @@
+package dev.stillframe.cluster.export;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Writes rows as RFC 4180 has them. Text is always in quotes, so that it differs from a number, and an empty text from null. */
+final class Csv {
+    /** What a spreadsheet may take for the start of a formula, and the mark that prevents that. */
+    private static final String GUARDED = "=+-@\uFF1D\uFF0B\uFF0D\uFF20'";
+
+    private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
+
+    private final Writer out;
+    private final boolean guarded;
+    private final List<String> keyFields;
+    private final List<String> valueFields;
+
+    /**
+     * Writes the header.
+     *
+     * @param columns such as {@code key} and {@code value.title}
+     * @param guarded whether to put an apostrophe before a text that a spreadsheet might run
+     */
+    Csv(Writer out, List<String> columns, boolean guarded) throws IOException {
+        this.out = out;
+        this.guarded = guarded;
+        this.keyFields = under("key.", columns);
+        this.valueFields = under("value.", columns);
+        out.write("shard," + String.join(",", columns) + "\r\n");
+    }
+
+    void write(String json) throws IOException {
+        Map<String, String> row = RawJson.fields(json);
+        out.write(cellOf(RawJson.required(row, "shard")));
+        writeCells(RawJson.required(row, "key"), keyFields);
+        writeCells(RawJson.required(row, "value"), valueFields);
+        out.write("\r\n");
+    }
+
+    private void writeCells(String json, List<String> names) throws IOException {
+        if (names.isEmpty()) {
+            out.append(',').append(cellOf(json));
+            return;
+        }
+        Map<String, String> fields = json.equals("null") ? Map.of() : RawJson.fields(json);
+        for (String name : names) {
+            out.append(',').append(cellOf(fields.getOrDefault(name, "null")));
+        }
+    }
+
+    private String cellOf(String json) {
+        return switch (json.charAt(0)) {
+            case 'n' -> "";
+            case '{', '[' -> quoted(json);
+            case '"' -> {
+                String text = RawJson.text(json);
+                // Only an escape can stand for half a pair, which UTF-8 cannot hold.
+                text = json.contains("\\u") ? HALF_A_PAIR.matcher(text).replaceAll("\uFFFD") : text;
+                yield quoted(guarded && needsGuard(text) ? "'" + text : text);
+            }
+            default -> json;
+        };
+    }
+
+    /** Some spreadsheets skip blanks before they look. */
+    private static boolean needsGuard(String text) {
+        return !text.isEmpty() && (text.charAt(0) <= ' ' || GUARDED.indexOf(text.charAt(0)) >= 0);
+    }
+
+    private static String quoted(String text) {
+        return '"' + text.replace("\"", "\"\"") + '"';
+    }
+
+    private static List<String> under(String prefix, List<String> columns) {
+        return columns.stream()
+                .filter(column -> column.startsWith(prefix))
+                .map(column -> column.substring(prefix.length()))
+                .toList();
+    }
+}

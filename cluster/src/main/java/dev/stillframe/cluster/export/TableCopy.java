@@ -1,0 +1,124 @@
+package dev.stillframe.cluster.export;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches a table's pages, and every change since the first, into a {@link Spool}. Each page is read at the frame that the changes
+ * have reached. So the spool has the table at any frame from its last page's to that of its changes.
+ */
+final class TableCopy {
+    private final TableSource source;
+    private final String table;
+    private final Spool spool;
+    private final List<String> columns;
+    private String token = "";
+    private long frame;
+    private long pageFrame;
+    private @Nullable String nextPage;
+    private @Nullable String lastPage;
+
+    /** Reads the first page. */
+    TableCopy(TableSource source, String table, Spool spool) throws IOException, TableSource.BadToken {
+        this.source = source;
+        this.table = table;
+        this.spool = spool;
+        Map<String, String> first = source.get(table, "rows");
+        this.columns = RawJson.parts(RawJson.required(first, "columns")).stream()
+                .map(RawJson::text)
+                .toList();
+        keepPage(first);
+    }
+
+    static long frameOf(Map<String, String> answer) {
+        return Long.parseLong(RawJson.text(RawJson.required(answer, "frame")));
+    }
+
+    String table() {
+        return table;
+    }
+
+    Spool spool() {
+        return spool;
+    }
+
+    List<String> columns() {
+        return columns;
+    }
+
+    /** Up to which it has all changes. */
+    long frame() {
+        return frame;
+    }
+
+    long pageFrame() {
+        return pageFrame;
+    }
+
+    boolean lacksPages() {
+        return nextPage != null;
+    }
+
+    void readPage() throws IOException, TableSource.BadToken {
+        lastPage = Objects.requireNonNull(nextPage);
+        keepPage(page(lastPage));
+    }
+
+    /** Reads the changes that are at hand, but stops once it has those up to a frame. */
+    void catchUp(long enoughFrame) throws IOException, TableSource.BadToken {
+        for (boolean more = true; more && frame < enoughFrame; ) {
+            Map<String, String> answer = source.get(table, "changes?token=" + token);
+            List<String> changes = RawJson.parts(RawJson.required(answer, "changes"));
+            if (nextPage == null && lastPage == null) {
+                requireFirstShard(changes);
+            }
+            spool.addChanges(changes);
+            reach(answer);
+            more = RawJson.required(answer, "more").equals("true");
+        }
+    }
+
+    /** The spool knows a row by its shard and key, and a resharding changes the shard in silence. But it voids earlier pages' names. */
+    void requireSameShards() throws IOException, TableSource.BadToken {
+        if (lastPage != null) {
+            var _ = page(lastPage);
+        }
+    }
+
+    /** The same for a table of one page, which therefore had one shard. */
+    private void requireFirstShard(List<String> changes) throws TableSource.BadToken {
+        String service = table.substring(0, table.indexOf('.'));
+        for (String change : changes) {
+            String shard = RawJson.text(RawJson.required(RawJson.fields(change), "shard"));
+            if (!shard.equals(service) && !shard.equals(service + "-0")) {
+                throw new TableSource.BadToken(service + " has been resharded");
+            }
+        }
+    }
+
+    private Map<String, String> page(String name) throws IOException, TableSource.BadToken {
+        try {
+            return source.get(table, "rows?token=" + token + "&page=" + name);
+        } catch (TableSource.BadToken _) {
+            // The frame may only have left the window, while a node was silent.
+            catchUp(Long.MAX_VALUE);
+            return source.get(table, "rows?token=" + token + "&page=" + name);
+        }
+    }
+
+    private void keepPage(Map<String, String> page) throws IOException {
+        spool.addRows(RawJson.parts(RawJson.required(page, "rows")));
+        reach(page);
+        pageFrame = frame;
+        String next = RawJson.required(page, "next");
+        nextPage = next.equals("null") ? null : RawJson.text(next);
+    }
+
+    private void reach(Map<String, String> answer) {
+        token = RawJson.text(RawJson.required(answer, "token"));
+        frame = frameOf(answer);
+    }
+}

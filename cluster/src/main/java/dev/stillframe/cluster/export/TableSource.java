@@ -1,0 +1,21 @@
+package dev.stillframe.cluster.export;
+
+import java.util.Map;
+
+/** Answers the requests under {@code /v1/tables}. */
+interface TableSource {
+    /** The cluster cannot go on from a token. */
+    final class BadToken extends Exception {
+        BadToken(String message) {
+            super(message);
+        }
+    }
+
+    /**
+     * Returns the JSON of each of the answer's fields.
+     *
+     * @param table such as {@code catalog.items}
+     * @param request what follows the table's path in a URL
+     */
+    Map<String, String> get(String table, String request) throws BadToken;
+}
