@@ -54,6 +54,7 @@ public final class Run {
     private final Recorder recorder;
     private final Reshardings reshardings;
     private final Evolutions evolutions;
+    private final Watchers watchers;
     private Optional<Visitors> visitors = Optional.empty();
     private final Coverage coverage = new Coverage();
     private final List<Violation> violations = new ArrayList<>();
@@ -78,6 +79,7 @@ public final class Run {
         recorder = new Recorder(cluster, new CertificateWatch(cluster, coverage, violations::add));
         evolutions = new Evolutions(cluster, coverage, seed, violations::add);
         reshardings = new Reshardings(cluster, coverage, seed, violations::add);
+        watchers = new Watchers(cluster, coverage, seed, violations::add);
         cluster.observe(new Observer() {
             @Override
             public void stopping(Machine machine) {
@@ -161,6 +163,13 @@ public final class Run {
         return run.outcome(seed);
     }
 
+    /** P13: only a seed's first cluster, which may have watchers. */
+    static Outcome firstCluster(long seed) {
+        Run run = new Run(seed, Plan::draw);
+        run.judge(null, List::of);
+        return run.outcome(seed);
+    }
+
     private void include(Outcome second) {
         violations.addAll(second.violations());
         excused.addAll(second.excused());
@@ -210,6 +219,7 @@ public final class Run {
         nemesis.start();
         reshardings.start(nemesis.operator());
         evolutions.start();
+        watchers.start(reshardings.keepers());
         visitors.ifPresent(each -> each.start(nemesis.operator()));
         Restores restores = new Restores(cluster, coverage, violations::add, dice.split());
         restores.start();
@@ -237,13 +247,14 @@ public final class Run {
         alarms.map(AlarmClients::audit).ifPresent(violations::addAll);
         violations.addAll(OldDisksRun.falseAlarms(cluster));
         evolutions.audit();
+        watchers.audit();
         clients.audit();
         cluster.await("the last calls to end", () -> recorder.unanswered().isEmpty());
 
-        Verdict verdict = Checker.check(history(placement, logs, health, nemesis));
+        Verdict verdict = Checker.check(history(placement, logs, health, nemesis), watchers.sightings());
         for (int waits = 0; awaitsOnlyMessages(verdict) && waits < MOST_DELIVERY_WAITS; waits++) {
             cluster.timeline().runFor(DELIVERY_WAIT_MICROS);
-            verdict = Checker.check(history(placement, logs, health, nemesis));
+            verdict = Checker.check(history(placement, logs, health, nemesis), watchers.sightings());
         }
         violations.addAll(verdict.violations());
         time.finish();
