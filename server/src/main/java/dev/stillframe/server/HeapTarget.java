@@ -22,10 +22,10 @@ final class HeapTarget {
     private static final int ROOM_PER_SNAPSHOT_BYTE = 10;
 
     /**
-     * How much of that room is added each second. The threads that run updates pay for the first touch of each page, and that
-     * would double a hot leader's work for as long as all of its garbage went to new ones.
+     * How far the target may rise for each collection. The threads that run updates pay for the first touch of each page, and on a
+     * virtual machine that can hold them to a third of a hot leader's pace. A rise of a gigabyte would stall its groups for seconds.
      */
-    private static final long ROOM_STEP_BYTES = 128 << 20;
+    private static final long STEP_BYTES = 32 << 20;
 
     private static final long LEAST_BYTES = 128 << 20;
 
@@ -38,18 +38,17 @@ final class HeapTarget {
     /** Empty under another collector, and for a heap that is too small to have much to spare. */
     private final List<GarbageCollectorMXBean> majorCycles;
 
+    private final List<GarbageCollectorMXBean> minorCycles = collectorsNamed("ZGC Minor Cycles");
+
     private long cycles = -1;
+    private long collections;
     private long liveBytes;
-    private long roomBytes;
+    private long reachedBytes;
     private volatile long targetBytes = mostBytes;
 
     HeapTarget(int lanes) {
         this.lanes = lanes;
-        this.majorCycles = 2 * suitedBytes(0) >= mostBytes
-                ? List.of()
-                : ManagementFactory.getGarbageCollectorMXBeans().stream()
-                        .filter(collector -> collector.getName().equals("ZGC Major Cycles"))
-                        .toList();
+        this.majorCycles = 2 * leastBytes(0) >= mostBytes ? List.of() : collectorsNamed("ZGC Major Cycles");
     }
 
     /** Call this about once a second, away from the replica's thread. */
@@ -61,9 +60,9 @@ final class HeapTarget {
             cycles = majorCycles.getFirst().getCollectionCount();
             liveBytes = ProcessUsage.liveHeapBytes();
         }
-        long wantedBytes = ROOM_PER_SNAPSHOT_BYTE * snapshotBytes / GROWTH_BYTES * GROWTH_BYTES;
-        roomBytes = Math.min(wantedBytes, roomBytes + ROOM_STEP_BYTES);
-        long suited = Math.min(mostBytes, suitedBytes(liveBytes) + roomBytes);
+        long collected = cycles + minorCycles.getFirst().getCollectionCount();
+        long suited = Math.min(mostBytes, next(liveBytes, snapshotBytes, collected - collections));
+        collections = collected;
         if (suited != targetBytes) {
             targetBytes = suited;
             ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
@@ -77,7 +76,22 @@ final class HeapTarget {
         return Math.max(0, spare / GROWTH_BYTES * GROWTH_BYTES);
     }
 
-    private long suitedBytes(long liveBytes) {
-        return LEAST_BYTES + lanes * BYTES_PER_LANE + liveBytes / 2 * 3;
+    /** The target after so many more collections. What is live gets its room at once, and garbage gets more step by step. */
+    long next(long liveBytes, long snapshotBytes, long newCollections) {
+        long wantedBytes = leastBytes(liveBytes)
+                + liveBytes / 2
+                + ROOM_PER_SNAPSHOT_BYTE * snapshotBytes / GROWTH_BYTES * GROWTH_BYTES;
+        reachedBytes = Math.clamp(reachedBytes + newCollections * STEP_BYTES, leastBytes(liveBytes), wantedBytes);
+        return reachedBytes;
+    }
+
+    private long leastBytes(long liveBytes) {
+        return LEAST_BYTES + lanes * BYTES_PER_LANE + liveBytes;
+    }
+
+    private static List<GarbageCollectorMXBean> collectorsNamed(String name) {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> collector.getName().equals(name))
+                .toList();
     }
 }

@@ -1,0 +1,35 @@
+package dev.stillframe.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class HeapTargetTest {
+    private static final long MIB = 1 << 20;
+
+    private final HeapTarget target = new HeapTarget(1);
+
+    @Test
+    void roomForGarbageGrowsOnlyALittleWithEachCollection() {
+        long before = target.next(1000 * MIB, 0, 0);
+
+        assertThat(target.next(1000 * MIB, 256 * MIB, 0)).isEqualTo(before);
+        assertThat(target.next(1000 * MIB, 256 * MIB, 2)).isEqualTo(before + 64 * MIB);
+        assertThat(target.next(1000 * MIB, 256 * MIB, 1000)).isEqualTo(before + (500 + 2560) * MIB);
+    }
+
+    @Test
+    void whatIsLiveGetsItsRoomAtOnceAndNoMore() {
+        long before = target.next(100 * MIB, 0, 0);
+
+        assertThat(target.next(3100 * MIB, 0, 1)).isEqualTo(before + 3000 * MIB);
+    }
+
+    @Test
+    void roomThatIsNoLongerWantedGoesAtOnce() {
+        long idle = target.next(0, 0, 0);
+        assertThat(target.next(1000 * MIB, 256 * MIB, 1000)).isGreaterThan(4000 * MIB);
+
+        assertThat(target.next(0, 0, 0)).isEqualTo(idle);
+    }
+}
