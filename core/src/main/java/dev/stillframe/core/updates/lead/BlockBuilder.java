@@ -83,7 +83,7 @@ public final class BlockBuilder {
     private final ReceiptIndex.View receipts;
     private final KeyRoom keyRoom;
     private final long[] seals;
-    private final List<Claim> claims = new ArrayList<>();
+    private final LaidClaims claims = new LaidClaims();
     private final List<Runnable> afterRun = new ArrayList<>();
     private final List<Runnable> whenLogged = new ArrayList<>();
     private final List<Runnable> whenDiscarded = new ArrayList<>();
@@ -415,12 +415,9 @@ public final class BlockBuilder {
     /** A claim that {@code binds} a transaction, which was tried at a frame and would spoil the try behind that claim. */
     @Nullable
     Claim claimAgainst(Transaction transaction, long frame, Predicate<Claim> binds) {
-        for (Claim claim : claims) {
-            if (claim.premises().areSpoiltBy(transaction, claim.frame() == frame) && binds.test(claim)) {
-                return claim;
-            }
-        }
-        return null;
+        return claims.first(
+                transaction.writtenKeys(),
+                claim -> claim.premises().areSpoiltBy(transaction, claim.frame() == frame) && binds.test(claim));
     }
 
     /** Ends the running of a cut that is to make a block. One that nobody wants is left without. */

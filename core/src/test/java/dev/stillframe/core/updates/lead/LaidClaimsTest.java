@@ -1,0 +1,38 @@
+package dev.stillframe.core.updates.lead;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.group.ledger.Range;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class LaidClaimsTest {
+    private static final byte[] KEY = {5};
+
+    private final LaidClaims claims = new LaidClaims();
+    private long laid;
+
+    @Test
+    void aRunIsComparedInOrderWithEveryClaimThatItMaySpoilAndNoOther() {
+        List<Range> other = List.of(Range.of(new byte[] {6}));
+        lay(new Premises(other, other, false, null));
+        lay(new Premises(other, List.of(Range.of(KEY.clone())), false, null));
+        lay(new Premises(List.of(new Range(new byte[] {4}, new byte[] {9, 0}, 9, false)), List.of(), false, null));
+        lay(Premises.NONE);
+        lay(Premises.NONE.withIds());
+        lay(new Premises(List.of(Range.of(KEY.clone())), List.of(), false, null));
+        lay(Premises.NONE.withTimeOf("cart"));
+
+        List<Long> compared = new ArrayList<>();
+        assertThat(claims.first(Set.<byte[]>of(KEY), claim -> !compared.add(claim.frame()))).isNull();
+
+        assertThat(compared).containsExactly(1L, 2L, 4L, 5L, 6L);
+    }
+
+    private void lay(Premises premises) {
+        claims.add(new BlockBuilder.Claim(premises, laid++, new BitSet(), false));
+    }
+}
