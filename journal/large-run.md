@@ -67,8 +67,6 @@ Both commits are in the history, each with its revert.
 | "Let a reader's feed go before its lanes", by four steps of `nice` | The thread still waited 0.16 to 0.27 cores, against 0.15 to 0.22 |
 | "Lead a set's groups from three of its nodes" | Voters took 57 cores, against 49 on other machines. In `surge.toml`'s last phase, 53% of product pages were good, against 47% in turn |
 
-## `surge.toml` still collapses
+## `surge.toml`
 
-In three runs, 98% of pages were good at twice the peak, where 99% must be, and most of the rest were in its first second. The last phase has 15,000 updates a second, of which 3,000 are checkouts of a few
-products. There 47 to 72% of product pages were good, and almost none in some seconds. In the first run a leader's node went from 200 fetched rows a second to 104,000, and readers' from 200 to 17,000. Our reading is that
-an update's reads which a busy reader is slow to answer are run again on the leader, which fetches for them without any ration. That has not been shown, and no fix was tried.
+It collapsed in its last phase. [The cause](bugs/bug-970-surge-collapses.md) was none of the three suspects, but the first touch of new heap pages.

@@ -21,6 +21,7 @@ class LateFeedTest {
 
             @Service(name = "front") class Front {
                 @Exposed public static int page(Read cx, int key) { return cx.call(Back::get, key); }
+                @Exposed public static int order(Update cx, int key) { return cx.call(Back::get, key); }
             }
 
             @Service(name = "back") class Back {
@@ -63,5 +64,50 @@ class LateFeedTest {
         assertThat(ration).isLessThan(pages.size() / 2);
         assertThat(reader.get(Counter.ROWS_FETCHED) - fetched).isLessThan(ration);
         assertThat(stage.count(Counter.READS_RELAYED) - relayed).isLessThan(ration);
+    }
+
+    @Test
+    void aLeaderWhoseReaderFaltersRunsFewOfItsUpdatesReads() {
+        Stage stage = warmShop();
+        long fetched = stage.count(Counter.ROWS_FETCHED);
+
+        stage.cluster.machine(READER).pause();
+        List<Stage.Reply> orders = order(stage, 400);
+        long fetchedMeanwhile = stage.count(Counter.ROWS_FETCHED) - fetched;
+        stage.cluster.machine(READER).resume();
+
+        assertThat(orders).map(order -> stage.await(order).outcome()).containsOnly("0");
+        assertThat(fetchedMeanwhile).isBetween(1L, orders.size() / 3L);
+    }
+
+    @Test
+    void aLeaderWhoseReaderStaysAwayRunsThemAllPromptly() {
+        Stage stage = warmShop();
+
+        stage.cluster.machine(READER).pause();
+        List<Stage.Reply> first = order(stage, 1_000);
+        List<Stage.Reply> later = order(stage, 300);
+
+        assertThat(first).map(order -> stage.await(order).outcome()).containsOnly("0");
+        assertThat(later).map(order -> stage.await(order).outcome()).containsOnly("0");
+        assertThat(later).map(Stage.Reply::tookMicros).allMatch(micros -> micros < 100_000);
+    }
+
+    private static Stage warmShop() {
+        var stage = new Stage(JAR, new Topology(3, 3).withReadersApart(1), Limits.DEFAULTS, 256 << 20, 1);
+        stage.update(0, "front.order", -1);
+        stage.read(READER, "front.page", -1);
+        stage.runFor(3_000);
+        return stage;
+    }
+
+    /** One each millisecond. */
+    private static List<Stage.Reply> order(Stage stage, int count) {
+        List<Stage.Reply> orders = new ArrayList<>();
+        for (int key = 0; key < count; key++) {
+            orders.add(stage.startUpdate(0, "front.order", key, null));
+            stage.runFor(1);
+        }
+        return orders;
     }
 }

@@ -9,6 +9,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.node.Node;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -59,10 +60,22 @@ public final class Inquiries {
         }
     }
 
+    /** Reads that no reader has done, until they are offered again. */
+    private record Resting(Asked asked, Inquiry inquiry, long until) {}
+
+    private static final long REST_MICROS = 100_000;
+
+    /** No update is refused for a reader's sake, so one with only this long to go needs no ration to run its reads here. */
+    private static final long URGENT_MICROS = 2_000_000;
+
     private final Node node;
     private final Reads reads;
     private final HomeReads homeReads = new HomeReads();
+    private final LocalRuns localRuns = new LocalRuns();
     private final List<Asked> gathered = new ArrayList<>();
+
+    /** Bounded by the leader's backlog. */
+    private final ArrayDeque<Resting> resting = new ArrayDeque<>();
 
     Inquiries(Reads reads) {
         this.node = reads.node;
@@ -97,6 +110,11 @@ public final class Inquiries {
             send(gathered.get(i));
         }
         gathered.clear();
+        while (!resting.isEmpty() && node.timers().isDue(resting.element().until())) {
+            Resting rested = resting.remove();
+            offer(rested.asked(), rested.inquiry());
+            any = true;
+        }
         return any;
     }
 
@@ -105,31 +123,61 @@ public final class Inquiries {
         Inquiry inquiry =
                 Inquiry.of(asked.questions, terms.frame(), terms.trail(), terms.budget(), Inquiry.Origin.UPDATE);
         Request update = nameOf(terms.trail());
-        if (asked.watched
-                || !reads.mayUseReader(node.now())
+        if (node.settings().isReader()
+                || node.topology().readers().isEmpty()
                 || homeReads.staysHome(update)
-                || inquiry.argumentBytes() > Relays.MOST_ARGUMENT_BYTES) {
+                || inquiry.argumentBytes() > Relays.MOST_ARGUMENT_BYTES
+                || (asked.watched && mayWatch(terms))) {
             runHere(asked, inquiry);
+        } else {
+            offer(asked, inquiry);
+        }
+    }
+
+    private void offer(Asked asked, Inquiry inquiry) {
+        if (!reads.mayUseReader(node.now())) {
+            takeBack(asked, inquiry);
             return;
         }
         asked.atReader = true;
-        reads.toReader(inquiry, terms.deadlineAt(), outcome -> {
+        reads.toReader(inquiry, asked.terms.deadlineAt(), outcome -> {
             asked.metSilentReader = asked.hasMetSilentReader();
             asked.atReader = false;
-            // No update is refused for a reader's sake.
             if (outcome instanceof Outcome.Declined
                     || (outcome instanceof Outcome.Replied(Failure failure, int _)
                             && failure.code() == Code.OVERLOADED)) {
-                runHere(asked, inquiry);
+                takeBack(asked, inquiry);
             } else {
+                localRuns.servedByReader();
                 conclude(asked, outcome);
             }
         });
     }
 
+    private boolean mayWatch(Terms terms) {
+        return isUrgent(terms) || localRuns.takeRation(node.now());
+    }
+
+    private boolean isUrgent(Terms terms) {
+        return terms.deadlineAt() - node.now() <= URGENT_MICROS;
+    }
+
+    private void takeBack(Asked asked, Inquiry inquiry) {
+        long now = node.now();
+        if (localRuns.takeBack(now) || isUrgent(asked.terms)) {
+            runHere(asked, inquiry);
+        } else {
+            resting.add(new Resting(asked, inquiry, now + REST_MICROS));
+            node.timers().wakeAt(resting.element().until());
+        }
+    }
+
     private void runHere(Asked asked, Inquiry inquiry) {
-        asked.here = reads.assignments.assign(
-                inquiry, Task.Sender.LOCAL, asked.terms.deadlineAt(), outcome -> conclude(asked, outcome));
+        localRuns.began();
+        asked.here = reads.assignments.assign(inquiry, Task.Sender.LOCAL, asked.terms.deadlineAt(), outcome -> {
+            localRuns.ended();
+            conclude(asked, outcome);
+        });
     }
 
     private void conclude(Asked asked, Outcome outcome) {

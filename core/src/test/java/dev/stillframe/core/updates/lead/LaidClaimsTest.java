@@ -27,7 +27,8 @@ class LaidClaimsTest {
         lay(Premises.NONE.withTimeOf("cart"));
 
         List<Long> compared = new ArrayList<>();
-        assertThat(claims.first(Set.<byte[]>of(KEY), claim -> !compared.add(claim.frame()))).isNull();
+        assertThat(claims.first(Set.<byte[]>of(KEY), claim -> !compared.add(claim.frame())))
+                .isNull();
 
         assertThat(compared).containsExactly(1L, 2L, 4L, 5L, 6L);
     }
