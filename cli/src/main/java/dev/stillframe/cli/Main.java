@@ -37,6 +37,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ReshardCommand.class,
             BalanceCommand.class,
             CallCommand.class,
+            TypesCommand.class,
             StatusCommand.class,
             LogCommand.class,
             BenchCommand.class,

@@ -1,5 +1,6 @@
 package dev.stillframe.system;
 
+import dev.stillframe.core.app.TestJars;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -119,6 +120,39 @@ class ClientsTest {
     }
 
     @Test
+    void withGeneratedTypesOnlyRightCallsCompile() throws IOException {
+        assumeTrue(typescript != null, "needs Node.js 20");
+        cluster.admin().deploy(TestJars.compile("""
+                @Application(name = "kinds", services = {Kinds.class, ByHand.class}) class App {}
+                @Service(name = "by-hand", shards = 2) class ByHand {
+                    @Exposed public static int one(Read cx) { return 1; }
+                }
+                @Service(name = "kinds") class Kinds {
+                    enum Colour { RED, BLUE }
+                    sealed interface Payment {}
+                    record Card(String number) implements Payment {}
+                    record Cash() implements Payment {}
+                    record Date(int größe) {}
+                    record string() {}
+                    record All(int count, long big, double ratio, java.math.BigDecimal money, Colour colour,
+                            java.time.Instant at, byte[] bytes, Set<String> tags, Map<Integer, Integer> sizes,
+                            Map<Boolean, String> flags, Payment payment, List<Date> dates, Optional<All> next) {}
+
+                    @Exposed public static All echo(Read cx, All all) { return all; }
+                    @Exposed(users = true) public static int twice(Read cx, int n) { return 2 * n; }
+                    @Exposed public static void touchUp(Update cx, string none) {}
+                    public static int hidden(Read cx, int n) { return n; }
+                }
+                """), 1);
+        Path tests = typescript.folder().resolve("test");
+        Files.writeString(tests.resolve("api.ts"), Cli.run("types", "--cluster", cluster.folder().path()).output());
+        copyScript("typed.ts", tests);
+
+        typescript.run("npm run build && node dist/test/typed.js " + String.join(" ", urls));
+        assertThat(Cli.run("types", "--users", "--cluster", cluster.folder().path()).output()).contains("twice").doesNotContain("echo");
+    }
+
+    @Test
     void aRollingRestartFailsNoRequest() throws IOException {
         underLoad("restart", pause -> {
             for (int node = 0; node < urls.size(); node++) {
@@ -204,6 +238,12 @@ class ClientsTest {
         return String.join("\n", Manual.examples("clients.md", language)).replace(MANUALS_URL, urls.getFirst());
     }
 
+    private static void copyScript(String name, Path into) throws IOException {
+        try (InputStream script = ClientsTest.class.getResourceAsStream(name)) {
+            Files.copy(script, into.resolve(name));
+        }
+    }
+
     /** Compiles a copy of the client together with the scripts. Null on a machine with no Node.js. */
     private static Shell buildTypeScript() throws IOException {
         Path copy = Files.createDirectories(folder.resolve("typescript/test")).getParent();
@@ -216,9 +256,7 @@ class ClientsTest {
         }
         Files.writeString(copy.resolve("test/example.ts"), manualsExample("ts"));
         for (String name : List.of("counting.ts", "echo.ts")) {
-            try (InputStream script = ClientsTest.class.getResourceAsStream(name)) {
-                Files.copy(script, copy.resolve("test").resolve(name));
-            }
+            copyScript(name, copy.resolve("test"));
         }
         shell.run("cp -R \"$CLIENT\"/src \"$CLIENT\"/*.json . && npm ci --prefer-offline --no-audit && npm run build");
         return shell;

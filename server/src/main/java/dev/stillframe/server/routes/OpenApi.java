@@ -102,6 +102,9 @@ final class OpenApi {
         if (method.adminOnly()) {
             out.writeStringField("description", "Needs the admin key.");
         }
+        if (method.forUsers()) {
+            out.writeBooleanField("x-for-users", true);
+        }
         out.writeArrayFieldStart("parameters");
         if (byShard) {
             out.writeRawValue("{\"name\":\"shard\",\"in\":\"path\",\"required\":true,\"schema\":"
