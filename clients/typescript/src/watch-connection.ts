@@ -28,6 +28,8 @@ const FIRST_PAUSE_MS = 20;
 const MAX_PAUSE_MS = 2_000;
 /** A stream that fails sooner than this does not shorten the pauses again. */
 const STEADY_MS = 1_000;
+/** The first such refusal may only mean that the node still counts the last stream. */
+const TOO_MANY_WATCHES = "user_watches";
 const FORBIDDEN = 403;
 const MAY_BE_OF_ONE_READ: readonly Code[] = ["bad_request", "not_found"];
 
@@ -140,6 +142,9 @@ export class WatchConnection {
       } else if (failure.kind === "refused" && isFinal(failure)) {
         await this.#endRefused(node, watches, failure);
       } else {
+        if (this.#lastFailure && failure.kind === "refused" && failure.reason === TOO_MANY_WATCHES) {
+          this.#endNewcomers(watches, failure);
+        }
         this.#lastFailure = errorOf({ ...failure, message: `${node.url}: ${failure.message}` });
         this.#patienceMs = Math.min((failure.code === "deadline" ? 2 : 1) * this.#patienceMs, MAX_PATIENCE_MS);
         this.#goStale();
@@ -206,6 +211,14 @@ export class WatchConnection {
       this.#lastFailure = undefined;
       this.#client.nodes.served(node);
       this.#client.reached(node.url);
+    }
+  }
+
+  /** Watches that take a user over the limit must not keep out those that were within it. */
+  #endNewcomers(watches: readonly Watch[], refusal: Refused): void {
+    const newcomers = watches.filter((watch) => !watch.isAnswered);
+    for (const watch of newcomers.length < watches.length ? newcomers : []) {
+      watch.end(errorOf(refusal));
     }
   }
 

@@ -73,3 +73,18 @@ test("nothing is sent for a user who has signed out, or whose token does not com
     assert.deepEqual(node.seen, []);
   }
 });
+
+test("a watch over the user's limit fails, and the others go on", async (t) => {
+  const tooMany = verdict({ error: { code: "overloaded", reason: "user_watches" } }, 429);
+  const { node, client } = await start(t, renewing(), streams(1, "ink"), tooMany, tooMany, streams(2, "newer"));
+  const kept = client.watch("shop", "kept");
+  await kept.next();
+
+  await assert.rejects(client.watch("shop", "excess").next(), { code: "overloaded" });
+  for await (const { result } of kept) {
+    if (result === "newer") {
+      break;
+    }
+  }
+  assert.doesNotMatch(`${node.seen[3]?.body}`, /excess/);
+});
