@@ -21,8 +21,9 @@ export const skip = !executablePath && "needs chromium on PATH, or its path in C
  * Visits a page. It fails if the page throws, breaks its security policy, or asks any other origin for anything.
  * @param {string} url
  * @param {(page: Page) => Promise<void>} use
+ * @param {string[]} allowed origins that it may ask all the same
  */
-export async function visit(url, use) {
+export async function visit(url, use, allowed = []) {
   const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
   try {
     // The certificates come from the test cluster's own authority.
@@ -38,7 +39,7 @@ export async function visit(url, use) {
     page.on("request", (request) => {
       const isOwn =
         request.isNavigationRequest() || new URL(request.url()).origin === new URL(request.frame().url()).origin;
-      if (!isOwn) problems.push(`asked for ${request.url()}`);
+      if (!isOwn && !allowed.includes(new URL(request.url()).origin)) problems.push(`asked for ${request.url()}`);
     });
     await page.goto(url);
     await use(page);
