@@ -12,7 +12,7 @@ describe("the demo", () => {
   let consoleUrl = "";
 
   before(async () => {
-    demo = await start("demo", "--port", await freePorts(19));
+    demo = await start("demo", "--still", "--port", await freePorts(21));
     shop = demo.printed(/the shop +(\S+)/);
     consoleUrl = demo.printed(/the console +(\S+)/);
   });
@@ -39,10 +39,7 @@ describe("the demo", () => {
       const title = String(await page.locator(".card h3").first().textContent());
       await page.locator(".card").first().click();
       await page.getByRole("button", { name: "Add to cart" }).click();
-      assert.match(
-        String(await page.locator("footer").textContent()),
-        /72 calls in [\d.]+ ms.*g0 #\d+.*g1 #\d+.*g2 #\d+/s,
-      );
+      assert.match(String(await page.locator("footer").textContent()), /72 calls.*g0 #\d+.*g1 #\d+.*g2 #\d+/s);
 
       await page.getByRole("status").getByRole("link", { name: "cart" }).click();
       await page.locator(".line").last().getByText(title).waitFor();
@@ -55,6 +52,17 @@ describe("the demo", () => {
     }),
   );
 
+  test("an open page shows new stock, and keeps its focus", { skip }, () =>
+    visit(`${shop}#/product/42`, async (page) => {
+      const stock = Number.parseInt(String(await page.locator(".stock").textContent()), 10);
+      await page.getByRole("button", { name: "Add to cart" }).focus();
+      await fetch(new URL("/v1/update/inventory/restock", shop), { method: "POST", body: '{"product":42,"units":7}' });
+
+      await page.getByText(`${stock + 7} in stock`).waitFor();
+      assert.equal(await page.locator(":focus").textContent(), "Add to cart");
+    }),
+  );
+
   test("the shop shows markup as text", { skip }, () =>
     visit(shop, async (page) => {
       await page.getByRole("searchbox").fill(MARKUP);
@@ -62,12 +70,12 @@ describe("the demo", () => {
       await showsMarkupAsText(page, "main p");
 
       // No update changes the catalog's text, so this changes it on its way to the page.
-      await page.route("**/v1/read/**", async (route) => {
-        const answer = await (await route.fetch()).text();
+      await page.route("**/v1/watch/**", async (route) => {
+        const answer = await (await route.fetch({ url: route.request().url().replace("/watch/", "/read/") })).text();
         const json = JSON.parse(answer, (key, value) =>
           ["title", "description", "name"].includes(key) ? MARKUP : value,
         );
-        await route.fulfill({ json });
+        await route.fulfill({ body: `event: answer\ndata: ${JSON.stringify(json)}\n\n` });
       });
       await page.goto(`${shop}#/product/42`);
       for (const selector of [".details h1", ".details .link", ".card h3"]) await showsMarkupAsText(page, selector);
@@ -107,7 +115,7 @@ describe("the demo", () => {
 
   test("the console shows nodes die, and the shop carries on", { skip }, () =>
     visit(consoleUrl, async (page) => {
-      await page.getByText("9 of 9").waitFor();
+      await page.getByText("10 of 10").waitFor();
       process.kill(Number(demo.printed(/kill -9 (\d+)/)), "SIGKILL");
 
       const group = page.getByRole("article").filter({ hasText: "g1-r1" });
@@ -115,7 +123,8 @@ describe("the demo", () => {
       await group.getByText("degraded").waitFor();
       await group.getByText("leader", { exact: true }).waitFor();
 
-      // Both pages have been using g0-r0.
+      // The console has been using g0-r0, and the shop comes to it after the reader.
+      process.kill(Number(demo.printed(/kill -9 (\d+) +# reader-0/)), "SIGKILL");
       const log = readFileSync(`${demo.printed(/STILLFRAME_CLUSTER=(\S+)/)}/logs/g0-r0.log`, "utf8");
       process.kill(Number(/pid (\d+)/.exec(log)?.[1]), "SIGKILL");
       await page.getByText("This node does not answer").waitFor();

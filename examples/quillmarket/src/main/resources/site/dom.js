@@ -1,5 +1,10 @@
 /** @typedef {Node | string} Child */
 
+const FLASH_MS = 1200;
+
+/** @type {WeakMap<Node, () => Promise<void>>} */
+const actions = new WeakMap();
+
 /**
  * Makes an element. Strings become text, and never markup.
  * @param {string} tag
@@ -24,9 +29,11 @@ export const link = (href, className, ...children) => Object.assign(el("a", clas
  */
 export function button(label, className, action) {
   const element = el("button", className, label);
+  actions.set(element, action);
   element.addEventListener("click", () => {
     element.toggleAttribute("disabled", true);
-    action()
+    actions
+      .get(element)?.()
       .catch((error) => show("notice", error.message))
       .finally(() => element.removeAttribute("disabled"));
   });
@@ -39,4 +46,33 @@ export function button(label, className, action) {
  */
 export function show(id, ...children) {
   document.getElementById(id)?.replaceChildren(...children);
+}
+
+/**
+ * As `show`, but it keeps the elements that are there, so that no click or focus is lost. Text that changes lights up.
+ * @type {typeof show}
+ */
+export function patch(id, ...children) {
+  const shown = document.getElementById(id);
+  if (shown) patchChildren(shown, el("div", "", ...children));
+}
+
+/** @type {(shown: Element, wanted: Element) => void} */
+function patchChildren(shown, wanted) {
+  const children = [...wanted.childNodes];
+  for (const extra of [...shown.childNodes].slice(children.length)) extra.remove();
+  for (const [place, child] of children.entries()) {
+    const old = shown.childNodes[place];
+    if (old instanceof HTMLButtonElement && child instanceof HTMLButtonElement) child.disabled = old.disabled;
+    if (!old) {
+      shown.append(child);
+    } else if (old instanceof Element && child instanceof Element && old.cloneNode().isEqualNode(child.cloneNode())) {
+      const action = actions.get(child);
+      if (action) actions.set(old, action);
+      patchChildren(old, child);
+    } else if (!old.isEqualNode(child)) {
+      old.replaceWith(child);
+      if (child instanceof Text) shown.animate({ backgroundColor: ["gold", "transparent"] }, FLASH_MS);
+    }
+  }
 }

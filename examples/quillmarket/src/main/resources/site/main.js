@@ -1,32 +1,57 @@
 /** @import {Page} from "./pages.js" */
-import { el, show } from "./dom.js";
+import { el, patch, show } from "./dom.js";
+import { watch } from "./market.js";
 import * as pages from "./pages.js";
 import { footer } from "./parts.js";
 
-const SETTLE_MS = 300;
-
-/** @type {Map<string, (id: string) => Promise<Page>>} */
+/** @type {Map<string, (id: string) => Page>} */
 const PAGES = new Map(Object.entries(pages));
 
-/** Counts visits, so that a slow page cannot replace a later one. */
-let visits = 0;
+/** Ends the present page's watch. */
+let leave = new AbortController();
 
-/** Shows the page that the address names, such as `#/product/42`. */
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let staleTimer;
+
+/** Shows the page that the address names, such as `#/product/42`, and keeps it up to date. */
 async function visit() {
-  const mine = ++visits;
+  leave.abort();
+  leave = new AbortController();
+  // All tabs share six connections to the shop, and each watch holds one.
+  if (document.hidden) return;
   const [, name = "", id = ""] = location.hash.split("/");
   try {
-    const page = await (PAGES.get(name) ?? pages.home)(decodeURIComponent(id));
-    if (mine !== visits) return;
-    show("page", ...page.content);
-    show("receipt", ...footer(page.receipt));
-    if (page.unsettled) setTimeout(() => mine === visits && visit(), SETTLE_MS);
+    const page = (PAGES.get(name) ?? pages.home)(decodeURIComponent(id));
+    let put = show;
+    /** @type {Parameters<typeof watch>[3]} */
+    const draw = (answer) => {
+      if (answer.error) return apologise(answer.error.message);
+      put("page", ...page.draw(answer.result));
+      put = patch;
+      show("receipt", ...footer(answer));
+    };
+    await watch(page.method, page.fields, leave.signal, draw, showLiveFor);
   } catch (error) {
-    if (mine !== visits) return;
-    show("page", el("h1", "", "Sorry"), el("p", "", error instanceof Error ? error.message : String(error)));
-    show("receipt");
+    apologise(error instanceof Error ? error.message : String(error));
   }
 }
+
+/** @param {string} reason */
+function apologise(reason) {
+  show("page", el("h1", "", "Sorry"), el("p", "", reason));
+  show("receipt");
+}
+
+/** @param {number} ms */
+function showLiveFor(ms) {
+  const goStale = () => show("pulse", el("span", "status", "Out of date, reconnecting"));
+  clearTimeout(staleTimer);
+  if (ms === 0) return goStale();
+  show("pulse", el("span", "status live", "Live"));
+  staleTimer = setTimeout(goStale, ms);
+}
+
+document.addEventListener("visibilitychange", visit);
 
 addEventListener("hashchange", () => {
   show("notice");

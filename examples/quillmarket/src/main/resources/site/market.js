@@ -1,3 +1,5 @@
+import { listen } from "./watch.js";
+
 /** @typedef {{reviews: number, stars: number}} Rating */
 
 /**
@@ -24,27 +26,39 @@
  * @property {Order[]} orders
  */
 
-/** @typedef {{method: string, argument: string, heights: Record<string, number>, frame: string, sub_reads: number, ms: number}} Receipt */
+/** @typedef {{method: string, argument: string, heights: Record<string, number>, frame: string, sub_reads: number}} Receipt */
 
 /** The shop has no sign-in: every visitor is this seeded user. */
 const USER = 7;
 const TRIES = 3;
-const WORTH_RETRYING = ["unavailable", "deadline", "conflict", "outcome_unknown"];
+const PAUSE_MS = 250;
+const WORTH_RETRYING = ["unavailable", "overloaded", "deadline", "conflict", "outcome_unknown"];
 
 /** The newest token, which keeps a page from being older than the shopper's last change. */
 let newest = { token: "", frame: 0n };
 
 /**
- * @template {keyof Reads} M
- * @param {M} method
+ * Shows a read's answer, and again whenever it changes, until the signal. It throws if the watch is refused.
+ * @param {keyof Reads} method
  * @param {object} fields
- * @returns {Promise<Receipt & {result: Reads[M]}>}
+ * @param {AbortSignal} signal
+ * @param {(answer: Receipt & {result: any, error?: {message: string}}) => void} show
+ * @param {(ms: number) => void} vouch hears for how much longer the answer that is shown counts as the present one
  */
-export async function read(method, fields) {
+export async function watch(method, fields, signal, show, vouch) {
   const argument = JSON.stringify({ user: USER, ...fields });
-  const start = performance.now();
-  const answer = await post(`/v1/read/storefront/${method}`, argument, {});
-  return { ...answer, method, argument, ms: performance.now() - start };
+  while (!signal.aborted) {
+    const request = { body: argument, headers: { "Stillframe-Token": newest.token }, signal };
+    const error = await listen(`/v1/watch/storefront/${method}`, request, (name, data) => {
+      keepToken(data);
+      if (name === "answer") show({ ...data, method, argument });
+      vouch(data.fresh_ms);
+    }).catch(() => undefined);
+    if (signal.aborted) return;
+    vouch(0);
+    if (error && !dropsToken(error.code) && !WORTH_RETRYING.includes(error.code)) throw new Error(error.message);
+    await new Promise((resume) => setTimeout(resume, PAUSE_MS));
+  }
 }
 
 /**
@@ -71,11 +85,25 @@ async function post(path, body, headers) {
     });
     const answer = await response.json();
     if (response.ok) {
-      if (BigInt(answer.frame) > newest.frame) newest = { token: answer.token, frame: BigInt(answer.frame) };
+      keepToken(answer);
       return answer;
     }
-    // The demo was started again, and the token is the last cluster's.
-    if (answer.error.code === "bad_token" && newest.token) newest = { token: "", frame: 0n };
-    else if (tries >= TRIES || !WORTH_RETRYING.includes(answer.error.code)) throw new Error(answer.error.message);
+    const { code, message } = answer.error;
+    if (!dropsToken(code) && (tries >= TRIES || !WORTH_RETRYING.includes(code))) throw new Error(message);
   }
+}
+
+/** @param {{token?: string, frame: string}} answer */
+function keepToken({ token, frame }) {
+  if (token && BigInt(frame) > newest.frame) newest = { token, frame: BigInt(frame) };
+}
+
+/**
+ * Forgets the token if the demo was started again, and it is the last cluster's.
+ * @param {string} code
+ */
+function dropsToken(code) {
+  if (code !== "bad_token" || !newest.token) return false;
+  newest = { token: "", frame: 0n };
+  return true;
 }

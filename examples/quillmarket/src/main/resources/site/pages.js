@@ -1,32 +1,55 @@
 /** @import {Child} from "./dom.js" */
-/** @import {Listing, Order, Receipt} from "./market.js" */
+/** @import {Listing, Order, Reads} from "./market.js" */
 import { art } from "./art.js";
 import { button, el, link, show } from "./dom.js";
-import { read, update } from "./market.js";
+import { update } from "./market.js";
 import { card, grid, price, stars } from "./parts.js";
 
 /**
- * Each page is one read. One that is `unsettled` is about to change by itself.
- * @typedef {{receipt: Receipt, content: Child[], unsettled?: boolean}} Page
+ * Each page is one watched read, and is drawn again whenever its result changes.
+ * @typedef {{method: keyof Reads, fields: object, draw: (result: any) => Child[]}} Page
  */
 
 const SESSION = { session: 1 };
 const ITEMS = 18;
 
-/** @returns {Promise<Page>} */
-export async function home() {
-  const receipt = await read("home", SESSION);
-  const { featured, recent } = receipt.result;
+/** @type {<M extends keyof Reads>(method: M, fields: object, draw: (result: Reads[M]) => Child[]) => Page} */
+const page = (method, fields, draw) => ({ method, fields, draw });
+
+export const home = () => page("home", SESSION, drawHome);
+
+/** @param {string} id */
+export const product = (id) => page("product", { ...SESSION, product: number(id, "product") }, drawProduct);
+
+/** @param {string} term */
+export const search = (term) =>
+  page("search", { ...SESSION, term: number(term, "tag"), items: ITEMS }, ({ listings }) => [
+    el("h1", "", `Tag ${term}`),
+    grid(listings),
+  ]);
+
+/** @param {string} id */
+export const seller = (id) =>
+  page("seller", { ...SESSION, seller: number(id, "seller"), items: ITEMS }, ({ shop }) => [
+    el("h1", "", shop.name),
+    grid(shop.listings),
+  ]);
+
+export const cart = () => page("cart", SESSION, drawCart);
+
+export const orders = () => page("orders", { from: 1 }, drawOrders);
+
+/** @param {Reads["home"]} result */
+function drawHome({ featured, recent }) {
   const cards = featured.map((it) => card(it.product, it.title, price(it.base), el("span", "quiet", "list price")));
   const content = [el("h1", "", "Fine things for the desk"), el("div", "grid", ...cards)];
   if (recent.length > 0) content.push(el("h2", "", "Waiting in your cart"), grid(recent));
-  return { receipt, content };
+  return content;
 }
 
-/** @type {(id: string) => Promise<Page>} */
-export async function product(id) {
-  const receipt = await read("product", { ...SESSION, product: number(id, "product") });
-  const { product, item, quote, rating, stock } = receipt.result.listing;
+/** @param {Reads["product"]} result */
+function drawProduct({ listing, related }) {
+  const { product, item, quote, rating, stock } = listing;
   const { percent, seller } = quote.discount;
   const details = el(
     "div",
@@ -46,61 +69,39 @@ export async function product(id) {
       "p",
       "",
       price(quote.total),
-      el("span", "quiet", `${percent}% off, with ${quote.tax / 100}% tax · ${stock.available} in stock`),
+      el("span", "quiet", `${percent}% off, with ${quote.tax / 100}% tax · `),
+      el("span", "quiet stock", `${stock.available} in stock`),
     ),
     button("Add to cart", "", async () => {
       await update("add_to_cart", { product });
       show("notice", `${item.title} is in your `, link("#/cart", "trace", "cart"), ".");
     }),
   );
-  const related = [el("h2", "", "You may also like"), grid(receipt.result.related)];
-  return { receipt, content: [el("section", "product", art(item.title), details), ...related] };
+  return [el("section", "product", art(item.title), details), el("h2", "", "You may also like"), grid(related)];
 }
 
-/** @type {(term: string) => Promise<Page>} */
-export async function search(term) {
-  const receipt = await read("search", { ...SESSION, term: number(term, "tag"), items: ITEMS });
-  return { receipt, content: [el("h1", "", `Tag ${term}`), grid(receipt.result.listings)] };
-}
-
-/** @type {(id: string) => Promise<Page>} */
-export async function seller(id) {
-  const receipt = await read("seller", { ...SESSION, seller: number(id, "seller"), items: ITEMS });
-  return { receipt, content: [el("h1", "", receipt.result.shop.name), grid(receipt.result.shop.listings)] };
-}
-
-/** @returns {Promise<Page>} */
-export async function cart() {
-  const receipt = await read("cart", SESSION);
-  const { listings, total } = receipt.result;
+/** @param {Reads["cart"]} result */
+function drawCart({ listings, total }) {
   const [first] = listings;
   const title = el("h1", "", "Your cart");
-  if (!first) return { receipt, content: [title, el("p", "quiet", "It is empty.")] };
+  if (!first) return [title, el("p", "quiet", "It is empty.")];
   const checkOut = button("Check out", "", async () => {
     await update("checkout", { ...SESSION, product: first.product });
     location.hash = "#/orders";
   });
   const sum = el("p", "between", el("span", "", "Total ", price(total)), checkOut);
-  return { receipt, content: [title, el("section", "sheet", ...listings.map(cartLine), sum)] };
+  return [title, el("section", "sheet", ...listings.map(cartLine), sum)];
 }
 
-/** @returns {Promise<Page>} */
-export async function orders() {
-  const receipt = await read("orders", { from: 1 });
-  const sheets = receipt.result.toReversed().map(orderSheet);
-  return {
-    receipt,
-    content: [el("h1", "", "Your orders"), ...(sheets.length > 0 ? sheets : [el("p", "quiet", "None yet.")])],
-    unsettled: receipt.result.some((order) => order.status === "PENDING"),
-  };
+/** @param {Reads["orders"]} result */
+function drawOrders(result) {
+  const sheets = result.toReversed().map(orderSheet);
+  return [el("h1", "", "Your orders"), ...(sheets.length > 0 ? sheets : [el("p", "quiet", "None yet.")])];
 }
 
 /** @param {Listing} listing */
 function cartLine({ product, item, quote }) {
-  const remove = button("Remove", "plain", async () => {
-    await update("remove_from_cart", { product });
-    dispatchEvent(new HashChangeEvent("hashchange"));
-  });
+  const remove = button("Remove", "plain", () => update("remove_from_cart", { product }));
   const title = link(`#/product/${product}`, "", el("h3", "", item.title));
   return el("div", "line", art(item.title), title, price(quote.total), remove);
 }

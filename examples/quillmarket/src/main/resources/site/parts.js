@@ -33,9 +33,9 @@ export function grid(listings) {
  * What it took to make a page, and the moment that it shows.
  * @param {Receipt} receipt
  */
-export function footer({ method, argument, heights, frame, sub_reads, ms }) {
+export function footer({ method, argument, heights, frame, sub_reads }) {
   const moment = new Date(Number(BigInt(frame) / 1000n)).toISOString().slice(11, 23);
-  const calls = el("span", "figure", `${sub_reads} ${sub_reads === 1 ? "call" : "calls"} in ${ms.toFixed(1)} ms`);
+  const calls = el("span", "figure", `${sub_reads} ${sub_reads === 1 ? "call" : "calls"}`);
   const trace = new URLSearchParams({ read: `storefront.${method}`, argument });
   return [
     el("span", "", "This page took ", calls, `, and shows the whole market as of ${moment} UTC`),

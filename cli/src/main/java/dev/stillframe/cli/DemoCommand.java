@@ -29,20 +29,23 @@ import picocli.CommandLine.Option;
 final class DemoCommand implements Callable<Integer> {
     private static final int GROUPS = 3;
     private static final int REPLICAS = 3;
-    private static final int NODE_PORTS = 2 * GROUPS * REPLICAS;
+    private static final int NODE_PORTS = 2 * (GROUPS * REPLICAS + 1); // With one reader.
     private static final int PORTS = NODE_PORTS + 1; // The last is the shop's.
     private static final int USUAL_PORT = 7000;
     private static final String PAGE = "/v1/read/storefront/product";
     private static final String VISIT = "{\"product\": 42}";
 
-    /** Nine optimising compilers at once would take a small machine's cores from the nodes themselves. */
+    /** Ten optimising compilers at once would take a small machine's cores from the nodes themselves. */
     private static final LocalCluster.Options NODES =
             new LocalCluster.Options(256, false, List.of("-XX:TieredStopAtLevel=1"));
 
     @Option(names = "--once", description = "Stop after the check, and exit 0 if every page was right.")
     boolean once;
 
-    @Option(names = "--port", paramLabel = "P", description = "The first of 19 ports. Default: 7000, if they are free.")
+    @Option(names = "--still", description = "Let no other shoppers and sellers change the stock and the prices.")
+    boolean still;
+
+    @Option(names = "--port", paramLabel = "P", description = "The first of 21 ports. Default: 7000, if they are free.")
     @Nullable
     Integer port;
 
@@ -50,8 +53,9 @@ final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         int firstPort = firstPort();
-        ClusterFolder folder =
-                ClusterPlan.loopback(GROUPS, REPLICAS, firstPort).create(Files.createTempDirectory("stillframe-demo-"));
+        ClusterFolder folder = ClusterPlan.loopback(GROUPS, REPLICAS, firstPort)
+                .withReaderHosts(List.of("127.0.0.1"))
+                .create(Files.createTempDirectory("stillframe-demo-"));
         try (LocalCluster cluster = Foreground.start(folder, NODES, folder::delete)) {
             var demo = new Demo(folder, cluster.admin(), new PrintWriter(System.err, true, System.err.charset()));
             demo.fill();
@@ -75,6 +79,9 @@ final class DemoCommand implements Callable<Integer> {
             }
             Path jar = Installation.current().application("quillmarket");
             try (var shop = SiteServer.start(jar, folder.config(), firstPort + NODE_PORTS)) {
+                if (!still) {
+                    DemoTraders.start(folder.config());
+                }
                 printSuggestions(cluster, shop.url());
                 Foreground.watch(cluster);
             }
@@ -106,7 +113,7 @@ final class DemoCommand implements Callable<Integer> {
         System.out.printf(
                 """
 
-                Quillmarket is running on %d groups of %d. In a browser, open:
+                Quillmarket is running on %d groups of %d, and a reader. In a browser, open:
 
                   the shop      %s
                   the console   %s/console/
@@ -119,6 +126,7 @@ final class DemoCommand implements Callable<Integer> {
                   ./stillframe call update pricing price '{"product": 42, "cents": 999}'
                   ./stillframe call read storefront product '%5$s'
                   kill -9 %d   # g1-r1. Pages keep coming.
+                  kill -9 %d   # reader-0. An open page stays live.
 
                 Ctrl-C stops the cluster and deletes its folder.
                 """,
@@ -129,6 +137,7 @@ final class DemoCommand implements Callable<Integer> {
                 VISIT,
                 node + PAGE,
                 folder.path(),
-                cluster.pid(folder.config().member("g1-r1").node()));
+                cluster.pid(folder.config().member("g1-r1").node()),
+                cluster.pid(folder.config().member("reader-0").node()));
     }
 }

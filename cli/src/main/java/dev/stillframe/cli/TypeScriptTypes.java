@@ -42,8 +42,7 @@ final class TypeScriptTypes {
                 /** Use it as `new StillframeClient(options).typed<Api>()`. */
                 export interface Api {
                 %s}
-                %s%s"""
-                .formatted(api, results.records(), arguments.records());
+                %s%s""".formatted(api, results.records(), arguments.records());
     }
 
     private String services(String kind) {

@@ -45,9 +45,13 @@ final class TypesCommand implements Callable<Integer> {
                 throw new ClusterException("the methods were not listed: " + new String(response.body(), UTF_8));
             }
             JsonNode document = new ObjectMapper().readTree(response.body());
-            document.withObjectProperty("paths").removeIf(path -> users && !path.at("/post/x-for-users").asBoolean());
+            document.withObjectProperty("paths")
+                    .removeIf(path -> users && !path.at("/post/x-for-users").asBoolean());
             if (document.path("paths").isEmpty()) {
-                throw new ClusterException(users ? "no deployed method has @Exposed(users = true)" : "there is no method that this key may call. Deploy an application first");
+                throw new ClusterException(
+                        users
+                                ? "no deployed method has @Exposed(users = true)"
+                                : "there is no method that this key may call. Deploy an application first");
             }
             System.out.print(TypeScriptTypes.of(document));
             return 0;

@@ -1,6 +1,5 @@
 package dev.stillframe.system;
 
-import dev.stillframe.core.app.TestJars;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import dev.stillframe.client.Consistency;
 import dev.stillframe.client.Options;
 import dev.stillframe.client.StillframeClient;
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.codec.AnyValues;
@@ -145,11 +145,16 @@ class ClientsTest {
                 }
                 """), 1);
         Path tests = typescript.folder().resolve("test");
-        Files.writeString(tests.resolve("api.ts"), Cli.run("types", "--cluster", cluster.folder().path()).output());
+        Files.writeString(
+                tests.resolve("api.ts"),
+                Cli.run("types", "--cluster", cluster.folder().path()).output());
         copyScript("typed.ts", tests);
 
         typescript.run("npm run build && node dist/test/typed.js " + String.join(" ", urls));
-        assertThat(Cli.run("types", "--users", "--cluster", cluster.folder().path()).output()).contains("twice").doesNotContain("echo");
+        assertThat(Cli.run("types", "--users", "--cluster", cluster.folder().path())
+                        .output())
+                .contains("twice")
+                .doesNotContain("echo");
     }
 
     @Test

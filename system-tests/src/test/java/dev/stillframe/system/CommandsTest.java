@@ -94,7 +94,7 @@ class CommandsTest {
 
     @Test
     void theDemoChecksItsPages() {
-        assertThat(Cli.run("demo", "--once", "--port", FreePorts.find(18)).output())
+        assertThat(Cli.run("demo", "--once", "--port", FreePorts.find(20)).output())
                 .contains(": 0 wrong");
     }
 
@@ -103,7 +103,7 @@ class CommandsTest {
         assertThat(Cli.run("stauts").complaint()).contains("stillframe status");
         assertThat(Cli.run("status", "--cluster", dir).complaint()).contains("has no cluster.toml");
         assertThat(Cli.run("init", "--dir", dir, "--replicas", 0).complaint()).contains("replicas must be from 1");
-        Cli.run("init", "--dir", dir, "--port", FreePorts.find(18)).output();
+        Cli.run("init", "--dir", dir, "--port", FreePorts.find(20)).output();
         assertThat(Cli.run("node", dir).complaint()).contains("such as DIR/g0-r0");
         assertThat(Cli.run("call", "update", "a", "b", "--idempotency-key", "a\tb", "--cluster", dir)
                         .complaint())

@@ -16,6 +16,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the {@code site/} folder of an application's jar on loopback, and passes its pages' calls to a keyless cluster.
@@ -23,8 +24,10 @@ import java.util.regex.Pattern;
  */
 public final class SiteServer implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
-    private static final Pattern CALL = Pattern.compile("/v1/(read|update)/[\\w-]+/\\w+");
-    private static final int THREADS = 8;
+    private static final Pattern CALL = Pattern.compile("/v1/(read|update|watch)/[\\w-]+/\\w+");
+
+    /** Each watch holds one. */
+    private static final int THREADS = 1024;
 
     private final OriginGuard origins = new OriginGuard();
     private final HttpServer server;
@@ -60,6 +63,9 @@ public final class SiteServer implements AutoCloseable {
     private void handle(HttpExchange exchange) throws IOException {
         try (exchange) {
             Reply reply = reply(exchange);
+            if (reply == null) {
+                return;
+            }
             boolean withBody =
                     reply.body().length > 0 && !exchange.getRequestMethod().equals("HEAD");
             exchange.getResponseHeaders().set("content-type", reply.contentType());
@@ -71,7 +77,8 @@ public final class SiteServer implements AutoCloseable {
         }
     }
 
-    private Reply reply(HttpExchange exchange) throws IOException {
+    /** Null once a watch has been its own reply. */
+    private @Nullable Reply reply(HttpExchange exchange) throws IOException {
         Headers headers = exchange.getRequestHeaders();
         String objection = origins.objection(headers.getFirst("Host"), headers.getFirst("Origin"));
         if (objection != null) {
@@ -79,7 +86,11 @@ public final class SiteServer implements AutoCloseable {
         }
         String path = exchange.getRequestURI().getRawPath();
         if (exchange.getRequestMethod().equals("POST") && CALL.matcher(path).matches()) {
-            return forwarder.forward(path, headers, exchange.getRequestBody());
+            return forwarder.forward(path, headers, exchange.getRequestBody(), () -> {
+                exchange.getResponseHeaders().set("content-type", "text/event-stream");
+                exchange.sendResponseHeaders(200, 0);
+                return exchange.getResponseBody();
+            });
         }
         return path.equals("/console")
                 ? Reply.redirect(forwarder.node().resolve("/console/").toString())

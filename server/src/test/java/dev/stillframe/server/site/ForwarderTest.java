@@ -11,6 +11,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -40,7 +41,11 @@ class ForwarderTest {
 
         try (var forwarder = new Forwarder(config)) {
             byte[] body = forwarder
-                    .forward("/v1/update/a/b", Headers.of("Idempotency-Key", key), InputStream.nullInputStream())
+                    .forward(
+                            "/v1/update/a/b",
+                            Headers.of("Idempotency-Key", key),
+                            InputStream.nullInputStream(),
+                            OutputStream::nullOutputStream)
                     .body();
             assertThat(new String(body, ISO_8859_1)).isEqualTo(heard);
         } finally {
