@@ -1,6 +1,7 @@
 package dev.stillframe.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.Installation;
@@ -36,17 +37,30 @@ final class DeployCommand implements Runnable {
                     + " Without it, a jar is refused while such a field holds data. Repeat it for more fields.")
     List<String> erased = List.of();
 
+    @Option(
+            names = "--keep-callers",
+            description =
+                    "Refuses a jar that could fail the running version's clients. Without it, such changes are only listed.")
+    boolean keepCallers;
+
     @Override
     public void run() {
         Path jar = Installation.current().application(application);
         ClusterFolder folder = cluster.open();
         try (var admin = new AdminClient(folder)) {
-            JsonNode answer =
-                    Progress.during("deploying " + jar.getFileName(), () -> admin.deploy(jar, spread, erased));
+            JsonNode answer = Progress.during(
+                    "deploying " + jar.getFileName(), () -> admin.deploy(jar, spread, erased, keepCallers));
+            JsonNode breaks = answer.path("result") instanceof ObjectNode result ? result.remove("breaks") : null;
             System.out.println(
                     "deployed " + application + ": " + (answer.has("result") ? answer.get("result") : answer));
             if (answer.at("/result/erasing").asBoolean()) {
                 System.out.println("the groups go on erasing by themselves: `stillframe status` shows which");
+            }
+            if (breaks != null) {
+                System.err.println("warning: this jar could break callers of the version before it:");
+                breaks.forEach(change -> System.err.println("  " + change.asText()));
+                System.err.println(
+                        "Update those callers, or deploy the earlier jar again. To have such a jar refused, add --keep-callers.");
             }
             folder.noteBegun();
         }

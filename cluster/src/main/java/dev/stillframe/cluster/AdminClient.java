@@ -190,21 +190,29 @@ public final class AdminClient implements AutoCloseable {
 
     /** The same, which gives up the stored fields that {@code erased} names. */
     public JsonNode deploy(Path jar, int spread, List<String> erased) {
+        return deploy(jar, spread, erased, false);
+    }
+
+    /** {@code keepCallers} refuses a jar that could fail the running version's clients. */
+    public JsonNode deploy(Path jar, int spread, List<String> erased, boolean keepCallers) {
         try {
-            return deploy(Files.readAllBytes(jar), spread, erased);
+            return deploy(Files.readAllBytes(jar), spread, erased, keepCallers);
         } catch (IOException e) {
             throw ClusterException.of("cannot deploy " + jar, e);
         }
     }
 
     public JsonNode deploy(byte[] jar, int spread) throws IOException {
-        return deploy(jar, spread, List.of());
+        return deploy(jar, spread, List.of(), false);
     }
 
-    private JsonNode deploy(byte[] jar, int spread, List<String> erased) throws IOException {
+    private JsonNode deploy(byte[] jar, int spread, List<String> erased, boolean keepCallers) throws IOException {
         var query = new StringJoiner("&", "?", "").setEmptyValue("");
         if (spread != Release.SAME_SPREAD) {
             query.add("spread=" + spread);
+        }
+        if (keepCallers) {
+            query.add("keep_callers=1");
         }
         erased.forEach(field -> query.add("erase=" + URLEncoder.encode(field, UTF_8)));
         int node = anyReadyOr(status -> status.cannotLoadAnApplication() || status.leadsApart())

@@ -14,20 +14,29 @@ import org.jspecify.annotations.Nullable;
 /** A service's method as the test sees it. The cluster loads its own copy of each class, so values cross as JSON. */
 record Stub(String service, String method, Codec argument, Codec result) {
     static Stub of(Reference reference, Codecs codecs) {
-        Method method = methodOf(reference);
-        Service service = method.getDeclaringClass().getAnnotation(Service.class);
-        if (service == null || !Modifier.isPublic(method.getModifiers())) {
-            throw notAService(null);
-        }
+        Method method = serviceMethodOf(reference);
         try {
             return new Stub(
-                    service.name(),
+                    serviceOf(method),
                     ServiceMethod.nameOf(method),
                     codecs.of(method.getParameterCount() > 1 ? method.getGenericParameterTypes()[1] : Void.class),
                     codecs.of(method.getReturnType() == void.class ? Void.class : method.getGenericReturnType()));
         } catch (UnsupportedTypeException e) {
             throw new IllegalArgumentException(method + ": " + e.getMessage(), e);
         }
+    }
+
+    static Method serviceMethodOf(Reference reference) {
+        Method method = methodOf(reference);
+        if (!method.getDeclaringClass().isAnnotationPresent(Service.class)
+                || !Modifier.isPublic(method.getModifiers())) {
+            throw notAService(null);
+        }
+        return method;
+    }
+
+    static String serviceOf(Method method) {
+        return method.getDeclaringClass().getAnnotation(Service.class).name();
     }
 
     private static Method methodOf(Reference reference) {

@@ -1,19 +1,28 @@
 package dev.stillframe.testkit;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.stillframe.api.Caller;
+import dev.stillframe.api.Row;
 import dev.stillframe.api.User;
+import dev.stillframe.core.across.backfill.BackfillDriver;
 import dev.stillframe.core.app.ApplicationJar;
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.ReaderChoice;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.thread.DiskWaits;
+import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedBackfills;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +41,8 @@ public final class TestCluster extends TestClient {
     static final int REPLICAS = 3;
 
     private static final long HEAP_BYTES = 256 << 20;
+
+    private static final Duration BACKFILL_PATIENCE = Duration.ofSeconds(30);
 
     /** Long enough for most messages that are under way, which a broken cluster would never deliver. */
     private static final Duration LAST_WAIT = Duration.ofSeconds(1);
@@ -85,13 +96,39 @@ public final class TestCluster extends TestClient {
      * Deploys or upgrades. Throws {@link CallFailed} with the reasons if that is refused.
      *
      * @param erased the fields that this version lacks and whose data is to be deleted, such as {@code "User.credit"}
+     * @return the changes that could fail a client of the version before
      */
-    public void deploy(Class<?> application, String... erased) {
-        deploy(ApplicationJar.ofModule(application), erased);
+    public List<String> deploy(Class<?> application, String... erased) {
+        return deploy(ApplicationJar.ofModule(application), erased);
     }
 
-    public void deploy(Path jar, String... erased) {
-        deploy(contentsOf(jar), erased);
+    public List<String> deploy(Path jar, String... erased) {
+        return deploy(contentsOf(jar), erased);
+    }
+
+    /**
+     * Runs a method marked {@code @Backfill} to its end, as {@code stillframe backfill} does, and returns how many rows it has visited.
+     * Each client's next read sees its writes.
+     *
+     * @throws CallFailed if it has stopped at a row, from which another call goes on
+     */
+    public <K, V> long backfill(Reference.ToAction<Row<K, V>> method) {
+        Method named = Stub.serviceMethodOf(method);
+        var driver = new BackfillDriver(
+                new SimulatedBackfills(cluster, (request, done) -> simulation.send(request, null, done)),
+                Stub.serviceOf(named),
+                ServiceMethod.nameOf(named),
+                new BackfillDriver.Options(false, Long.MAX_VALUE, TimeUnit.MICROSECONDS.convert(BACKFILL_PATIENCE)));
+        driver.start();
+        while (!driver.isOver()) {
+            cluster.timeline().runUntil(driver::isOver, TimeUnit.MICROSECONDS.convert(BACKFILL_PATIENCE));
+        }
+        simulation.settled();
+        Failure failure = driver.failure();
+        if (failure != null) {
+            throw new CallFailed(failure);
+        }
+        return driver.visited();
     }
 
     /**
@@ -180,11 +217,22 @@ public final class TestCluster extends TestClient {
                 .allMatch(status -> status.ready() && !status.services().isEmpty());
     }
 
-    private void deploy(byte[] jar, String... erased) {
-        if (cluster.tryDeploy(groups.getFirst().leader().number(), jar, 1, erased) instanceof Failure failure) {
+    private List<String> deploy(byte[] jar, String... erased) {
+        Response response = cluster.tryDeploy(groups.getFirst().leader().number(), jar, 1, erased);
+        if (response instanceof Failure failure) {
             throw new CallFailed(failure);
         }
         simulation.settled();
+        try {
+            return new ObjectMapper()
+                    .readTree(((Answer) response).json())
+                    .at("/result/breaks")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static byte[] contentsOf(Path jar) {

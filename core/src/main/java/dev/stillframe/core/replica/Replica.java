@@ -245,8 +245,14 @@ public final class Replica {
 
     /** {@code erased} names the stored fields that the jar lacks, and whose data is to be deleted. */
     public void deploy(byte[] jar, int spread, List<String> erased, Consumer<Response> done) {
+        deploy(jar, spread, erased, false, done);
+    }
+
+    /** {@code keepCallers} refuses a jar that could fail the running version's clients. */
+    public void deploy(byte[] jar, int spread, List<String> erased, boolean keepCallers, Consumer<Response> done) {
         List<String> past = voter == null ? List.of() : PastReleases.all(voter.ledger.newestState());
         new Deployer(node, protocols.submissions, protocols.tokens)
+                .keepingCallers(keepCallers)
                 .deploy(jar, spread, erased, protocols.catalogs, past, done);
     }
 

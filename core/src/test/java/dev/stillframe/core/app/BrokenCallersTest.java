@@ -66,6 +66,20 @@ class BrokenCallersTest {
                 .hasMessageContaining("missing");
     }
 
+    @Test
+    void aLibrarysOwnMarksAreIgnored() throws InvalidApplication {
+        Program program = Program.load(TestJars.service("""
+                enum Level { LOW }
+                @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME)
+                @java.lang.annotation.Target({java.lang.annotation.ElementType.TYPE_USE, java.lang.annotation.ElementType.RECORD_COMPONENT})
+                @interface Checked { Level value() default Level.LOW; }
+                record Note(@Checked(Level.LOW) long id, List<? extends @Checked String> tags, Set<@org.jspecify.annotations.Nullable Long> ids) {}
+                @Exposed public static @Checked List<Note> echo(Read cx, List<@Checked(Level.LOW) Note> notes) { return notes; }
+                """), 1);
+
+        assertThat(BrokenCallers.between(program, program)).isEmpty();
+    }
+
     private static Program programOf(List<String[]> cases, int column) throws InvalidApplication {
         String methods = IntStream.range(0, cases.size())
                 .mapToObj(

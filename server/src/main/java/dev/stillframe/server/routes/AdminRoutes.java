@@ -134,11 +134,12 @@ public final class AdminRoutes {
     private Route deploy(HttpRequest head) {
         int spread = (int) parameter(head, "spread", 1, Release.MAX_SPREAD, Release.SAME_SPREAD);
         List<String> erased = Heads.texts(head, "erase");
+        boolean keepCallers = parameter(head, "keep_callers", 0, 1, 0) == 1;
         return new Route(
                 Limits.MAX_JAR_BYTES,
                 (Limits.MAX_JAR_BYTES >> 20) + " MiB for a jar",
-                (jar, done) ->
-                        replica.run(it -> it.deploy(jar, spread, erased, response -> done.accept(Reply.of(response)))));
+                (jar, done) -> replica.run(it ->
+                        it.deploy(jar, spread, erased, keepCallers, response -> done.accept(Reply.of(response)))));
     }
 
     private void drop(byte[] name, Consumer<Reply> done) {

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
-/** In some runs, a {@link ShardShuffler} works on a service that {@link TallyKeepers} use. */
+/** In some runs, a {@link ShardShuffler} works on a service that {@link TallyKeepers} and {@link Backfillers} use. */
 final class Reshardings {
     private static final byte[] JAR = ApplicationJar.of(Tallies.class);
     private static final double SHARE_OF_RUNS = 0.25;
@@ -16,6 +16,7 @@ final class Reshardings {
     private final SimulatedCluster cluster;
     private final ShardShuffler shuffler;
     private final TallyKeepers keepers;
+    private final Backfillers backfillers;
     private final boolean drawn;
 
     /** Its dice are its own, so the runs without it do not depend on it. */
@@ -25,17 +26,21 @@ final class Reshardings {
         this.drawn = dice.chance(SHARE_OF_RUNS);
         this.shuffler = new ShardShuffler(cluster, "tally", 2, coverage, dice, dice.duration(30, 300));
         this.keepers = new TallyKeepers(cluster, coverage, dice.split(), violations);
+        this.backfillers =
+                new Backfillers(cluster, coverage, new Dice(new SplittableRandom(Long.reverseBytes(seed))), violations);
     }
 
     void deploy() {
         if (drawn) {
             cluster.deploy(JAR, 1);
+            backfillers.deal();
         }
     }
 
     void start(Operator operator) {
         if (drawn) {
             keepers.start();
+            backfillers.start();
             shuffler.start(operator);
         }
     }
@@ -47,12 +52,14 @@ final class Reshardings {
     void stop() {
         shuffler.stop();
         keepers.stop();
+        backfillers.stop();
     }
 
     void audit() {
         if (drawn) {
             shuffler.awaitEnd();
             keepers.audit();
+            backfillers.audit();
         }
     }
 }

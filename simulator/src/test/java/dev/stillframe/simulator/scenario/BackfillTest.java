@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.across.backfill.BackfillDriver;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedBackfills;
@@ -20,6 +22,8 @@ class BackfillTest {
             record Gift(int user, int amount) {}
             @Service(name = "users", shards = 2, reshardable = true) class Users {
                 static final Table<Integer, Integer> POINTS = Table.of("points", Integer.class, Integer.class).shardedByKey();
+                static final Index<Integer, Integer, Integer> BY_POINTS = POINTS.index("by_points", Integer.class, points -> points);
+                @Exposed public static int having(Read cx, @ShardKey int points) { return cx.scan(BY_POINTS.at(points), 9999).rows().size(); }
                 @Exposed public static void fill(Update cx) {
                     for (int id = 0; id < 1200; id++) { if (cx.shardOf(Users.class, id) == cx.shard()) { cx.put(POINTS, id, 0); } }
                 }
@@ -51,6 +55,7 @@ class BackfillTest {
             @Service(name = "bank") class Bank {
                 static final Table<Integer, Integer> CREDIT = Table.of("credit", Integer.class, Integer.class);
                 public static int rate(Read cx, int id) { return 1; }
+                @Atomic @Exposed public static void pay(Update cx, int id) { cx.update(Users::earn, id); }
                 public static void credit(Update cx, Gift gift) { cx.put(CREDIT, gift.user(), cx.get(CREDIT, gift.user()).orElse(0) + gift.amount()); }
                 @Backfill("credit") public static void passOn(Update cx, Row<Integer, Integer> row) {
                     cx.get(CREDIT, row.key() + 1).ifPresent(next -> { cx.put(CREDIT, row.key() + 1, next + row.value()); cx.delete(CREDIT, row.key()); });
@@ -65,7 +70,9 @@ class BackfillTest {
             """;
     private static final byte[] JAR = TestJars.compile(SOURCE.replace("BAD", "700"));
 
-    private final Stage stage = new Stage(JAR, 2);
+    /** Its cache is so small that most rows lie on disk. */
+    private final Stage stage =
+            new Stage(JAR, 2, Limits.DEFAULTS.with(Limit.PAGE_CACHE_KIB, 8).with(Limit.CHECKPOINT_BYTES, 16 << 10));
 
     BackfillTest() {
         stage.update(0, "users-0.fill", "{}").result();
@@ -121,13 +128,7 @@ class BackfillTest {
     @Test
     void oneCommandOutlastsAReshardingAndALeaderAndLosesNoUsersUpdate() {
         BackfillDriver driver = start("users.bonus", false, 200);
-        List<Stage.Reply> earned = IntStream.range(0, ROWS)
-                .mapToObj(id -> {
-                    stage.runFor(1);
-                    return stage.startUpdate(id % 6, "users.earn", id, null);
-                })
-                .toList();
-        earned.forEach(reply -> stage.await(reply).body());
+        updateEach("users.earn");
         reshard(4);
         Machine leader = stage.cluster.awaitLeader(1);
         leader.kill();
@@ -136,6 +137,16 @@ class BackfillTest {
         assertThat(await(driver).failure()).isNull();
         leader.start();
         stage.cluster.awaitReady();
+        assertAllHave(2);
+    }
+
+    @Test
+    void itLosesNoAtomicUpdateOfRowsThatAreLent() {
+        BackfillDriver driver = start("users.asking", false, 1000);
+        updateEach("bank.pay");
+        assertThat(driver.visited()).isPositive();
+
+        assertThat(await(driver).failure()).isNull();
         assertAllHave(2);
     }
 
@@ -201,6 +212,16 @@ class BackfillTest {
         return driver;
     }
 
+    private void updateEach(String call) {
+        List<Stage.Reply> replies = IntStream.range(0, ROWS)
+                .mapToObj(id -> {
+                    stage.runFor(1);
+                    return stage.startUpdate(id % 6, call, id, null);
+                })
+                .toList();
+        replies.forEach(reply -> stage.await(reply).body());
+    }
+
     private BackfillDriver await(BackfillDriver driver) {
         stage.cluster.await("the backfill", driver::isOver);
         return driver;
@@ -241,6 +262,7 @@ class BackfillTest {
 
     private void assertAllHave(int points) {
         stage.assertUnharmed();
+        assertThat(stage.read(0, "users.having", points).result().asInt()).isEqualTo(ROWS);
         assertThat(stage.read(0, "bank.census", "{}").outcome()).isEqualTo("{'" + points + "':" + ROWS + "}");
     }
 }

@@ -231,10 +231,11 @@ public final class BackfillDriver {
         }
 
         private String explanationOf(Failure cause) {
-            if (step.onlyLook()) {
-                return cause.code() == Code.BAD_REQUEST || cause.code() == Code.NOT_FOUND
-                        ? "is not a deployed method that is marked @Backfill (" + cause.message() + ")"
-                        : "cannot go on in " + shard + ": " + cause.message();
+            if (step.onlyLook() && (cause.code() == Code.BAD_REQUEST || cause.code() == Code.NOT_FOUND)) {
+                return "is not a deployed method that is marked @Backfill (" + cause.message() + ")";
+            }
+            if (!cause.wasThrown() && cause.code() != Code.OVER_BUDGET) {
+                return "cannot go on in " + shard + ": " + cause.message();
             }
             Progress last = shards.get(index);
             return "has stopped at " + (last == null || last.next() == null ? "a row" : "the row " + last.next())

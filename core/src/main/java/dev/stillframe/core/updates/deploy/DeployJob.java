@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.deploy;
 
+import dev.stillframe.core.app.BrokenCallers;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Encoder;
@@ -181,7 +182,7 @@ public final class DeployJob implements Job {
         return true;
     }
 
-    /** Answers with its erasures, the number by which this try can be abandoned, whether the group runs any application, and which erased fields it knows. */
+    /** Answers with its erasures, the number by which this try can be abandoned, whether the group runs any application, which erased fields it knows, and what would break callers. */
     private Answer reserve(BlockBuilder cut, Placement placement) {
         long attempt = ticket.forward().attempt().number();
         placement
@@ -206,6 +207,11 @@ public final class DeployJob implements Job {
                 .list(
                         Erasing.knownAmong(erased, cut.run().state(), deployed, placement),
                         (name, out) -> out.string(name))
+                .list(
+                        deployed == null
+                                ? List.<String>of()
+                                : BrokenCallers.between(deployed.program(), placement.program()),
+                        (change, out) -> out.string(change))
                 .toBytes());
     }
 

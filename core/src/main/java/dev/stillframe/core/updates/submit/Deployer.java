@@ -22,8 +22,10 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -43,16 +45,28 @@ public final class Deployer {
     /** Whether its one command has had its outcome. */
     private boolean ended;
 
+    /** What its jar does to the clients of any version that a group runs. */
+    private final Set<String> breaks = new LinkedHashSet<>();
+
+    private boolean keepsCallers;
+
     public Deployer(Node node, Submissions submissions, Tokens tokens) {
         this.node = node;
         this.submissions = submissions;
         this.tokens = tokens;
     }
 
+    /** Sets whether it refuses a jar that could fail the running version's clients. Otherwise its answer lists how. */
+    public Deployer keepingCallers(boolean keep) {
+        keepsCallers = keep;
+        return this;
+    }
+
     private record Checked(@Nullable Release release, Failure refusal) {}
 
     /** A group's answer in the first round. */
-    private record Reserved(ErasureReport erasures, long attempt, boolean runsAny, List<String> knownFields) {}
+    private record Reserved(
+            ErasureReport erasures, long attempt, boolean runsAny, List<String> knownFields, List<String> breaks) {}
 
     public static Failure noMemoryFor(byte[] jar, String who) {
         return Overload.MEMORY.failure(who + " has no memory now to pass on a jar of " + (jar.length >> 10)
@@ -131,10 +145,22 @@ public final class Deployer {
                     .filter(Answer.class::isInstance)
                     .map(reply -> ((Answer) reply).json())
                     .map(Decoder::new)
-                    .map(in -> new Reserved(ErasureReport.read(in), in.i64(), in.bool(), in.list(Decoder::string)))
+                    .map(in -> new Reserved(
+                            ErasureReport.read(in),
+                            in.i64(),
+                            in.bool(),
+                            in.list(Decoder::string),
+                            in.list(Decoder::string)))
                     .toList();
             List<Failure> failures =
                     reserved.size() < replies.size() ? failuresAmong(replies) : refusalsOfErasures(install, reserved);
+            reserved.forEach(each -> breaks.addAll(each.breaks()));
+            if (failures.isEmpty() && keepsCallers && !breaks.isEmpty()) {
+                failures = List.of(new Failure(
+                        Code.BAD_REQUEST,
+                        release.application() + " is not deployed, since it could break callers:\n"
+                                + String.join("\n", breaks)));
+            }
             if (failures.isEmpty()) {
                 boolean anyRuns = reserved.stream().anyMatch(Reserved::runsAny);
                 activate(groups, new Command.Activate(release, anyRuns, install.erased()), installed, done);
@@ -367,6 +393,10 @@ public final class Deployer {
         byte[] result = Json.object(out -> {
             out.writeStringField("application", release.application());
             out.writeStringField("version", release.version());
+            if (!breaks.isEmpty()) {
+                out.writeFieldName("breaks");
+                out.writeArray(breaks.toArray(String[]::new), 0, breaks.size());
+            }
             if (erasing) {
                 out.writeBooleanField("erasing", true);
             }
