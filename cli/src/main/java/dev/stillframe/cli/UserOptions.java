@@ -73,7 +73,7 @@ final class UserOptions {
         String source =
                 jwks.contains("://") ? jwks : Path.of(jwks).toAbsolutePath().toString();
         var terms = new UserTerms(issuer, audience, source, pages, calls, open);
-        Jwks.requireUsable(terms);
+        System.err.println(Jwks.requireUsable(terms) + ".");
         return terms;
     }
 }

@@ -62,6 +62,7 @@ public final class KeyCheck {
      */
     public static String awaitClientKeys(ClusterFolder folder, Watch watch) {
         try (AdminClient admin = clientOf(folder)) {
+            var troubled = new ArrayList<Finding>();
             List<Finding> left = await(watch, () -> {
                 // Another command may change the file meanwhile, and nodes then skip to that change.
                 ClusterFolder now = ClusterFolder.open(folder.path());
@@ -70,10 +71,14 @@ public final class KeyCheck {
                 if (all.stream().anyMatch(node -> node.state == State.TAKEN || node.state == State.DIFFERS)) {
                     Dormancy.noteRunning(now);
                 }
+                troubled.clear();
+                all.stream().filter(node -> !node.remarks.isEmpty()).forEach(troubled::add);
                 return all;
             });
             if (left.isEmpty()) {
-                return "Every node has taken the keys of cluster.toml.";
+                // An issuer that is out of reach must not fail the change of another key.
+                return "Every node has taken the keys of cluster.toml."
+                        + (troubled.isEmpty() ? "" : " These have warnings:" + describe(troubled));
             }
             if (left.size() == folder.config().processes().size() && areDormant(left)) {
                 return "The cluster is not running. Each node takes the keys when it starts with this cluster.toml: "

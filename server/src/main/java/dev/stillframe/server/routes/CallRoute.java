@@ -186,7 +186,7 @@ final class CallRoute {
             return form.kind() == Kind.SETTLE ? Access.forSettling(reply) : reply;
         }
         Failure excess = switch (form.kind()) {
-            case READ, UPDATE -> form.who().admit();
+            case READ, UPDATE -> form.who().admit(1);
             case SETTLE, CHECK -> form.who().admitSettling();
         };
         return excess == null ? null : Reply.of(excess);

@@ -42,9 +42,9 @@ public final class Principal {
                 : new Failure(Code.UNAUTHORIZED, "the key '" + key.name() + "' has been revoked or changed");
     }
 
-    /** Counts one call against a user's rate, unless it gives a refusal. */
-    public @Nullable Failure admit() {
-        return user == null ? null : user.admit();
+    /** Counts all of these calls against a user's rate, or none and gives a refusal. */
+    public @Nullable Failure admit(int calls) {
+        return user == null ? null : user.admit(calls);
     }
 
     @Nullable

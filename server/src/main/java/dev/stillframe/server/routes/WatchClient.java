@@ -47,10 +47,13 @@ final class WatchClient implements Watcher {
     void open(HttpLane lane) {
         Reply refusal = objection();
         while (refusal == null && places < request.reads().size()) {
-            Failure limit = who.admit();
-            limit = limit != null ? limit : who.openWatch();
+            Failure limit = who.openWatch();
             places += limit == null ? 1 : 0;
             refusal = limit == null ? null : Reply.of(limit);
+        }
+        if (refusal == null) {
+            Failure excess = who.admit(places);
+            refusal = excess == null ? null : Reply.of(excess);
         }
         if (refusal == null) {
             stream = lane.watch(request, this);

@@ -2,6 +2,7 @@ package dev.stillframe.server.users;
 
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.TextFile;
 import dev.stillframe.cluster.UserTerms;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -25,16 +27,28 @@ public final class Jwks {
     private static final int MOST_BYTES = 1 << 20;
     private static final int TIMEOUT_SECONDS = 5;
 
-    private Jwks() {}
-
-    /** Throws unless some token could be checked with these keys. */
-    public static void requireUsable(UserTerms terms) {
-        if (read(terms).isEmpty()) {
-            throw new ClusterException(terms.jwks() + " has no key for signatures that is " + SigningKey.KINDS);
+    /** {@code listed} also counts the keys that cannot be used. */
+    record Contents(List<SigningKey> keys, int listed) {
+        String describe(UserTerms terms) {
+            return keys.size() + " of the " + listed + " keys in " + terms.jwks() + " can check tokens"
+                    + (keys.size() == listed
+                            ? ""
+                            : ". A key must be " + SigningKey.KINDS + ", and its use, if it has one, \"sig\"");
         }
     }
 
-    static List<SigningKey> read(UserTerms terms) {
+    private Jwks() {}
+
+    /** Says how many of the keys can check tokens, and throws if none can. */
+    public static String requireUsable(UserTerms terms) {
+        Contents contents = read(terms);
+        if (contents.keys().isEmpty()) {
+            throw new ClusterException(terms.jwks() + " has no key for signatures that is " + SigningKey.KINDS);
+        }
+        return contents.describe(terms);
+    }
+
+    static Contents read(UserTerms terms) {
         URI address = terms.jwksAddress();
         try {
             return parse(address == null ? read(Path.of(terms.jwks())) : fetch(address));
@@ -43,10 +57,13 @@ public final class Jwks {
         }
     }
 
-    private static List<SigningKey> parse(String text) {
+    private static Contents parse(String text) {
         List<JWK> keys;
+        int listed;
         try {
-            keys = JWKSet.parse(text).getKeys();
+            Map<String, Object> json = JSONObjectUtils.parse(text);
+            keys = JWKSet.parse(json).getKeys();
+            listed = JSONObjectUtils.getJSONArray(json, "keys").size();
         } catch (ParseException | RuntimeException e) { // The library throws the latter at a misplaced null.
             throw new ClusterException("it is no JWKS, like {\"keys\": [{\"kty\": \"RSA\", ...}]}"
                     + (e instanceof ParseException ? ": " + e.getMessage() : ""));
@@ -54,7 +71,8 @@ public final class Jwks {
         if (keys.stream().anyMatch(JWK::isPrivate)) {
             throw new ClusterException("it holds a private or shared key. List only public keys there");
         }
-        return keys.stream().flatMap(key -> SigningKey.of(key).stream()).toList();
+        return new Contents(
+                keys.stream().flatMap(key -> SigningKey.of(key).stream()).toList(), listed);
     }
 
     private static String read(Path file) throws IOException {

@@ -87,9 +87,10 @@ final class SigningKeys {
     void read() {
         long number = readsBegun.incrementAndGet();
         try {
-            List<SigningKey> keys = Jwks.read(terms).stream().map(this::known).toList();
+            Jwks.Contents contents = Jwks.read(terms);
+            List<SigningKey> keys = contents.keys().stream().map(this::known).toList();
             if (found.read() == 0 || !keys.equals(found.keys())) {
-                LOG.info("took {} signing keys from {}", keys.size(), terms.jwks());
+                LOG.info("{}", contents.describe(terms));
             }
             found = new Found(keys, number);
             problem = "";

@@ -42,10 +42,11 @@ final class UserLimits {
                 .build();
     }
 
+    /** Calls that come together may run into debt, or a list of watches that is longer than a burst could never open. */
     @Nullable
-    Failure admit(String user, int rate) {
+    Failure admit(String user, int number, int rate) {
         long now = nanos.getAsLong();
-        return calls.get(user, _ -> new Pace(now)).trySpend(1_000_000_000L / rate, now)
+        return calls.get(user, _ -> new Pace(now)).trySpend(number * 1_000_000_000L / rate, now)
                 ? null
                 : counted(Overload.USER_RATE, "a user may make " + rate + " calls a second: pause, and try again");
     }

@@ -51,14 +51,14 @@ public final class UserToken {
         return audience.terms().origins().contains(origin);
     }
 
-    /** Counts one call, unless it gives a refusal. */
-    public @Nullable Failure admit() {
-        return audience.limits().admit(owner, audience.terms().rate());
+    /** Counts all of these calls, or none and gives a refusal. */
+    public @Nullable Failure admit(int calls) {
+        return audience.limits().admit(owner, calls, audience.terms().rate());
     }
 
     /** Settling has a rate of its own, or an update that was refused for its rate could not be settled either. */
     public @Nullable Failure admitSettling() {
-        return audience.limits().admit(owner + "&settles", audience.terms().rate());
+        return audience.limits().admit(owner + "&settles", 1, audience.terms().rate());
     }
 
     /** Counts one watch until {@link #closeWatch}, unless it gives a refusal. */

@@ -194,23 +194,35 @@ class UsersTest {
                 make(new RSAKeyGenerator(1024, true)),
                 new RSAKey.Builder(RSA).keyUse(KeyUse.ENCRYPTION).build());
         assertThatThrownBy(() -> Jwks.requireUsable(terms(1))).hasMessageContaining("has no key for signatures");
+        write(new JWKSet(List.of(RSA, EC)).toString().replace("RSA", "rsa"));
+        assertThat(Jwks.requireUsable(terms(1))).contains("1 of the 2 keys");
     }
 
     @Test
     void aRateCoversAllOfOneUsersTokensAndNoOthers() {
         List<UserToken> ann = List.of(identify(sign(ANN)), identify(sign(ANN + ",'role':'x'")));
         assertThat(IntStream.range(0, 100)
-                        .filter(i -> ann.get(i % 2).admit() == null)
+                        .filter(i -> ann.get(i % 2).admit(1) == null)
                         .count())
                 .isEqualTo(20);
         assertThat(counted).hasSize(80).allMatch(failure -> failure.overload() == Overload.USER_RATE);
-        assertThat(identify(sign(ANN.replace("ann", "bob"))).admit()).isNull();
+        assertThat(identify(sign(ANN.replace("ann", "bob"))).admit(1)).isNull();
         assertThat(ann.getFirst().admitSettling()).isNull();
         nanos += 500_000_000;
         assertThat(IntStream.range(0, 100)
-                        .filter(i -> ann.get(i % 2).admit() == null)
+                        .filter(i -> ann.get(i % 2).admit(1) == null)
                         .count())
                 .isEqualTo(5);
+    }
+
+    @Test
+    void callsThatComeTogetherMayExceedABurstAndAreThenPaidFor() {
+        UserToken ann = identify(sign(ANN));
+        assertThat(ann.admit(30)).isNull();
+        nanos += 1_000_000_000;
+        assertThat(ann.admit(1)).isNotNull();
+        nanos++;
+        assertThat(ann.admit(1)).isNull();
     }
 
     @Test
