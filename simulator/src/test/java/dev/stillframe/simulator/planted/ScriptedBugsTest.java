@@ -46,7 +46,8 @@ class ScriptedBugsTest {
                     ShardBugs.ALL,
                     SharedNodeBugs.ALL,
                     StrainBugs.ALL,
-                    UpdateBugs.ALL)
+                    UpdateBugs.ALL,
+                    UserBugs.ALL)
             .flatMap(List::stream)
             .toList();
 

@@ -1,0 +1,2 @@
+/** The application that end users call in random runs. */
+package dev.stillframe.simulator.diaries;
