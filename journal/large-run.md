@@ -15,6 +15,8 @@ what starved nodes do: 50 terms in three minutes, and a crash on an era with no 
 4. **`surge.toml` again**, with leads passed on and with leads spread, in turn on the machines of question 2. It had failed there while one machine led every group, which one large machine hides.
 5. **Which loop makes `surge.toml` collapse?** Three are suspected: leaders that run their updates' reads themselves, leads that move, and blocks that all six followers are asked to reproduce.
    Each is switched off in turn, on the machines of question 2, with a profile and each group's figures for every second. Fewer machines cannot hold groups of 7 apart, or carry twice the peak.
+6. **Does the whole size hold once heaps grow slowly?** In its bad seconds, 25 to 65, each voters' machine took 60 to 190 MB of new memory a second, which is what made `surge.toml` collapse.
+   A quarter of the size never showed those seconds, so this needs the machines of question 3.
 
 ## The runs
 
