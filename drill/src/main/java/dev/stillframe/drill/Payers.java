@@ -1,6 +1,7 @@
 package dev.stillframe.drill;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
@@ -11,12 +12,14 @@ import dev.stillframe.history.check.Rule;
 import dev.stillframe.history.check.Violation;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -26,11 +29,14 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** P12: a few members of {@code studio} pay each other. Every read must find the same total, and each payment must run once. */
+/** P12: a few members of {@code studio} pay each other. Every read must find the same total, and each payment must run once.
+ * They also compete for a few names, and its index must list each name's one holder.
+ */
 final class Payers {
     private static final int MEMBERS = 8;
     private static final int CLIENTS = 3;
     private static final long CREDITS = 1_000_000;
+    private static final JsonNode TAKEN = TextNode.valueOf("key_taken");
     private static final Duration PAUSE = Duration.ofMillis(100);
     private static final Duration TIMEOUT = Duration.ofSeconds(6);
 
@@ -54,7 +60,7 @@ final class Payers {
 
     void payDuring(Runnable faults) {
         playing = true;
-        IntStream.range(0, CLIENTS).forEach(_ -> clients.execute(this::keepPaying));
+        IntStream.range(0, CLIENTS).forEach(own -> clients.execute(() -> keepPaying(own)));
         try {
             faults.run();
         } finally {
@@ -83,7 +89,7 @@ final class Payers {
         return List.copyOf(violations);
     }
 
-    private void keepPaying() {
+    private void keepPaying(int own) {
         try {
             while (playing && violations.isEmpty()) {
                 int from = ThreadLocalRandom.current().nextInt(MEMBERS);
@@ -95,11 +101,27 @@ final class Payers {
                         .filter(total -> total.asLong() != MEMBERS * CREDITS)
                         .ifPresent(total -> violations.add(
                                 new Violation(Rule.FRAMES_ARE_WHOLE, "the members' credits came to " + total)));
+                if (from < CLIENTS) {
+                    rename(own, "name " + to % (CLIENTS + 1));
+                }
                 Time.pass(PAUSE);
             }
         } catch (ClusterException e) {
             violations.add(new Violation(Rule.RECOVERS, String.valueOf(e.getMessage())));
         }
+    }
+
+    /** Nobody else renames this member, so a name that it has been given stays its own. */
+    private void rename(int member, String name) {
+        if (insist("update/members/rename", Map.of("member", member, "name", name), "rename-" + UUID.randomUUID())
+                .equals(TAKEN)) {
+            return;
+        }
+        call("read/members/holder", name, null)
+                .filter(holder -> holder.asInt(-1) != member)
+                .ifPresent(holder -> violations.add(new Violation(
+                        Rule.READ_MATCHES_FRAME,
+                        "member " + member + " has " + name + ", but its index gives " + holder)));
     }
 
     /** Its patience begins once the faults have ended. */
@@ -127,6 +149,10 @@ final class Payers {
                 .POST(HttpRequest.BodyPublishers.ofByteArray(Json.write(argument)));
         try {
             HttpResponse<byte[]> response = admin.send(node, request, TIMEOUT);
+            if (response.statusCode() == 422
+                    && new String(response.body(), StandardCharsets.UTF_8).contains(TAKEN.asText())) {
+                return Optional.of(TAKEN);
+            }
             return response.statusCode() == 200
                     ? Optional.of(Json.parse(response.body()).path("result"))
                     : Optional.empty();

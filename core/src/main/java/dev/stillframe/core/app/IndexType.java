@@ -151,7 +151,7 @@ public final class IndexType {
     public @Nullable IndexType counterpartIn(@Nullable Program other) {
         ServiceType service =
                 other == null ? null : other.service(table.service().name());
-        TableType same = service == null ? null : service.rowsOf(entries);
+        TableType same = service == null || service.rowsOf(table) == null ? null : service.rowsOf(entries);
         return same == null ? null : same.hiddenBy();
     }
 

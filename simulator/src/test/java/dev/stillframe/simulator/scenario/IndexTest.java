@@ -62,9 +62,10 @@ class IndexTest {
         assertThat(stage.warnings()).anyMatch(warning -> warning.contains("deleting the removed index"));
         deploy(Edition.FIRST);
 
-        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("entries of an earlier one"));
+        List<String> atFirst = stage.warnings();
         firstKey = 2;
         assertExact(40_000, 0);
+        assertThat(atFirst).anyMatch(warning -> warning.contains("entries of an earlier one"));
     }
 
     @Test
