@@ -132,11 +132,12 @@ public final class TestCluster extends TestClient {
     }
 
     /**
-     * Waits until every message and callback has been handled, and every timer that is due by now. Each client's next read sees their effects.
+     * Waits until every message and callback has been handled, and every timer that is due by now, and until every index is whole. Each client's next read sees their effects.
      *
      * @throws CallFailed if a message with no callback has failed, other than by being rejected
      */
     public void settle() {
+        cluster.await("every index to be filled", () -> isZeroOnEveryLeader("filling_indexes"));
         long nowMicros = cluster.machine(0).clocks().trueWallMicros();
         cluster.await("every message to be handled", () -> isQuiet() && hasNoTimerDueBy(nowMicros));
         simulation.settled();
@@ -198,10 +199,14 @@ public final class TestCluster extends TestClient {
     }
 
     private boolean isQuiet() {
+        return isZeroOnEveryLeader("busy_channels");
+    }
+
+    private boolean isZeroOnEveryLeader(String gauge) {
         return IntStream.range(0, groups.size())
                 .allMatch(group -> cluster.leader(group)
-                        .map(leader -> leader.replica().status().gauges().get("busy_channels"))
-                        .filter(busy -> busy == 0)
+                        .map(leader -> leader.replica().status().gauges().get(gauge))
+                        .filter(value -> value == 0)
                         .isPresent());
     }
 
