@@ -61,6 +61,15 @@ public final class Purse {
         return cx.askEach(Purse::coins, List.of(pair.owner(), pair.other())).get();
     }
 
+    /** Long enough to be worth keeping for its next call. */
+    @Exposed
+    public static long wealth(Read cx, @ShardKey int owner) {
+        return IntStream.range(0, 15)
+                .filter(other -> cx.shardOf(Purse.class, other) == cx.shard())
+                .mapToLong(other -> cx.get(COINS, other).orElse(0L))
+                .sum();
+    }
+
     @Exposed
     public static int count(Read cx, @ShardKey int owner) {
         return cx.scanPrefix(NOTES, 1_000_000, owner).size();

@@ -54,6 +54,7 @@ final class CompiledRun {
     private final @Nullable Reuse reuse;
     final @Nullable Reuser reuser;
     private final CallStack stack = new CallStack();
+    private final UnlentRows unlent = new UnlentRows();
 
     /** By group, the {@link #serial} of the last read that could call any of its shards. */
     private final long[] enteredIn = new long[Topology.MOST_GROUPS];
@@ -472,6 +473,19 @@ final class CompiledRun {
         lookups++;
         spending.row(Range.ROW_OVERHEAD_BYTES + cursor.length());
         return cursor;
+    }
+
+    /** The same in a table whose rows may be lent. A result that is kept depends on the row's mark too. */
+    @Nullable
+    Cursor findUnlent(TableHandle table, long word) {
+        Cursor found = word != KeyWord.NONE && cursor != null && unlent.has(cursor, table, word, frame)
+                ? find(table, word)
+                : null;
+        if (found != null && recording != null) {
+            KeyWord.append(word, host.key.truncate(0).i64(Loan.MARKS).i64(table.id()));
+            recording.addRow(table.group(), host.key);
+        }
+        return found;
     }
 
     /** A row that has been paid for, or {@link Source#NO_ROW}. */

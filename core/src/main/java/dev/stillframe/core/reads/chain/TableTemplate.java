@@ -18,14 +18,13 @@ final class TableTemplate extends CompiledTable {
     private static final KeyCodec KEY = TABLE.key();
     private static final Shortcuts VALUE = TABLE.value().shortcuts();
 
-    /** The mark of a lent row is found by the bytes of its key. */
     private static final boolean LENDS_ROWS = TABLE.service().lendsRows();
 
     @Override
     @Nullable
     Object get(Callee reader, TableHandle table, Object key) {
         CompiledRun run = reader.run;
-        Cursor found = LENDS_ROWS ? null : run.find(table, KEY.word(key));
+        Cursor found = LENDS_ROWS ? run.findUnlent(table, KEY.word(key)) : run.find(table, KEY.word(key));
         if (found != null) {
             return VALUE.read(new Decoder(found.buffer(), found.offset(), found.length()));
         }
