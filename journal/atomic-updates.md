@@ -86,6 +86,27 @@ The machine's cores waited 33, 72 and 18 s for their host during our three runs 
 
 No transfer failed. The runs ran out of time before a round of 40,000 and before their check of the balances, so neither was done at this size. The client kept at most 4,000 calls open.
 
+Later, the same 6 groups of 3 ran as three shared nodes, on four cores of a busy machine that also ran the client. These are two runs among a million members, and both ended with their check of 20,000 balances right.
+
+| Offered a second | Served | Median, ms | p99, ms |
+|---|--:|--:|--:|
+| 3,000, twice | All | 20, 18 | 80, 43 |
+| 5,000 | All | 64 | 116 |
+| 1,000 at an exponent of 1.5, twice | All | 16, 17 | 51, 62 |
+| 50, where a plain update took 4.3 ms | All | 8.6 | 16 |
+| 10,000, three times | 6,349, 3,938, 3,541 | 2,333, 285, 1,630 | 4,518, 10,251, 10,242 |
+
+The last row is past what those cores can do. In two of its rounds, 581 and 500 calls failed and had to be repeated. Why less was served than at first is not known.
+
+## What a read pays
+
+A read made 20,000 random `get`s among 100,000 rows, none of them lent. These are medians of two runs each, in turn, on four cores of a busy machine.
+
+| ns for a `get` | In a service that `cx.update` reaches | In another, in the same run |
+|---|--:|--:|
+| Each looks for its mark | 574, 601 | 273, 370 |
+| A lane scans a busy table's marks into a filter, once for each frame | 357, 471 | 266, 379 |
+
 ## A wrong guess
 
 A leader took an update that it had not attempted for four blocks to have ended, and gave its rows back. But large rows fill a block with two updates, so it kept
@@ -94,9 +115,9 @@ no room for its rows is refused. That made 466 loans and 65 deadlines, and 114 s
 
 ## What is not solved
 
-- **A forced election can tear an update** that only the lost replicas had. No design can keep both halves then, and the survivors are not told which updates those were.
+- **A forced election can tear an update** that only the lost replicas had. No design can keep both halves then, so the operator is [told which rows](bugs/bug-890-torn-rows.md).
 - **A callee cannot send messages or set timers.** A shard's queues lie in its group. To send from the first shard instead would silently break the order between two shards.
 - **Two leaders that cannot reach each other** cannot lend, even if other links would do.
 - **A follower hears of a borrowed row's change twice.** Its copy is exact all the same.
-- **A read that meets a mark leaves compiled code,** and every `get` of such a service goes by its key's bytes. Neither cost has been measured.
+- **A read that meets a mark leaves compiled code.** That cost has not been measured.
 - A shared loan goes back at once. To keep it for a moment would let an update that checks a permission commit in one block.

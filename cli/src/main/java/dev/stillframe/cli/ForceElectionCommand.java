@@ -5,6 +5,7 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.NodeStatus;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,7 +37,9 @@ final class ForceElectionCommand implements Runnable {
             for (int replica : chosen) {
                 admin.forceElection(replica);
                 System.out.println(config.member(replica).id()
-                        + " is standing for election. `stillframe status` shows the outcome.");
+                        + " is standing for election. `stillframe status` shows the outcome. If you use atomic updates, then run"
+                        + " `stillframe torn "
+                        + Topology.groupName(config.topology().groupOf(replica)) + "`.");
             }
         }
     }

@@ -56,6 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             UpgradeCommand.class,
             ReplaceCommand.class,
             ForceElectionCommand.class,
+            TornCommand.class,
             PrepareCommand.class,
         })
 public final class Main {

@@ -18,6 +18,7 @@ import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.log.Log;
 import dev.stillframe.core.reads.export.Exports;
+import dev.stillframe.core.reads.export.TornRows;
 import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.reads.read.Lane;
 import dev.stillframe.core.reads.read.LaneThread;
@@ -431,6 +432,10 @@ public final class Replica {
     }
 
     /** Gives out tables' rows and changes. */
+    public TornRows tornRows() {
+        return voter().exportServer.tornRows();
+    }
+
     public Exports exports() {
         return protocols.exports;
     }

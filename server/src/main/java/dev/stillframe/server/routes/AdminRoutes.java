@@ -13,6 +13,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Code;
@@ -74,6 +75,12 @@ public final class AdminRoutes {
             case "/v1/admin/shut-down" -> post(head, Route.withSmallBody((_, done) -> shutDown(done)));
             case "/v1/admin/force-election" ->
                 ofVoter(post(head, Route.withSmallBody((_, done) -> forceElection(done))));
+            case "/v1/admin/lost" ->
+                ofVoter(get(
+                        head,
+                        (_, done) -> replica.run(
+                                it -> done.accept(Reply.of(it.tornRows().lostTimes())))));
+            case "/v1/admin/torn" -> ofVoter(torn(head));
             case "/v1/admin/faults" -> post(head, Route.withSmallBody((body, done) -> done.accept(inject(body))));
             default -> throw Routes.notFound(path);
         };
@@ -188,6 +195,16 @@ public final class AdminRoutes {
                         group,
                         command.apply(new String(body, StandardCharsets.UTF_8)),
                         response -> done.accept(Reply.of(response))))));
+    }
+
+    private Route torn(HttpRequest head) {
+        int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
+        var lost =
+                new LostTime(parameter(head, "after", 0, Long.MAX_VALUE), parameter(head, "until", 0, Long.MAX_VALUE));
+        return get(
+                head,
+                (_, done) -> replica.run(
+                        it -> it.tornRows().list(group, lost, response -> done.accept(Reply.of(response)))));
     }
 
     private Route pin(HttpRequest head) {

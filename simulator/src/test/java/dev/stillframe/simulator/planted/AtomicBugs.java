@@ -156,12 +156,33 @@ final class AtomicBugs {
                     "AtomicUpdateTest",
                     "aPlainUpdateThatCallsAReadGetsItsTurnAtARowThatKeepsBeingLent"),
             scripted(
+                    "a torn update's row is not named",
+                    "reads/export/LoanHistory",
+                    "keep(changed, true, block.stamp());",
+                    "",
+                    "AtomicUpdateTest",
+                    "theOtherGroupsNameTheRowsOfTheUpdatesThatAForcedElectionTore"),
+            scripted(
                     "a resharding does not wait for lent rows",
                     "across/reshard/Participant",
                     "!Move.awaitedLoans(state(), own.tables()).isEmpty()",
                     "false",
                     "AtomicUpdateTest",
-                    "aReshardingWaitsForLentRows"));
+                    "aReshardingWaitsForLentRows"),
+            scripted(
+                    "a kept result does not depend on its rows' marks",
+                    "reads/chain/CompiledRun",
+                    "recording.addRow(table.group(), host.key);",
+                    "",
+                    "AtomicUpdateTest",
+                    "aKeptResultEndsWhenItsRowIsLent"),
+            scripted(
+                    "a filter of marks outlives its frame",
+                    "reads/chain/UnlentRows",
+                    "filter.filled = false;",
+                    "",
+                    "AtomicUpdateTest",
+                    "aKeptResultEndsWhenItsRowIsLent"));
 
     private AtomicBugs() {}
 

@@ -6,8 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.updates.submit.Command;
@@ -16,6 +19,7 @@ import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.simulator.plainpurses.PlainPurses;
 import dev.stillframe.simulator.purses.Purses;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -171,6 +175,7 @@ class AtomicUpdateTest {
 
         awaitNoLoans();
         assertThat(fresh("both", pair(a, b)).outcome()).isEqualTo("[0,0]");
+        assertThat(tornAt(3)).isEqualTo("{complete:true,rows:[]}");
         assertThat(update("pay", pair(a, b)).outcome()).isEqualTo("1");
     }
 
@@ -191,8 +196,30 @@ class AtomicUpdateTest {
     }
 
     @Test
+    void theOtherGroupsNameTheRowsOfTheUpdatesThatAForcedElectionTore() {
+        update("pay", pair(a, besideB));
+        stage.runFor(1_000);
+        cluster.machine(2).kill();
+        stage.runFor(1_000);
+        update("pay", pair(a, b));
+        update("pay", pair(c, a));
+        update("pay", pair(c, besideB));
+        awaitNoLoans();
+        cluster.group(0).forEach(Machine::kill);
+        forceElectionOn(2);
+        update("pay", pair(a, besideB));
+        awaitNoLoans();
+
+        assertThat(fresh("both", pair(b, c)).outcome()).isEqualTo("[1,-2]");
+        for (int replica = 0; replica < 3; replica++) {
+            assertThat(tornAt(3 + replica)).isEqualTo(torn("purse-1", b, "kept"));
+            assertThat(tornAt(6 + replica)).isEqualTo(torn("purse-0", a, "lost"));
+        }
+    }
+
+    @Test
     void aDeploymentWaitsForLentRows() {
-        payWithNoWayBack(0);
+        payWithNoWayBack(0, b);
 
         cluster.submitDeployment(READER, PLAIN_JAR, 1, _ -> {});
         stage.runFor(1_500);
@@ -205,7 +232,7 @@ class AtomicUpdateTest {
 
     @Test
     void aReshardingWaitsForLentRows() {
-        payWithNoWayBack(2);
+        payWithNoWayBack(2, b);
 
         stage.administer(0, 0, new Command.ReshardService("purse", 6));
         stage.runFor(1_500);
@@ -220,7 +247,7 @@ class AtomicUpdateTest {
     void aLentRowDoesNotExpire() {
         update("stamp", b);
         stage.startUpdate(0, "purse.check_stamp", pair(a, b), null);
-        awaitFirst(Counter.LOANS_GRANTED);
+        awaitNext(Counter.LOANS_GRANTED);
         stage.runFor(1);
         cluster.group(0).forEach(Machine::kill);
         stage.runFor(4_000);
@@ -327,6 +354,31 @@ class AtomicUpdateTest {
     }
 
     @Test
+    void aKeptResultEndsWhenItsRowIsLent() {
+        int last = IntStream.range(0, 15)
+                .filter(owner ->
+                        update("add", coins(owner)).body().path("heights").has("g1"))
+                .max()
+                .orElseThrow();
+        long wealth = fresh("wealth", b).result().asLong();
+        // At first a method is watched, and finds each row by its bytes. Its results also depend on all marks alike.
+        for (int other = 15; other < 100; other++) {
+            update("pay", pair(a, other));
+            fresh("wealth", other);
+            fresh("wealth", b);
+        }
+        update("pay", pair(b, last));
+        stage.runFor(500);
+        stage.repeat(READER, "purse.wealth", b, Long.toString(wealth));
+
+        assertThat(stage.count(Counter.CALLS_REUSED)).isPositive();
+
+        payWithNoWayBack(0, last);
+        stage.runFor(500);
+        stage.repeat(READER, "purse.wealth", b, Long.toString(wealth + 1));
+    }
+
+    @Test
     void aReaderNeedsNoFetchToFindThatNothingIsLent() {
         update("pay", pair(a, b));
         stage.runFor(500);
@@ -347,19 +399,19 @@ class AtomicUpdateTest {
 
     /** The payment is acknowledged, and its group dies before the payee's has heard of it. */
     private void payAndLoseTheBorrower() {
-        payWithNoWayBack(0);
+        payWithNoWayBack(0, b);
         cluster.group(0).forEach(Machine::kill);
         cluster.network().heal();
     }
 
-    private void payWithNoWayBack(int group) {
-        Stage.Reply paid = stage.startUpdate(3 * group, "purse.pay", pair(owners.get(group), b), null);
-        awaitFirst(Counter.ATOMIC_UPDATES);
+    private void payWithNoWayBack(int group, int payee) {
+        Stage.Reply paid = stage.startUpdate(3 * group, "purse.pay", pair(owners.get(group), payee), null);
+        awaitNext(Counter.ATOMIC_UPDATES);
         cluster.network()
                 .add(LinkFault.cutOneWay(
                         Set.of(cluster.awaitLeader(group).node()),
                         Set.of(cluster.awaitLeader(1).node())));
-        assertThat(stage.await(paid).outcome()).isEqualTo("1");
+        assertThat(stage.await(paid).code()).isEqualTo("ok");
     }
 
     /** Its group is down, and the other two have lost their disks. */
@@ -375,12 +427,27 @@ class AtomicUpdateTest {
         stage.runFor(3_000);
     }
 
+    /** What a replica says of the time that group 0 has lost, with no quotes. */
+    private String tornAt(int node) {
+        LostTime lost =
+                LostTime.own(cluster.awaitLeader(0).replica().catalog().lost()).getLast();
+        List<Response> heard = new ArrayList<>();
+        cluster.machine(node).replica().tornRows().list(0, lost, heard::add);
+        cluster.await("the torn rows", () -> !heard.isEmpty());
+        return new String(((Answer) heard.getFirst()).json(), StandardCharsets.UTF_8).replaceAll("[\"\\\\]", "");
+    }
+
+    private static String torn(String shard, int owner, String write) {
+        return "{complete:true,rows:[{shard:%s,table:coins,key:%d,write:%s}]}".formatted(shard, owner, write);
+    }
+
     private String versionIn(int group) {
         return cluster.awaitLeader(group).replica().status().applications().get("purses");
     }
 
-    private void awaitFirst(Counter counter) {
-        assertThat(cluster.timeline().runUntil(() -> stage.count(counter) > 0, 1_000_000))
+    private void awaitNext(Counter counter) {
+        long before = stage.count(counter);
+        assertThat(cluster.timeline().runUntil(() -> stage.count(counter) > before, 1_000_000))
                 .isTrue();
     }
 

@@ -16,6 +16,7 @@ import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.lent.Amendment;
 import dev.stillframe.core.group.lent.Borrowers;
+import dev.stillframe.core.group.lent.Loan;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -37,12 +38,16 @@ final class ChangeLog {
 
     private static final int FOLLOWED_WEIGHT = 32;
 
+    /** The {@link LoanHistory} may take one part in this many of the heap. */
+    private static final int LOAN_HEAP_PARTS = 256;
+
     private record Owner(TableLog log, int shard) {}
 
     private final Ledger ledger;
     private final Catalogs catalogs;
     private final int group;
     private final LongSupplier mostBytes;
+    private final LoanHistory loans;
     private final byte[] deploymentKey = Deployment.key();
     private final Map<TableLog, Encoder> sorted = new LinkedHashMap<>();
     private Map<String, TableLog> tables = Map.of();
@@ -64,6 +69,7 @@ final class ChangeLog {
         this.catalogs = catalogs;
         this.group = settings.group();
         this.mostBytes = () -> settings.heapBytes() / 100 * Settings.CHANGES_HEAP_PERCENT;
+        this.loans = new LoanHistory(() -> settings.heapBytes() / LOAN_HEAP_PARTS);
     }
 
     /** Takes in the heights that have been certified since the last time, as far as their code is loaded. */
@@ -110,6 +116,10 @@ final class ChangeLog {
         return log;
     }
 
+    LoanHistory loans() {
+        return loans;
+    }
+
     long bytes() {
         return bytes;
     }
@@ -127,6 +137,7 @@ final class ChangeLog {
         bytes = 0;
         last = layOut(base.state().get(deploymentKey), base.stamp()) ? base.header() : null;
         if (last != null) {
+            loans.startAt(base);
             Borrowers.all(base.state()).forEach(borrowing -> lend(borrowing, Long.MAX_VALUE));
         }
         return last != null;
@@ -136,6 +147,7 @@ final class ChangeLog {
         Map<Long, Owner> before = owners;
         long prefix = 0;
         Owner owner = null;
+        boolean hasLoans = false;
         for (Changes.Cursor row = block.changes().cursor(); row.next(); ) {
             if (row.keyLength() == deploymentKey.length && Arrays.equals(row.key(), deploymentKey)) {
                 // It is the first of all rows.
@@ -149,6 +161,7 @@ final class ChangeLog {
                 if (next != prefix) {
                     prefix = next;
                     owner = ownerOf(prefix, before);
+                    hasLoans |= prefix == Loan.MARKS || prefix == Amendment.TABLE;
                 }
                 if (owner != null) {
                     write(row, owner.shard(), sorted.computeIfAbsent(owner.log(), _ -> new Encoder()));
@@ -156,6 +169,9 @@ final class ChangeLog {
                     write(Amendment.of(row.key(), new Decoder(row.buffer(), row.valueOffset(), row.valueLength())));
                 }
             }
+        }
+        if (hasLoans) {
+            loans.add(block);
         }
         sorted.forEach((log, rows) -> keep(log, block.stamp(), rows));
         sorted.clear();

@@ -57,6 +57,11 @@ public final class ExportServer {
         return lentPages;
     }
 
+    public TornRows tornRows() {
+        catchUp();
+        return new TornRows(node, ledger, log);
+    }
+
     public void turn() {
         lentPages.turn();
         if (log.reached() < ledger.certified().stamp() - GATHERED_MICROS) {
