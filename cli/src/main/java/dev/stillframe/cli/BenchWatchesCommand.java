@@ -55,7 +55,7 @@ final class BenchWatchesCommand implements Callable<Integer> {
             description = "To watch, to poll and to do neither, each. Default: 15.")
     int seconds = 15;
 
-    @Option(names = "--warmup", paramLabel = "S", description = "The watches open in this time. Default: 40.")
+    @Option(names = "--warmup", paramLabel = "S", description = "Default: 40.")
     int warmup = 40;
 
     @Override
@@ -69,8 +69,8 @@ final class BenchWatchesCommand implements Callable<Integer> {
         requireWithin("--updates", updates, 1, 1e6);
         requireWithin("--groups", groups, 1, 12);
         requireWithin("--lanes", lanes, 1, 64);
-        requireWithin("--seconds", seconds, 1, 20);
-        requireWithin("--warmup", warmup, 1, 600);
+        requireWithin("--seconds", seconds, 1, 600);
+        requireWithin("--warmup", warmup, 16, 600);
         var live = new LiveRun(watches, perConnection, lanes, seconds);
         Workload played = live.background(peak.withWarmup(warmup), updates / rate);
         var job = new Job("peak.toml", played, Map.of(), rate, scale, Consistency.FRAME, Share.WHOLE, null, 0);

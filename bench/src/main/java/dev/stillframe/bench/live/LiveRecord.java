@@ -13,13 +13,14 @@ final class LiveRecord {
     /** An acknowledged update of the row that all the hot tabs depend on. */
     record Change(long frame, long atMicros) {}
 
+    final List<Tab> warmupTabs = new ArrayList<>();
     final List<Tab> tabs = new ArrayList<>();
     final List<Tab> hotTabs = new ArrayList<>();
     final List<Change> hotChanges = new ArrayList<>();
     final List<Poller> pollers = new ArrayList<>();
 
     Stream<Tab> allTabs() {
-        return Stream.concat(tabs.stream(), hotTabs.stream());
+        return Stream.of(warmupTabs, tabs, hotTabs).flatMap(List::stream);
     }
 
     Stream<Poller.Poll> polls() {

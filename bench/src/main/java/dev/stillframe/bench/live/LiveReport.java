@@ -71,7 +71,7 @@ record LiveReport(Results results, LiveRecord record, Timetable timetable, Print
     private boolean printCheck() {
         Findings findings = results.checked().findings();
         List<Tab.Break> breaks =
-                record.allTabs().flatMap(tab -> tab.breaks.stream()).toList();
+                record.allTabs().flatMap(tab -> tab.breaks.stream()).filter(each -> each.atMicros() >= 0).toList();
         List<String> malformed =
                 record.allTabs().flatMap(tab -> tab.malformed.stream()).toList();
         long pushed = record.allTabs()
@@ -82,7 +82,7 @@ record LiveReport(Results results, LiveRecord record, Timetable timetable, Print
         long all = record.allTabs()
                 .mapToLong(tab -> (long) tab.events.size() * tab.pages.size())
                 .sum();
-        out.printf("Streams refused or ended, and opened again: %,d%n", breaks.size());
+        out.printf("Streams refused or ended after the warm-up, and opened again: %,d%n", breaks.size());
         breaks.stream().map(Tab.Break::why).distinct().limit(3).forEach(why -> out.println("  " + why));
         out.printf(
                 "Checked %,d pushed answers, %,d that were carried over, %,d polls and the workload: %,d wrong%n",

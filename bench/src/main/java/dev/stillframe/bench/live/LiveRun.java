@@ -18,6 +18,7 @@ import dev.stillframe.cluster.LocalCluster;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,7 @@ public final class LiveRun implements Companion {
     /** A workload's first phase, for as long as this needs it, with so many updates for each page. */
     public Workload background(Workload workload, double updates) {
         Phase first = workload.phases().getFirst();
-        var phase = new Phase(timetable.polling().to(), 1, updates, 0, first.traffic(), first.goals());
+        var phase = new Phase(timetable.hot().to(), 1, updates, 0, withoutDrift(first.traffic()), first.goals());
         return new Workload(workload.seed(), workload.warmupS(), workload.data(), List.of(phase), List.of(), null);
     }
 
@@ -80,28 +81,23 @@ public final class LiveRun implements Companion {
         long originNanos = plan.originNanos();
         Function<List<Call.Page>, Tab> tabs = pages -> new Tab(pages, own.next(), target, originNanos);
         List<Call.Page> pages = draw(plan);
-        double warmupS = plan.workload().warmupS();
-        record.tabs.addAll(open(
-                pages,
-                tabs,
-                -0.6 * warmupS,
-                -0.2 * warmupS,
-                timetable.watching().to()));
-
         List<Call.Page> ofOneUser = pages.stream()
                 .map(page -> new Call.Page(page.kind(), HOT_USER, FIRST_SESSION, page.subject(), page.items()))
                 .toList();
-        Timetable.Part hot = timetable.hot();
-        record.hotTabs.addAll(
-                open(ofOneUser, tabs, timetable.watching().to() + 1, hot.from() - Timetable.CHANGEOVER_S, hot.to()));
-        changeHotRow(plan, own.next(), target, originNanos);
+        // The warm-up has watches for its middle half, and then polls, so that the code for both is compiled.
+        int quarterS = plan.workload().warmupS() / 4;
+        record.warmupTabs.addAll(open(ofOneUser, tabs, -3 * quarterS, -quarterS - 1));
+        changeHotRow(plan, own.next(), target, -2 * quarterS, new ArrayList<>());
+        record.tabs.addAll(open(pages, tabs, timetable.bare().to(), timetable.watching().to()));
+        record.hotTabs.addAll(open(ofOneUser, tabs, timetable.watching().to() + 1, timetable.hot().to()));
+        changeHotRow(plan, own.next(), target, timetable.hot().from(), record.hotChanges);
 
         pages.stream()
                 .gather(Gatherers.windowFixed(Math.ceilDiv(watches, threads)))
                 .forEach(some -> {
                     EventLoop loop = own.next();
                     var poller = new Poller(some, loop, new Fleet(loop, threads, target), originNanos);
-                    poller.play(timetable.bare().to(), timetable.polling().to());
+                    poller.play(-quarterS, timetable.polling().to());
                     record.pollers.add(poller);
                 });
     }
@@ -117,7 +113,12 @@ public final class LiveRun implements Companion {
         return new LiveReport(results, record, timetable, out).print(delaysMicros);
     }
 
-    /** As the workload draws its product pages at the start, but each product only once. */
+    /** Otherwise the hot writes would leave the watched pages, which would then cost less. */
+    private static Phase.Traffic withoutDrift(Phase.Traffic usual) {
+        return new Phase.Traffic(usual.pageMix(), usual.updateMix(), usual.fewestItems(), usual.mostItems(), usual.productSkew(), usual.userSkew(), 0, usual.hotWrites(), usual.anonymous(), usual.readAfterWrite(), usual.runaway());
+    }
+
+    /** As the workload draws its product pages, but each product only once. */
     private List<Call.Page> draw(Plan plan) {
         Workload workload = plan.workload();
         var shoppers =
@@ -136,31 +137,32 @@ public final class LiveRun implements Companion {
         return List.copyOf(byProduct.values());
     }
 
-    /** They open evenly between two times, and close within a second. */
+    /** They open evenly from a time on, and close within a second. */
     private List<Tab> open(
-            List<Call.Page> pages, Function<List<Call.Page>, Tab> maker, double fromS, double toS, int closeS) {
+            List<Call.Page> pages, Function<List<Call.Page>, Tab> maker, int fromS, int closeS) {
         List<Tab> tabs = pages.stream()
                 .gather(Gatherers.windowFixed(perConnection))
                 .map(maker)
                 .toList();
         for (int i = 0; i < tabs.size(); i++) {
             double place = (double) i / tabs.size();
-            tabs.get(i).keepOpen(fromS + place * (toS - fromS), closeS + place);
+            tabs.get(i).keepOpen(fromS + place * Timetable.OPENING_S, closeS + place);
         }
         return tabs;
     }
 
     /** A login changes its user's row. The check takes these for another generator's updates. */
-    private void changeHotRow(Plan plan, EventLoop loop, Target target, long originNanos) {
+    private void changeHotRow(Plan plan, EventLoop loop, Target target, int fromS, List<LiveRecord.Change> changes) {
+ long originNanos = plan.originNanos();
         var fleet = new Fleet(loop, 1, target);
         loop.execute(fleet::open);
         for (int i = 0; i < Timetable.HOT_CHANGES; i++) {
             var login = new Posted(
                     new Call.Update(UpdateKind.LOGIN, HOT_USER, 0, i),
-                    "Idempotency-Key: " + plan.runPrefix() + "hot." + i + "\r\n",
+                    "Idempotency-Key: " + plan.runPrefix() + "hot" + fromS + "." + i + "\r\n",
                     (answer, at) ->
-                            record.hotChanges.add(new LiveRecord.Change(answer.frame(), (at - originNanos) / 1000)));
-            long atNanos = originNanos + (timetable.hot().from() + (long) i * Timetable.HOT_GAP_S) * 1_000_000_000L;
+                            changes.add(new LiveRecord.Change(answer.frame(), (at - originNanos) / 1000)));
+            long atNanos = originNanos + (fromS + (long) i * Timetable.HOT_GAP_S) * 1_000_000_000L;
             var _ = loop.schedule(
                     () -> fleet.send(login, System.nanoTime()), atNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         }

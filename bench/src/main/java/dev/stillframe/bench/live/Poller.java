@@ -47,7 +47,7 @@ final class Poller {
         long now = System.nanoTime();
         long due = Math.min(end, (long) ((double) (now - originNanos) / 1e9 * pages.size()));
         for (next = Math.max(next, due - BURST); next < due; next++) {
-            Call.Page page = pages.get((int) (next % pages.size()));
+            Call.Page page = pages.get(Math.floorMod(next, pages.size()));
             fleet.send(
                     new Posted(
                             page, "", (answer, at) -> answered.add(new Poll(page, answer, (at - originNanos) / 1000))),

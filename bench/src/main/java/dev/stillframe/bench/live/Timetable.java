@@ -2,9 +2,8 @@ package dev.stillframe.bench.live;
 
 /** What happens when, in seconds from the end of the warm-up. The workload plays throughout, and each measured part lasts {@code seconds}. */
 record Timetable(int seconds) {
-    /** For watches to open or close, or for polling to get going. */
-    static final int CHANGEOVER_S = 3;
-
+    static final int OPENING_S = 5;
+    static final int SETTLING_S = 4;
     static final int HOT_CHANGES = 3;
     static final int HOT_GAP_S = 3;
 
@@ -19,21 +18,21 @@ record Timetable(int seconds) {
         }
     }
 
-    Part watching() {
+    Part polling() {
         return new Part(0, seconds);
+    }
+
+    /** The workload alone. It lies between the two that are compared with it. */
+    Part bare() {
+        return polling().then(1, seconds);
+    }
+
+    Part watching() {
+        return bare().then(OPENING_S + SETTLING_S, seconds);
     }
 
     /** Other watches are open, which all depend on a row that changes. */
     Part hot() {
-        return watching().then(3 * CHANGEOVER_S, HOT_CHANGES * HOT_GAP_S);
-    }
-
-    /** The workload alone. */
-    Part bare() {
-        return hot().then(CHANGEOVER_S, seconds);
-    }
-
-    Part polling() {
-        return bare().then(CHANGEOVER_S, seconds);
+        return watching().then(1 + OPENING_S + SETTLING_S, HOT_CHANGES * HOT_GAP_S);
     }
 }
