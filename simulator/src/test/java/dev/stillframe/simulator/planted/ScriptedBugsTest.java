@@ -26,6 +26,7 @@ class ScriptedBugsTest {
                     ChangeBugs.ALL,
                     CompiledBugs.ALL,
                     ReuseBugs.ALL,
+                    WatchBugs.ALL,
                     DeploymentBugs.ALL,
                     FeedBugs.ALL,
                     FieldBugs.ALL,
