@@ -70,8 +70,10 @@ record LiveReport(Results results, LiveRecord record, Timetable timetable, Print
 
     private boolean printCheck() {
         Findings findings = results.checked().findings();
-        List<Tab.Break> breaks =
-                record.allTabs().flatMap(tab -> tab.breaks.stream()).filter(each -> each.atMicros() >= 0).toList();
+        List<Tab.Break> breaks = record.allTabs()
+                .flatMap(tab -> tab.breaks.stream())
+                .filter(each -> each.atMicros() >= 0)
+                .toList();
         List<String> malformed =
                 record.allTabs().flatMap(tab -> tab.malformed.stream()).toList();
         long pushed = record.allTabs()

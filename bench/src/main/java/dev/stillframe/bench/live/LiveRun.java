@@ -88,8 +88,10 @@ public final class LiveRun implements Companion {
         int quarterS = plan.workload().warmupS() / 4;
         record.warmupTabs.addAll(open(ofOneUser, tabs, -3 * quarterS, -quarterS - 1));
         changeHotRow(plan, own.next(), target, -2 * quarterS, new ArrayList<>());
-        record.tabs.addAll(open(pages, tabs, timetable.bare().to(), timetable.watching().to()));
-        record.hotTabs.addAll(open(ofOneUser, tabs, timetable.watching().to() + 1, timetable.hot().to()));
+        record.tabs.addAll(
+                open(pages, tabs, timetable.bare().to(), timetable.watching().to()));
+        record.hotTabs.addAll(open(
+                ofOneUser, tabs, timetable.watching().to() + 1, timetable.hot().to()));
         changeHotRow(plan, own.next(), target, timetable.hot().from(), record.hotChanges);
 
         pages.stream()
@@ -115,7 +117,18 @@ public final class LiveRun implements Companion {
 
     /** Otherwise the hot writes would leave the watched pages, which would then cost less. */
     private static Phase.Traffic withoutDrift(Phase.Traffic usual) {
-        return new Phase.Traffic(usual.pageMix(), usual.updateMix(), usual.fewestItems(), usual.mostItems(), usual.productSkew(), usual.userSkew(), 0, usual.hotWrites(), usual.anonymous(), usual.readAfterWrite(), usual.runaway());
+        return new Phase.Traffic(
+                usual.pageMix(),
+                usual.updateMix(),
+                usual.fewestItems(),
+                usual.mostItems(),
+                usual.productSkew(),
+                usual.userSkew(),
+                0,
+                usual.hotWrites(),
+                usual.anonymous(),
+                usual.readAfterWrite(),
+                usual.runaway());
     }
 
     /** As the workload draws its product pages, but each product only once. */
@@ -138,8 +151,7 @@ public final class LiveRun implements Companion {
     }
 
     /** They open evenly from a time on, and close within a second. */
-    private List<Tab> open(
-            List<Call.Page> pages, Function<List<Call.Page>, Tab> maker, int fromS, int closeS) {
+    private List<Tab> open(List<Call.Page> pages, Function<List<Call.Page>, Tab> maker, int fromS, int closeS) {
         List<Tab> tabs = pages.stream()
                 .gather(Gatherers.windowFixed(perConnection))
                 .map(maker)
@@ -153,15 +165,14 @@ public final class LiveRun implements Companion {
 
     /** A login changes its user's row. The check takes these for another generator's updates. */
     private void changeHotRow(Plan plan, EventLoop loop, Target target, int fromS, List<LiveRecord.Change> changes) {
- long originNanos = plan.originNanos();
+        long originNanos = plan.originNanos();
         var fleet = new Fleet(loop, 1, target);
         loop.execute(fleet::open);
         for (int i = 0; i < Timetable.HOT_CHANGES; i++) {
             var login = new Posted(
                     new Call.Update(UpdateKind.LOGIN, HOT_USER, 0, i),
                     "Idempotency-Key: " + plan.runPrefix() + "hot" + fromS + "." + i + "\r\n",
-                    (answer, at) ->
-                            changes.add(new LiveRecord.Change(answer.frame(), (at - originNanos) / 1000)));
+                    (answer, at) -> changes.add(new LiveRecord.Change(answer.frame(), (at - originNanos) / 1000)));
             long atNanos = originNanos + (fromS + (long) i * Timetable.HOT_GAP_S) * 1_000_000_000L;
             var _ = loop.schedule(
                     () -> fleet.send(login, System.nanoTime()), atNanos - System.nanoTime(), TimeUnit.NANOSECONDS);

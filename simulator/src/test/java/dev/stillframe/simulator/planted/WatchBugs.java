@@ -40,8 +40,8 @@ final class WatchBugs {
                     bug(
                             "a loan is missed",
                             "reads/store/ChangeQueue",
-                            "Loan.rowStartIn(row.buffer(), row.keyOffset(), row.keyLength())",
-                            "0")),
+                            "if (table < 0)",
+                            "if (table < 0 && table != dev.stillframe.core.group.lent.Loan.MARKS)")),
             inCase(
                     "aReadWithNoRecordIsRunAgain",
                     bug("the time stands still", "reads/reuse/Dependencies", "untraceable = true;", "")));

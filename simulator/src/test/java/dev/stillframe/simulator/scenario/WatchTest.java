@@ -16,13 +16,13 @@ import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.history.Json;
+import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedWatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,7 +37,12 @@ class WatchTest {
                 @Exposed public static long seconds(Read cx) { return cx.now().getEpochSecond(); }
                 @Exposed public static int mine(Read cx, int item) { return cx.caller() == null ? -1 : page(cx, item); }
                 @Exposed public static int logged(Read cx, int item) { cx.log("read"); return page(cx, item); }
-                @Exposed @Atomic public static void buy(Update cx, int item) { cx.update(Stock::add, item); }
+                static final Table<Integer, Integer> BOUGHT = Table.of("bought", Integer.class, Integer.class);
+                @Exposed public static int bought(Read cx, int item) { return cx.get(BOUGHT, item).orElse(0); }
+                @Exposed @Atomic public static void buy(Update cx, int item) {
+                    cx.put(BOUGHT, item, cx.get(BOUGHT, item).orElse(0) + 1);
+                    cx.update(Stock::add, item);
+                }
             }
             @Service(name = "stock") class Stock {
                 static final Table<Integer, Integer> LEFT = Table.of("left", Integer.class, Integer.class);
@@ -172,25 +177,19 @@ class WatchTest {
 
     @Test
     void anAtomicUpdateShowsWhileItsRowIsStillLent() {
-        add(1);
-        Client client = settled(READER, "stock.left 1");
-        for (int count = 2; count < 8; count++) {
-            Stage.Reply bought = stage.startUpdate(0, "front.buy", 1, null);
-            Map<Long, String> seen = new TreeMap<>();
-            long until = now() + 1_500_000;
-            stage.cluster
-                    .timeline()
-                    .runUntil(
-                            () -> {
-                                seen.put(client.events.getLast().frame(), client.answers[0]);
-                                return now() > until;
-                            },
-                            5_000_000);
-            long frame = bought.body().path("frame").asLong();
-            int expected = count;
-            seen.forEach((at, answer) ->
-                    assertThat(answer).isEqualTo(String.valueOf(at >= frame ? expected : expected - 1)));
+        Client client = settled(READER, "front.bought 1", "stock.left 1");
+        // It makes each loan last for several frames.
+        stage.cluster.network().add(LinkFault.lag(Set.of(0, 1, 2), Set.of(3, 4, 5), 60_000));
+        stage.cluster.network().add(LinkFault.lag(Set.of(3, 4, 5), Set.of(0, 1, 2), 60_000));
+        for (int count = 1; count <= 6; count++) {
+            stage.startUpdate(0, "front.buy", 1, null);
+            boolean halfShown =
+                    stage.cluster.timeline().runUntil(() -> !client.answers[0].equals(client.answers[1]), 1_500_000);
+            assertThat(halfShown).isFalse();
+            assertThat(client.answers).containsOnly(String.valueOf(count));
         }
+        assertThat(stage.cluster.machine(READER).replica().counters().get(Counter.GENERAL_READS_LENT_ROWS))
+                .isPositive();
     }
 
     @Test

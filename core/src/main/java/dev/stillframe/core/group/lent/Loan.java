@@ -32,13 +32,6 @@ public record Loan(int borrower, long number, long stamp, Range span, boolean ex
         return join(MARK, row);
     }
 
-    /** Where the row's key begins within a key that is a mark, or 0 if it is none. */
-    public static int rowStartIn(byte[] bytes, int offset, int length) {
-        return length > MARK.length && Arrays.equals(bytes, offset, offset + MARK.length, MARK, 0, MARK.length)
-                ? MARK.length
-                : 0;
-    }
-
     /** All the marks of the rows in a range. */
     public static Range marksIn(Range rows) {
         return new Range(markOf(rows.from()), markOf(rows.to()), Integer.MAX_VALUE - 1, false);

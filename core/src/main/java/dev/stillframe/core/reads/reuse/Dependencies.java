@@ -2,7 +2,6 @@ package dev.stillframe.core.reads.reuse;
 
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.Range;
-import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.reads.store.ChangeStamps;
 import dev.stillframe.core.reads.store.TableHandle;
 import java.util.Arrays;
@@ -78,7 +77,7 @@ public final class Dependencies {
         untraceable = true;
     }
 
-    /** The same for what matters only to a kept result. A watch has one caller, and hears when a row is lent. */
+    /** The same for the caller, which matters only to a kept result. A watch has just one. */
     public void spoilForReuse() {
         spoiled = open;
     }
@@ -100,9 +99,7 @@ public final class Dependencies {
     }
 
     public void addRow(int group, Encoder key) {
-        if (isOfLoan(key.buffer(), key.size())) {
-            spoilForReuse();
-        } else if (isStamped(key.buffer())) {
+        if (isStamped(key.buffer())) {
             add(stamps.markOfRow(group, key.buffer(), key.size()));
         } else {
             spoil();
@@ -110,9 +107,7 @@ public final class Dependencies {
     }
 
     public void addRange(int group, Range range) {
-        if (isOfLoan(range.from(), range.from().length)) {
-            spoilForReuse();
-        } else if (isStamped(range.from())) {
+        if (isStamped(range.from())) {
             add(stamps.markOfRange(group, range));
         } else {
             spoil();
@@ -131,10 +126,6 @@ public final class Dependencies {
     /** The platform's own rows are not. The time of day follows from one, and from the frame. */
     private static boolean isStamped(byte[] key) {
         return key[0] < 0;
-    }
-
-    private static boolean isOfLoan(byte[] key, int length) {
-        return !isStamped(key) && Loan.rowStartIn(key, 0, length) > 0;
     }
 
     private boolean makeRoom() {

@@ -1,7 +1,6 @@
 package dev.stillframe.core.reads.store;
 
 import dev.stillframe.core.group.ledger.Changes;
-import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.state.Rows;
 import java.lang.invoke.VarHandle;
 import java.util.Map;
@@ -121,9 +120,8 @@ public final class ChangeQueue {
         ChangeStamps stamps = store.stamps();
         LongConsumer changed = mark -> listener.markChanged(mark, block.toStamp());
         for (Changes.Cursor row = changes.cursor(); row.next(); ) {
-            int skipped = Loan.rowStartIn(row.buffer(), row.keyOffset(), row.keyLength());
-            int length = row.keyLength() - skipped;
-            System.arraycopy(row.buffer(), row.keyOffset() + skipped, key, 0, length);
+            int length = row.keyLength();
+            System.arraycopy(row.buffer(), row.keyOffset(), key, 0, length);
             long table = Table.idOf(key, length);
             if (table == Table.DEPLOYMENT) {
                 return false;

@@ -2,7 +2,6 @@ package dev.stillframe.core.reads.store;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.ledger.Range;
-import dev.stillframe.core.group.lent.Loan;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -128,8 +127,10 @@ public final class ChangeStamps {
     /** For the writer, at each change of a row. */
     void raise(byte[] key, int length, long stamp) {
         long id = Table.idOf(key, length);
+        if (id == Table.DEPLOYMENT && stamp > codeChangedAt) {
+            codeChangedAt = stamp;
+        }
         if (id >= 0) {
-            raiseForPlatform(id, key, length, stamp);
             return;
         }
         int table = SLOT_LONGS * slotOf(id);
@@ -173,17 +174,6 @@ public final class ChangeStamps {
 
     private static int countedBytes(int grain, int keyLength) {
         return grain == ROW_GRAIN ? keyLength : Long.BYTES + GRAIN_BYTES[grain];
-    }
-
-    /** A row that is lent counts as changed, since its value may now change in another group. */
-    @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
-    private void raiseForPlatform(long id, byte[] key, int length, long stamp) {
-        int rowStart = Loan.rowStartIn(key, 0, length);
-        if (rowStart > 0) {
-            raise(Arrays.copyOfRange(key, rowStart, length), length - rowStart, stamp);
-        } else if (id == Table.DEPLOYMENT) {
-            codeChangedAt = Math.max(codeChangedAt, stamp);
-        }
     }
 
     /** The grains at which to stamp a table's next change, with those that have been asked for since its last. */
