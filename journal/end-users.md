@@ -35,6 +35,7 @@ in the token's header. We add a list of algorithms, a least size of RSA keys, an
 ## What failed
 
 - A list of watches was charged to the rate one by one. A list longer than the burst emptied the bucket and was refused each time. It is now charged at once, and may run into debt.
+- Editing a key, as to add an origin, dropped its signing keys, and so locked users out if the issuer was down. They now stay while its `jwks` does.
 - `key check` said that all was well while no node could reach the issuer. It now lists such warnings, but does not fail, or an issuer's outage would fail the revoking of another key.
 - Of 26 forms of a JWKS file as editors and people write them, 16 were read alike and 6 refused with a cause. In 4, a misspelt `use` dropped a key in silence.
   `key add` and the log now say how many of the listed keys count.

@@ -27,13 +27,14 @@ function sign(key, sub, claims = {}) {
   return `${text}.${crypto.sign("sha256", Buffer.from(text), { key: key.secret, dsaEncoding: "ieee-p1363" }).toString("base64url")}`;
 }
 
-// While it hangs, it takes requests and answers none.
-const issuer = { keys: [], hangs: false, fetches: 0 };
+// While it hangs, it takes requests and answers none. A `fault` answers in its place.
+const issuer = { keys: [], hangs: false, fault: null, fetches: 0 };
 http
   .createServer((request, response) => {
     issuer.fetches++;
     request.socket.unref();
-    if (!issuer.hangs) response.end(JSON.stringify({ keys: issuer.keys.map((key) => key.jwk) }));
+    if (issuer.fault) issuer.fault(response);
+    else if (!issuer.hangs) response.end(JSON.stringify({ keys: issuer.keys.map((key) => key.jwk) }));
   })
   .listen(PORT + 29, "127.0.0.1")
   .unref();

@@ -33,6 +33,13 @@ final class SigningKeys {
         this.terms = terms;
     }
 
+    /** Before its first read, so that an edit of a client key does not need the issuer to be up. */
+    void inherit(SigningKeys earlier) {
+        if (earlier.terms.jwks().equals(terms.jwks())) {
+            found = new Found(earlier.found.keys(), 0);
+        }
+    }
+
     Found found() {
         return found;
     }

@@ -64,6 +64,7 @@ public final class Users {
 
     private Audience open(ClientKey key) {
         var audience = new Audience(key, clock, limits);
+        audiences.forEach(earlier -> audience.signingKeys().inherit(earlier.signingKeys()));
         keepFresh.accept(audience.signingKeys());
         return audience;
     }

@@ -183,6 +183,9 @@ class UsersTest {
         UserToken token = identify(sign(ANN));
         users.replaceKeys(List.of(key(10)));
         assertThat(token.ended()).isNull();
+        users.replaceKeys(List.of(key(11)));
+        assertThat(token.ended()).asString().contains("changed");
+        token = identify(sign(ANN));
         users.replaceKeys(List.of());
         assertThat(token.ended()).asString().contains("revoked");
         assertRefused(sign(ANN), "no client key names");
