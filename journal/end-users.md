@@ -26,6 +26,8 @@ The last also left requests, blocks and trails as they were. The text is ASCII, 
 
 Programs share one space of idempotency keys, in which a second caller is refused. Among users, that would let one block another's key and learn that it was used. So each has a space of their own.
 
+`Caller.User` is nested because the tutorial imports `dev.stillframe.api.*`, beside which a `User` of another imported package would be ambiguous.
+
 ## The library
 
 Nimbus JOSE+JWT 10.10 parses tokens and keys, matches them, and checks signatures and times. A thread of our own reads the JWKS, so that no lane can wait for it.

@@ -8,7 +8,7 @@ carts() {
 public final class App {
   @Service(name = "carts") public static final class Carts {
     static final Table<String, Integer> ITEMS = Table.of("items", String.class, Integer.class);
-    private static String owner(Context cx) { return cx.caller().user().map(User::subject).orElse("program"); }
+    private static String owner(Context cx) { return cx.caller().user().map(Caller.User::subject).orElse("program"); }
     @Exposed(users = true) public static String add(Update cx) {
       int items = cx.get(ITEMS, owner(cx)).orElse(0) + 1;
       cx.put(ITEMS, owner(cx), items);
@@ -16,7 +16,7 @@ public final class App {
     }
     @Exposed(users = true) public static String mine(Read cx) { return owner(cx) + ":" + cx.get(ITEMS, owner(cx)).orElse(0); }
     @Exposed(users = true) public static int stock(Read cx) { return cx.get(ITEMS, "program").orElse(0); }
-    @Exposed(users = true) public static User me(Read cx) { return cx.caller().user().orElseThrow(); }
+    @Exposed(users = true) public static Caller.User me(Read cx) { return cx.caller().user().orElseThrow(); }
     @Exposed(users = true) public static int faulty(Read cx) { throw new IllegalStateException("a secret row"); }
     // A switch that was written before there were users.
     @Exposed public static String audit(Read cx) {

@@ -1,5 +1,6 @@
 package dev.stillframe.api;
 
+import dev.stillframe.api.Caller.User;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;

@@ -2,6 +2,7 @@ package dev.stillframe.testkit;
 
 import dev.stillframe.api.Application;
 import dev.stillframe.api.Caller;
+import dev.stillframe.api.Caller.User;
 import dev.stillframe.api.Exposed;
 import dev.stillframe.api.Read;
 import dev.stillframe.api.Rejected;
@@ -10,7 +11,6 @@ import dev.stillframe.api.Service;
 import dev.stillframe.api.ShardKey;
 import dev.stillframe.api.Table;
 import dev.stillframe.api.Update;
-import dev.stillframe.api.User;
 import java.time.Instant;
 import java.util.List;
 

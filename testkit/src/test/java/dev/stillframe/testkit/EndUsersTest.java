@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.api.Caller;
-import dev.stillframe.api.User;
+import dev.stillframe.api.Caller.User;
 import dev.stillframe.testkit.Bank.Accounts;
 import dev.stillframe.testkit.Bank.Fees;
 import java.util.List;

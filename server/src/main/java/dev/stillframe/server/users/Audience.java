@@ -9,7 +9,7 @@ import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import dev.stillframe.api.Caller;
-import dev.stillframe.api.User;
+import dev.stillframe.api.Caller.User;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.UserTerms;
 import dev.stillframe.core.runtime.call.Code;

@@ -23,7 +23,7 @@ import com.nimbusds.jose.jwk.gen.JWKGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jose.util.Base64URL;
 import dev.stillframe.api.Caller;
-import dev.stillframe.api.User;
+import dev.stillframe.api.Caller.User;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.UserTerms;
 import dev.stillframe.core.runtime.call.Failure;

@@ -1,5 +1,6 @@
 package dev.stillframe.simulator.diaries;
 
+import dev.stillframe.api.Caller.User;
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Exposed;
 import dev.stillframe.api.Read;
@@ -7,7 +8,6 @@ import dev.stillframe.api.Service;
 import dev.stillframe.api.ShardKey;
 import dev.stillframe.api.Table;
 import dev.stillframe.api.Update;
-import dev.stillframe.api.User;
 
 /** Counts each caller's entries in a book. No argument says who calls, so equal calls of two users have different answers. */
 @Service(name = "diary", shards = 2, reshardable = true)

@@ -1,7 +1,7 @@
 package dev.stillframe.simulator.run;
 
 import dev.stillframe.api.Caller;
-import dev.stillframe.api.User;
+import dev.stillframe.api.Caller.User;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
