@@ -35,6 +35,9 @@ public final class BrokenCallers {
         if (next.adminOnly() && !old.adminOnly()) {
             changes.add("now needs the admin key");
         }
+        if (old.forUsers() && !next.forUsers()) {
+            changes.add("is no longer for end users");
+        }
         changes.addAll(JsonComparison.ofArgument(old.argument(), next.argument()));
         changes.addAll(JsonComparison.ofResult(old.result(), next.result()));
         return changes;

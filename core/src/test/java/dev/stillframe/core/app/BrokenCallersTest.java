@@ -67,6 +67,20 @@ class BrokenCallersTest {
     }
 
     @Test
+    void soIsEachLossOfAccess() throws InvalidApplication {
+        String methods = "%s public static void a(Update cx) {} %s public static void b(Update cx) {}";
+        Program open = Program.load(TestJars.service(methods.formatted("@Exposed(users = true)", "@Exposed")), 1);
+        Program closed = Program.load(TestJars.service(methods.formatted("@Exposed(admin = true)", "")), 1);
+
+        assertThat(BrokenCallers.between(open, closed))
+                .containsExactly(
+                        "shop.a: now needs the admin key",
+                        "shop.a: is no longer for end users",
+                        "shop.b: is no longer @Exposed");
+        assertThat(BrokenCallers.between(closed, open)).isEmpty();
+    }
+
+    @Test
     void aLibrarysOwnMarksAreIgnored() throws InvalidApplication {
         Program program = Program.load(TestJars.service("""
                 enum Level { LOW }

@@ -39,11 +39,11 @@ final class ChangeBugs {
                     "if (pass < 0)",
                     "aRestartThatReachedOneShardHoldsForAllAndAnOlderStepDoesNothing"),
             backfill(
-                    "passes a row whose read has no answer yet",
+                    "goes on past a row that has failed",
                     RUN,
-                    "waiting |= ran.result() == null;",
+                    "throw new Refusal(failure);",
                     "",
-                    "theRowsOfAStepCallTheirReadsTogether"),
+                    "itStopsAtARowThatFailsAndGoesOnFromThereUnderTheFix"),
             backfill(
                     "is given a row as it was before its step",
                     RUN,
