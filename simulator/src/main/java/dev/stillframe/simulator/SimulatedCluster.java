@@ -131,12 +131,13 @@ public final class SimulatedCluster {
         return nodes.stream().map(this::machine).toList();
     }
 
+    /** The operator makes a new folder elsewhere, so it meets no fault of a shared node's drive. */
     private void format(Machine machine) {
         try {
             if (founding == null) {
-                Replica.format(machine.drive());
+                Replica.format(machine.drive().disk());
             } else {
-                Replica.format(machine.drive(), founding);
+                Replica.format(machine.drive().disk(), founding);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
