@@ -3,6 +3,7 @@ package dev.stillframe.simulator.run;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.state.PageMiss;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.history.Circumstance;
 import dev.stillframe.history.History;
@@ -186,7 +187,7 @@ public final class Run {
             violations.addAll(sequel.get());
         } catch (GaveUpException e) {
             violations.add(new Violation(Rule.RECOVERS, String.valueOf(e.getMessage())));
-        } catch (RuntimeException | AssertionError e) {
+        } catch (RuntimeException | AssertionError | PageMiss e) {
             StringWriter stack = new StringWriter();
             e.printStackTrace(new PrintWriter(stack));
             violations.add(new Violation(Rule.NO_CRASH, stack.toString()));

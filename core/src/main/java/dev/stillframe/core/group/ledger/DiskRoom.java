@@ -105,7 +105,7 @@ public final class DiskRoom {
 
     /** What of a state counts against {@link #rowBytes}. */
     public static long rowsIn(Snapshot state) {
-        return state.bytes() - queuedIn(space -> space.bytesIn(state));
+        return state.estimateBytes() - queuedIn(space -> space.bytesIn(state));
     }
 
     /** Whether a state is within a tenth of the limit, or would be with so much more. */

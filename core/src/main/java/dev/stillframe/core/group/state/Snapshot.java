@@ -125,6 +125,11 @@ public final class Snapshot implements Rows {
         var _ = root().leafFor(key).page();
     }
 
+    /** As {@link #bytes}, but it never misses, since it leaves out writes that are still {@linkplain #deferring deferred}. */
+    public long estimateBytes() {
+        return rootToEstimate().bytes();
+    }
+
     /** About the part of {@link #bytes} that the rows of a range take. Where a read would miss, it guesses. */
     public long estimateBytes(byte[] from, byte[] to) {
         return RowEstimate.bytesOf(rootToEstimate(), from, to);
