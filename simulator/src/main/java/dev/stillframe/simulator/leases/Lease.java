@@ -28,8 +28,9 @@ public final class Lease {
 
     record Term(Instant since) {}
 
-    /** Which of the two tables has misbehaved. */
+    /** A row expired early, or one of the two tables misbehaved in another way. */
     public enum Wrong {
+        EARLY,
         EXPIRY,
         LIMIT
     }
@@ -49,7 +50,7 @@ public final class Lease {
         boolean mayBeGone =
                 granted == null || !cx.now().isBefore(granted.since().plusMillis(LIFETIME_MS));
         if (term == null ? !mayBeGone : !term.equals(granted)) {
-            cx.put(WRONGS, Wrong.EXPIRY, "at " + cx.now() + " row " + key + " is " + term + ", not " + granted);
+            cx.put(WRONGS, term == null ? Wrong.EARLY : Wrong.EXPIRY, "at " + cx.now() + " row " + key + " is " + term + ", not " + granted);
         }
         cx.put(TERMS, key, new Term(cx.now()));
         cx.put(GRANTED, key, new Term(cx.now()));

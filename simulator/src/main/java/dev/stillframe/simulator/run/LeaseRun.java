@@ -33,6 +33,9 @@ final class LeaseRun {
     private static final List<Fault> STEPS_OF_TIME =
             List.of(Fault.WALL_CLOCK_JUMP, Fault.RETURN_FROM_THE_FUTURE, Fault.RETURN_FROM_THE_PAST);
 
+    /** If the time of day is ahead by less, it stands still instead. */
+    private static final long LEAST_STEP_BACK_MICROS = 1_000_000;
+
     private final SimulatedCluster cluster;
     private final Coverage coverage;
     private final Dice dice;
@@ -85,7 +88,7 @@ final class LeaseRun {
         cluster.timeline().runFor(LATEST_MICROS);
         Lease.Audit audit = call("audit", "{}", Lease.Audit.class);
         return Stream.concat(
-                        audit.findings().stream().map(LeaseRun::violationOf),
+                        audit.findings().stream().filter(finding -> finding.wrong() != Lease.Wrong.EARLY || !mayHaveSteppedBack(nemesis)).map(LeaseRun::violationOf),
                         audit.terms() == 0
                                 ? Stream.empty()
                                 : Stream.of(
@@ -93,9 +96,14 @@ final class LeaseRun {
                 .toList();
     }
 
+    /** Wall clocks that stood still can take the time of day back too, and a row that expired before that then seems to have gone early. */
+    private static boolean mayHaveSteppedBack(Nemesis nemesis) {
+        return nemesis.circumstances().stream().distinct().mapToLong(stop -> stop.span().lengthMicros()).sum() >= LEAST_STEP_BACK_MICROS;
+    }
+
     private static Violation violationOf(Lease.Finding finding) {
         return new Violation(
-                finding.wrong() == Lease.Wrong.EXPIRY ? Rule.ROWS_EXPIRE_ON_TIME : Rule.TABLE_KEEPS_ITS_LIMIT,
+                finding.wrong() == Lease.Wrong.LIMIT ? Rule.TABLE_KEEPS_ITS_LIMIT : Rule.ROWS_EXPIRE_ON_TIME,
                 finding.text());
     }
 
