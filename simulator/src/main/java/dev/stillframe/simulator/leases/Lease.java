@@ -50,7 +50,10 @@ public final class Lease {
         boolean mayBeGone =
                 granted == null || !cx.now().isBefore(granted.since().plusMillis(LIFETIME_MS));
         if (term == null ? !mayBeGone : !term.equals(granted)) {
-            cx.put(WRONGS, term == null ? Wrong.EARLY : Wrong.EXPIRY, "at " + cx.now() + " row " + key + " is " + term + ", not " + granted);
+            cx.put(
+                    WRONGS,
+                    term == null ? Wrong.EARLY : Wrong.EXPIRY,
+                    "at " + cx.now() + " row " + key + " is " + term + ", not " + granted);
         }
         cx.put(TERMS, key, new Term(cx.now()));
         cx.put(GRANTED, key, new Term(cx.now()));

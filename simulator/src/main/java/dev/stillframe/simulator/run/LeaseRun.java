@@ -88,7 +88,9 @@ final class LeaseRun {
         cluster.timeline().runFor(LATEST_MICROS);
         Lease.Audit audit = call("audit", "{}", Lease.Audit.class);
         return Stream.concat(
-                        audit.findings().stream().filter(finding -> finding.wrong() != Lease.Wrong.EARLY || !mayHaveSteppedBack(nemesis)).map(LeaseRun::violationOf),
+                        audit.findings().stream()
+                                .filter(finding -> finding.wrong() != Lease.Wrong.EARLY || !mayHaveSteppedBack(nemesis))
+                                .map(LeaseRun::violationOf),
                         audit.terms() == 0
                                 ? Stream.empty()
                                 : Stream.of(
@@ -98,7 +100,11 @@ final class LeaseRun {
 
     /** Wall clocks that stood still can take the time of day back too, and a row that expired before that then seems to have gone early. */
     private static boolean mayHaveSteppedBack(Nemesis nemesis) {
-        return nemesis.circumstances().stream().distinct().mapToLong(stop -> stop.span().lengthMicros()).sum() >= LEAST_STEP_BACK_MICROS;
+        return nemesis.circumstances().stream()
+                        .distinct()
+                        .mapToLong(stop -> stop.span().lengthMicros())
+                        .sum()
+                >= LEAST_STEP_BACK_MICROS;
     }
 
     private static Violation violationOf(Lease.Finding finding) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import java.util.ArrayList;
@@ -61,11 +62,13 @@ class ErasTest {
         LinkFault apart = LinkFault.cut(Set.of(0), Set.of(1));
         stage.cluster.network().add(LinkFault.cut(Set.of(0, 1), Set.of(2, 3, 4)));
         stage.cluster.network().add(apart);
-        call(500, stage);
+        call(900, stage);
 
         stage.cluster.network().remove(apart);
-        stage.runFor(400);
+        Stage.Reply read = stage.read(0, "front.page", 0, Consistency.FRESH, false);
 
+        assertThat(read.code()).isEqualTo("ok");
+        assertThat(read.tookMicros()).isLessThan(400_000);
         assertServedFor(500, stage);
     }
 
