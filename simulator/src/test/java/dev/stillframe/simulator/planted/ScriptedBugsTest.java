@@ -38,6 +38,7 @@ class ScriptedBugsTest {
                     LeaderBugs.ALL,
                     LegacyBugs.ALL,
                     MessageBugs.ALL,
+                    MomentBugs.ALL,
                     OrderBugs.ALL,
                     PageBugs.ALL,
                     ReadBugs.ALL,
