@@ -27,3 +27,20 @@ the later blocks give any later state without service code. The options below we
 | Where do kept keys come from? | The old `cluster.toml` | The archive, which would bring revoked keys back |
 
 A restore replays in memory, so it needs a heap for the largest group, though a replica pages its state to disk.
+
+## Lag and cost
+
+One run of `bench workloads/peak.toml --scale 0.002 --rate 3000 --warmup 25 --seconds 85` on 2 groups of 3, on 4 cores of a busy, shared
+AMD EPYC machine. The backup ran and was paused in turn, for 10 s each. No page was wrong, but the run missed two goals of latency.
+
+| | |
+|---|--:|
+| From a frame until its file was written, over 107 moments | median 0.15 s, at most 1.4 s |
+| `stillframe_backup_lag_ms`, in three samples | 1.1 to 1.6 s |
+| The backup's own CPU | 0.025 cores |
+| The nodes' CPU with the backup running | 2.24, 2.19 and 2.19 cores |
+| The nodes' CPU with the backup paused | 2.08, 1.99 and 2.11 cores |
+| Files, at 300 updates a second | 0.14 to 0.21 MB/s |
+| A restore that replays 24 MB of blocks | 2.8 s |
+
+So the nodes took 4 to 10% more CPU while the backup ran. That has not been profiled, and the full peak has not been measured.
