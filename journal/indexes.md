@@ -16,7 +16,8 @@ possible by hand, but every writer had to remember the index, and nothing filled
 | A release that adds the index, or brings it back | The block that activates it writes the fill row, wherever there are rows or old entries |
 | A release with another function | It is refused if it gives any stored row another entry. The deployment's fence holds new rows to the same test |
 | A crash during a fill | Each step is an update, which changes the entries and the fill row together |
-| A move or a resharding | Entries and fill rows are rows of the shard. A resharding sorts an entry by its row's key, and does not begin during a fill |
+| A move or a resharding | Entries and fill rows are rows of the shard. A resharding sorts an entry by its row's key, and the block that switches gives each new shard the hindmost fill row of its old ones |
+| A lost majority | [The shards that are in doubt get a fill row](bugs/bug-1000-forced-election-tears-index.md) before anything can scan them |
 
 A scan is calls of hidden reads of the service, and a fill's step is a hidden update. So both engines, reuse, fetches, proofs, loans, backups and reproduction have no code for indexes.
 
@@ -58,11 +59,9 @@ For writes, `wrk` kept 256 updates open for 5 s. Each put one new row into 12 sh
 | An index | 11,147, 11,247, 12,415 | 85, 80, 74 | 21, 21, 20 |
 | A unique index | 3,318, 3,321, 3,866 | 555, 637, 533 | 74, 72, 62 |
 
-In the first warming round of unique keys, 117 updates failed, and their codes were not recorded. None failed afterwards.
+In the first warming round of unique keys, 117 updates failed, and their codes were not recorded. None failed afterwards. When that load was repeated on cold nodes and busy cores, all 386 refusals were `overloaded`, with the reason `update_queue`, which clients retry.
 
 ## What is not solved
 
 - **A new unique key costs about eight plain writes, and needs every group of its service.** A second table of claims, sharded by the key, would need one group. Expiry would have to clear it lazily.
 - **Every deployment and rollback reads the indexed tables,** at about 450,000 rows a second for each group.
-- **A forced election can part a borrowed row from its entries,** since each is a loan of its own. Nothing notices a missing entry. This is by argument only.
-- A resharding waits for a fill. A merge would have to combine two shards' places in it.

@@ -21,6 +21,11 @@ public record IndexEntry(byte[] keys, int split) {
         return new Decoder(keys, split, keys.length - split);
     }
 
+    /** Its row's key in the state, where the row's table has this prefix. */
+    public byte[] rowUnder(long prefix) {
+        return new Encoder().i64(prefix).raw(keys, split, keys.length - split).toBytes();
+    }
+
     /** Its key in the state, where its table has this prefix. */
     public byte[] under(long prefix) {
         return new Encoder(Long.BYTES + keys.length).i64(prefix).raw(keys).toBytes();

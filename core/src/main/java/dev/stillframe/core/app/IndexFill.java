@@ -2,9 +2,10 @@ package dev.stillframe.core.app;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import java.util.Arrays;
 
 /**
- * How far one shard has come with an index that was added to its rows. It is a row of that shard, which changes with the entries that it
+ * How far one shard has come with an index that was added to its rows, or that a lost majority has put in doubt. It is a row of that shard, which changes with the entries that it
  * speaks of, and moves with them. An index that has no such row in a shard is whole there.
  *
  * @param next the first key that this stage has yet to look at, without its table's prefix
@@ -14,7 +15,7 @@ import dev.stillframe.core.base.wire.Encoder;
 public record IndexFill(Stage stage, byte[] next, long rows) {
     /** In the order in which they come, which is part of the stored format. */
     public enum Stage {
-        /** Deletes what an earlier index of the same name has left. */
+        /** Deletes each entry that is not its row's. The others stay, and so go on guarding their unique keys. */
         CLEARING,
         /** Gives each row its entry. */
         FILLING,
@@ -24,6 +25,10 @@ public record IndexFill(Stage stage, byte[] next, long rows) {
 
     public static IndexFill beginning(Stage stage) {
         return new IndexFill(stage, new byte[0], 0);
+    }
+
+    public boolean isBehind(IndexFill other) {
+        return stage == other.stage ? Arrays.compareUnsigned(next, other.next) < 0 : stage.compareTo(other.stage) < 0;
     }
 
     static IndexFill of(byte[] bytes) {

@@ -41,7 +41,7 @@ final class IndexBugs {
                     "aGroupThatAwaitsAnotherFunctionStoresNoRowOnWhichTheyDiffer"),
             scripted(
                     "an index that returns keeps its old entries",
-                    "updates/deploy/IndexUpkeep",
+                    "group/catalog/IndexFills",
                     "beginning(Stage.CLEARING)",
                     "beginning(Stage.FILLING)",
                     "anIndexThatReturnsHasNothingOfItsLastTime"),
@@ -57,6 +57,30 @@ final class IndexBugs {
                     "shard.service().tables()",
                     "shard.service().declaredTables()",
                     "anAddedIndexIsRefusedUntilItIsWholeThoughALeaderDiesAndAShardMoves"),
+            scripted(
+                    "a resharding ends a fill",
+                    "across/reshard/Participant",
+                    "rows.bequeathFills(edit.state());",
+                    "",
+                    "aFillGoesOnThroughAMerge"),
+            scripted(
+                    "a merge goes on from the foremost fill",
+                    "group/catalog/IndexFills",
+                    "fill.isBehind(other)",
+                    "other.isBehind(fill)",
+                    "aFillGoesOnThroughAMerge"),
+            scripted(
+                    "a group that has lost updates trusts its indexes",
+                    "across/rejoin/Reconciliation",
+                    "refillIndexes();",
+                    "",
+                    "aSecondHolderThatAForcedElectionBringsBackIsNamed"),
+            scripted(
+                    "a lender trusts what such a group gave back",
+                    "across/rejoin/Rejoiner",
+                    "borrowing.group() == group",
+                    "false",
+                    "aLenderMendsItsEntriesWhenItsBorrowerLosesItsMajority"),
             scripted(
                     "a plain update may claim a key",
                     WRITES,

@@ -11,7 +11,6 @@ import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Response;
-import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
@@ -171,7 +170,7 @@ class AtomicUpdateTest {
         cluster.machine(2).kill();
         stage.runFor(500);
         payAndLoseTheBorrower();
-        forceElectionOn(2);
+        stage.forceElectionOn(2);
 
         awaitNoLoans();
         assertThat(fresh("both", pair(a, b)).outcome()).isEqualTo("[0,0]");
@@ -187,7 +186,7 @@ class AtomicUpdateTest {
         cluster.group(0).forEach(Machine::start);
         awaitNoLoans();
         cluster.group(1).stream().filter(Machine::isUp).forEach(Machine::kill);
-        forceElectionOn(5);
+        stage.forceElectionOn(5);
 
         awaitNoLoans();
         assertThat(update("pay", pair(c, b)).outcome())
@@ -206,7 +205,7 @@ class AtomicUpdateTest {
         update("pay", pair(c, besideB));
         awaitNoLoans();
         cluster.group(0).forEach(Machine::kill);
-        forceElectionOn(2);
+        stage.forceElectionOn(2);
         update("pay", pair(a, besideB));
         awaitNoLoans();
 
@@ -412,19 +411,6 @@ class AtomicUpdateTest {
                         Set.of(cluster.awaitLeader(group).node()),
                         Set.of(cluster.awaitLeader(1).node())));
         assertThat(stage.await(paid).code()).isEqualTo("ok");
-    }
-
-    /** Its group is down, and the other two have lost their disks. */
-    private void forceElectionOn(int survivor) {
-        List.of(survivor - 2, survivor - 1)
-                .forEach(node -> cluster.machine(node).drive().insert(new MemoryDisk()));
-        List.of(survivor - 1, survivor).forEach(node -> cluster.machine(node).start());
-        stage.runFor(2_000);
-        cluster.machine(survivor).replica().forceElection();
-        stage.runFor(2_000);
-        cluster.machine(survivor - 2).start();
-        cluster.awaitReady();
-        stage.runFor(3_000);
     }
 
     /** What a replica says of the time that group 0 has lost, with no quotes. */

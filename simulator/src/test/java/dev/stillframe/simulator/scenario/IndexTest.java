@@ -65,7 +65,7 @@ class IndexTest {
         List<String> atFirst = stage.warnings();
         firstKey = 2;
         assertExact(40_000, 0);
-        assertThat(atFirst).anyMatch(warning -> warning.contains("entries of an earlier one"));
+        assertThat(atFirst).anyMatch(warning -> warning.contains("earlier entries"));
     }
 
     @Test
@@ -99,6 +99,25 @@ class IndexTest {
     }
 
     @Test
+    void aDeploymentThatOutlastsItsFenceEndsByAnotherName() {
+        stage.upgradeAllBut(1, Editions.jarOf(Edition.ALTERED));
+        cluster.machines().forEach(Machine::start);
+        cluster.awaitReady();
+        stage.runFor(70_000);
+        IntStream.range(0, 12).forEach(id -> write(id, Books.RARE_SHELF, 0).body());
+
+        assertExact(12, 0);
+        for (Edition edition : List.of(Edition.ALTERED, Edition.FIRST)) {
+            assertThat(cluster.tryDeploy(0, Editions.jarOf(edition), 1))
+                    .isInstanceOfSatisfying(
+                            Failure.class,
+                            failure -> assertThat(failure.message()).contains("a new name"));
+        }
+        deploy(Edition.RENAMED);
+        assertExact(12, 0);
+    }
+
+    @Test
     void duplicatesAndRowsThatTheFunctionFailsOnHoldAFillUpUntilTheyAreChanged() {
         deploy(Edition.RENAMED);
         change(20, id -> new Books.Change(id, id == 5 ? Books.BROKEN_SHELF : 1, 1 + id % 19, false));
@@ -109,9 +128,10 @@ class IndexTest {
         assertThat(stage.warnings())
                 .anyMatch(warning -> warning.contains("fails on the row 5"))
                 .anyMatch(warning -> warning.contains("shares the key 1 with another"));
-        stage.administer(0, 0, new Command.ReshardService("books", 8));
-        stage.runFor(2_000);
-        assertThat(cluster.machine(0).replica().status().services()).hasSize(4);
+        for (int shards : List.of(8, 2)) {
+            reshard(shards);
+            assertThat(List.of(compare(false).code(), compare(true).code())).containsOnly("unavailable");
+        }
         write(5, 2, 6).body();
         write(19, 1, 0).body();
         assertExact(20, 19);
@@ -136,11 +156,7 @@ class IndexTest {
     void entriesFollowTheirRowsThroughASplitAndAMerge() {
         change(200, id -> new Books.Change(id, 1 + id % 7, 1 + id, false));
         for (int shards : List.of(8, 2)) {
-            stage.administer(0, 0, new Command.ReshardService("books", shards)).body();
-            cluster.await(
-                    "the resharding",
-                    () -> cluster.machine(0).replica().status().services().size() == shards);
-            stage.runFor(2_000);
+            reshard(shards);
             change(100, id -> new Books.Change(id, shards, 1 + id, false));
             assertExact(200, 200);
         }
@@ -154,6 +170,71 @@ class IndexTest {
         assertThat(stage.count(Counter.ROWS_EXPIRED)).isEqualTo(15);
         change(1, _ -> new Books.Change(100, 0, 1, false));
         assertExact(5, 6);
+    }
+
+    @Test
+    void aFillGoesOnThroughAMerge() {
+        deploy(Edition.RENAMED);
+        change(6_000, id -> new Books.Change(id, id % 1_500 == 700 ? Books.BROKEN_SHELF : 1, 1 + id, false));
+        deploy(Edition.FIRST);
+        stage.runFor(3_000);
+        reshard(2);
+
+        IntStream.range(0, 4).forEach(i -> write(700 + 1_500 * i, 2, 0).body());
+        assertExact(6_000, 5_996);
+    }
+
+    /** The book stays borrowed from one update to the next, while its entries go back. */
+    @Test
+    void aLenderMendsItsEntriesWhenItsBorrowerLosesItsMajority() {
+        int desk = bookIn(0);
+        int book = bookIn(1);
+        write(book, 1, 0).body();
+        cluster.machine(2).kill();
+        stage.runFor(2_000);
+        for (int i = 0; i < 100; i++) {
+            var change = new Books.Change(book, 20 + i, 0, false);
+            stage.startUpdate(0, "books.change", changes(desk, desk + 1, _ -> change), null);
+            stage.runFor(1);
+        }
+        cluster.group(0).stream().filter(Machine::isUp).forEach(Machine::kill);
+        stage.forceElectionOn(2);
+
+        assertExact(1, 0);
+    }
+
+    @Test
+    void aSecondHolderThatAForcedElectionBringsBackIsNamed() {
+        int first = bookIn(1);
+        int second = bookIn(0);
+        change(1, _ -> new Books.Change(first, 1, 7, false));
+        stage.runFor(1_000);
+        cluster.machine(5).kill();
+        stage.runFor(2_000);
+        write(first, 1, 0).body();
+        change(1, _ -> new Books.Change(second, 1, 7, false));
+        cluster.group(1).stream().filter(Machine::isUp).forEach(Machine::kill);
+        stage.forceElectionOn(5);
+
+        assertThat(compare(true).code()).isEqualTo("unavailable");
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("the row " + first + " shares the key 7"));
+        write(first, 1, 0).body();
+        assertExact(2, 1);
+    }
+
+    private int bookIn(int group) {
+        return IntStream.range(0, 100)
+                .filter(id -> write(id, -1, 0).body().path("heights").has("g" + group))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private void reshard(int shards) {
+        stage.administer(0, 0, new Command.ReshardService("books", shards)).body();
+        cluster.await(
+                "the resharding",
+                () -> cluster.machine(0).replica().status().services().size() == shards);
+        stage.runFor(2_000);
     }
 
     private void assertExact(int shelved, int coded) {

@@ -14,6 +14,7 @@ import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
@@ -321,5 +322,18 @@ final class Stage {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Its group is down, and the other two have lost their disks. */
+    void forceElectionOn(int survivor) {
+        List.of(survivor - 2, survivor - 1)
+                .forEach(node -> cluster.machine(node).drive().insert(new MemoryDisk()));
+        List.of(survivor - 1, survivor).forEach(node -> cluster.machine(node).start());
+        runFor(2_000);
+        cluster.machine(survivor).replica().forceElection();
+        runFor(2_000);
+        cluster.machine(survivor - 2).start();
+        cluster.awaitReady();
+        runFor(3_000);
     }
 }

@@ -9,6 +9,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.IndexFills;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Tally;
@@ -76,7 +77,17 @@ final class Reconciliation {
             long ids = all().mapToLong(Ties::ids).max().orElseThrow();
             edit.raiseIds(Tally.leapOfIds(ids, node.host().random()));
         }
+        refillIndexes();
         HistoryLoss.end(edit.state());
+    }
+
+    /** A lent row may have come back without its entries, and a row may have regained a unique key that another has taken. */
+    private void refillIndexes() {
+        for (Shard shard : catalog.shards()) {
+            if (shard.group() == node.group()) {
+                shard.service().indexes().forEach(index -> IndexFills.begin(edit.state(), shard, index));
+            }
+        }
     }
 
     private boolean isClaimedElsewhere(String name) {

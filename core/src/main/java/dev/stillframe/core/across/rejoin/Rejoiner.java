@@ -7,13 +7,17 @@ import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
 import dev.stillframe.core.across.reshard.LostReshardings;
+import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.IndexFills;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.lent.Borrowers;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.node.Node;
@@ -117,8 +121,28 @@ public final class Rejoiner {
             steps.take(
                     "the loss that " + asker + " tells of",
                     0,
-                    edit -> LossNotice.hear(edit, question.lost(), node.clock().now()));
+                    edit -> hear(edit, node.topology().groupOf(asker), question));
         }
+    }
+
+    /** A row and its entries are lent one by one. So that group may have given back some of them, and lost its changes to the rest. */
+    private void hear(Steps.Edit edit, int group, RejoinNote.Question question) {
+        List<Long> lent = Borrowers.all(edit.state()).stream()
+                .filter(borrowing -> borrowing.group() == group)
+                .map(Borrowers.Borrowing::table)
+                .toList();
+        Catalog catalog = lent.isEmpty() ? Catalog.EMPTY : catalogs.of(edit.state());
+        if (catalog == null) {
+            return;
+        }
+        for (Shard shard : catalog.shards()) {
+            for (IndexType index : shard.service().indexes()) {
+                if (lent.contains(shard.prefixOf(index.table())) || lent.contains(shard.prefixOf(index.entries()))) {
+                    IndexFills.begin(edit.state(), shard, index);
+                }
+            }
+        }
+        LossNotice.hear(edit, question.lost(), node.clock().now());
     }
 
     /** For a term that is apart. */

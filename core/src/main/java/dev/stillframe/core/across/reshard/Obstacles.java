@@ -3,7 +3,6 @@ package dev.stillframe.core.across.reshard;
 import dev.stillframe.core.across.message.FailedMessages;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.move.Steps;
-import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limit;
@@ -84,11 +83,6 @@ final class Obstacles {
 
     /** Only a declaration says which new shard a row is for. */
     private static @Nullable String unownedRows(Rows state, List<Shard> shards) {
-        for (IndexType index : shards.getFirst().service().indexes()) {
-            if (hasRows(state, shards, index.fills())) {
-                return unfilled(index);
-            }
-        }
         List<TableType> tables = shards.getFirst().service().declaredTables();
         if (tables.stream().anyMatch(TableType::isUndeclared)) {
             return shards.getFirst().program().whyUndeclared();
@@ -104,10 +98,6 @@ final class Obstacles {
         return shards.stream()
                 .anyMatch(shard ->
                         !StateKeys.ofTable(state, shard.prefixOf(table), 1).isEmpty());
-    }
-
-    static String unfilled(IndexType index) {
-        return "the index " + index + " is still being filled: try again when `stillframe status` no longer says so";
     }
 
     static String perShardRows(TableType table) {

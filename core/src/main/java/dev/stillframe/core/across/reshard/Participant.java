@@ -109,6 +109,7 @@ final class Participant {
                             edit.state(), plan.service(), plan.holders().size(), plan.shards());
                     VisitedRows.bequeath(
                             edit.state(), plan.service(), plan.holders().size(), plan.shards());
+                    rows.bequeathFills(edit.state());
                     TimerSorting.begin(
                             edit.state(), plan.service(), plan.holders().size(), plan.shards());
                     Deployment before = Deployment.of(edit.state().get(Deployment.key()));

@@ -9,11 +9,13 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.IndexFills;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import java.util.ArrayList;
@@ -35,7 +37,12 @@ final class Sorter {
     /** {@code misfit} says why a row fits no new shard, if one does not. */
     record Sorted(List<Put> puts, List<Keys> keys, @Nullable String misfit) {}
 
-    private record Source(Shard shard, TableType table) {}
+    private record Source(Shard shard, TableType table) {
+        boolean isOfFills() {
+            IndexType index = table.hiddenBy();
+            return index != null && table.equals(index.fills());
+        }
+    }
 
     private final Plan plan;
     private final Limits limits;
@@ -91,6 +98,9 @@ final class Sorter {
                 continue;
             }
             Source source = Objects.requireNonNull(sources.get(StateKeys.tableOf(row.key())));
+            if (source.isOfFills()) {
+                continue;
+            }
             if (cursor.isDelete()) {
                 // A row that is gone may have been one that fits nowhere.
                 plan.heirsOf(source.shard().index())
@@ -104,6 +114,13 @@ final class Sorter {
             }
         }
         return new Sorted(puts, keys, null);
+    }
+
+    /** In the block that switches to the new shards. Fills go on until then, so their rows are not sorted with the others. */
+    void bequeathFills(WritableRows state) {
+        for (Shard shard : own) {
+            plan.heirsOf(shard.index()).forEach(heir -> IndexFills.bequeath(state, shard, next.get(heir)));
+        }
     }
 
     private void share(Entry row, List<Keys> keys) {
@@ -122,9 +139,6 @@ final class Sorter {
     /** A row in the wrong shard stops the change, since it could take the place of the right one. */
     private int heirOf(Source source, Entry row) throws Refusal {
         IndexType index = source.table().hiddenBy();
-        if (index != null && source.table().equals(index.fills())) {
-            throw new Refusal(Code.BAD_REQUEST, Obstacles.unfilled(index));
-        }
         // An index's entry goes where its row does.
         TableType table = index == null ? source.table() : index.table();
         Shard shard = source.shard();

@@ -184,6 +184,11 @@ public final class PageCache {
         return hasEvicted && savingBytes > 0 && unwrittenBytes - LEAST_BACKLOG_BYTES > bytes;
     }
 
+    /** If so it {@link #wantsSave}, so this passes. */
+    synchronized boolean isSaveNearlyBehind() {
+        return hasEvicted && unwrittenBytes > budgetBytes() / 3;
+    }
+
     synchronized void saving() {
         savingBytes = unwrittenBytes;
     }

@@ -111,6 +111,11 @@ public final class Snapshot implements Rows {
         return cache.isSaveBehindBy(cache.budgetBytes() / 3 * 2);
     }
 
+    /** Whether work in the background should wait for the disk, so that it never comes to that. */
+    public boolean isSaveNearlyBehind() {
+        return cache.isSaveNearlyBehind();
+    }
+
     /** Whether a put of the key would find its pages in memory now. A get may need its large value too, and a delete a neighbour. */
     public boolean isInMemory(byte[] key) {
         Subtree node = root;

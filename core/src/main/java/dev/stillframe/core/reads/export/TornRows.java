@@ -76,6 +76,11 @@ public final class TornRows {
         }
         Map<byte[], Boolean> rows = new TreeMap<>(Arrays::compareUnsigned);
         crossings.forEach(crossing -> rows.put(crossing.row(), crossing.own()));
+        // Indexes mend their own entries.
+        rows.keySet().removeIf(row -> {
+            Place place = places.get(StateKeys.tableOf(row));
+            return place != null && place.table().hiddenBy() != null;
+        });
         return new Answer(Json.object(out -> {
             out.writeBooleanField("complete", complete);
             out.writeArrayFieldStart("rows");

@@ -117,12 +117,17 @@ final class IndexWrites {
                 new Encoder().i64(shard.prefixOf(fill.stage() == Stage.FILLING ? index.table() : index.entries()));
         byte[] to = StateKeys.after(from.toBytes());
         List<Entry> rows = transaction.scan(new Range(from.raw(fill.next()).toBytes(), to, limit, false), STEP_BYTES);
+        boolean more = rows.size() == limit || Range.bytesOf(rows) > STEP_BYTES;
         switch (fill.stage()) {
-            case CLEARING -> rows.forEach(entry -> transaction.delete(entry.key()));
+            case CLEARING -> {
+                int compared = deleteStrays(index, rows);
+                more |= compared < rows.size();
+                rows = rows.subList(0, compared);
+            }
             case FILLING -> rows.forEach(row -> put(index, entryOf(index, row)));
             case CHECKING -> requireUnique(index, rows);
         }
-        if (rows.size() == limit || Range.bytesOf(rows) > STEP_BYTES) {
+        if (more) {
             byte[] last = rows.getLast().key();
             byte[] next = Arrays.copyOfRange(last, Long.BYTES, last.length + 1);
             transaction.put(key, index.valueOf(new IndexFill(fill.stage(), next, fill.rows() + rows.size())));
@@ -133,6 +138,22 @@ final class IndexWrites {
         } else {
             transaction.delete(key);
         }
+    }
+
+    /** Returns how many of the entries it has compared with their rows, which may be large. */
+    private int deleteStrays(IndexType index, List<Entry> entries) {
+        int compared = 0;
+        for (long bytes = 0; compared < entries.size() && bytes <= STEP_BYTES; compared++) {
+            Entry stored = entries.get(compared);
+            IndexEntry entry = index.readEntry(stored.key(), stored.value());
+            byte[] row = entry.rowUnder(shard.prefixOf(index.table()));
+            byte[] value = transaction.get(row);
+            bytes += value == null ? 0 : value.length;
+            if (value == null || !entry.equals(index.entryOfStored(row, value))) {
+                transaction.delete(stored.key());
+            }
+        }
+        return compared;
     }
 
     private @Nullable IndexEntry entryOf(IndexType index, Entry row) {

@@ -8,6 +8,7 @@ import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Erasures;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.IndexFills;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.LeftKeys;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -305,7 +306,7 @@ public final class DeployJob implements Job {
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));
         }
-        IndexUpkeep.begin(cut.writes(), deployed, placement);
+        IndexFills.beginAdded(cut.writes(), deployed, placement);
         Candidates.activated(cut.writes(), release);
         if (deployed != null) {
             RivalReleases.replaced(

@@ -3,16 +3,14 @@ package dev.stillframe.core.updates.deploy;
 import dev.stillframe.core.app.IndexFill;
 import dev.stillframe.core.app.IndexFill.Stage;
 import dev.stillframe.core.app.IndexType;
-import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.IndexFills;
 import dev.stillframe.core.group.catalog.Leftovers;
-import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.Snapshot;
-import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.node.Node;
@@ -64,7 +62,8 @@ public final class IndexUpkeep {
         @Override
         public void stepped(@Nullable IndexFill now) {
             if (now == null) {
-                unfinished.removeIf(work -> work.shard.equals(shard) && work.index.equals(index));
+                // Work that was found since may be of a fill that has begun anew.
+                unfinished.remove(this);
             } else {
                 fill = now;
             }
@@ -104,28 +103,7 @@ public final class IndexUpkeep {
         this.starter = starter;
     }
 
-    /** In the block that activates a release: begins the fill of each index that the one before has not kept, wherever there are rows. */
-    static void begin(WritableRows state, @Nullable Placement deployed, Placement next) {
-        next.shards().forEach(shard -> {
-            for (IndexType index : shard.service().indexes()) {
-                if (index.counterpartIn(deployed == null ? null : deployed.program()) != null) {
-                    continue;
-                }
-                byte[] key = IndexType.fillKey(shard.prefixOf(index.fills()));
-                if (hasRows(state, shard, index.entries()) || state.get(key) != null) {
-                    state.put(key, index.valueOf(IndexFill.beginning(Stage.CLEARING)));
-                } else if (hasRows(state, shard, index.table())) {
-                    state.put(key, index.valueOf(IndexFill.beginning(Stage.FILLING)));
-                }
-            }
-        });
-    }
-
-    private static boolean hasRows(Rows state, Shard shard, TableType table) {
-        return !StateKeys.ofTable(state, shard.prefixOf(table), 1).isEmpty();
-    }
-
-    /** New work comes only with a deployment or a move, and each of those makes another catalog. */
+    /** New work comes only with a deployment, a change of shape or a lost majority, and each of those makes another catalog. */
     @SuppressWarnings("ReferenceEquality")
     public void turn() {
         if (seenHeight != leading.ledger().tip().height() && !seeking) {
@@ -137,6 +115,12 @@ public final class IndexUpkeep {
             }
         }
         if (unfinished.isEmpty() || stepping || seeking) {
+            return;
+        }
+        if (leading.ledger().newestState().isSaveNearlyBehind()) {
+            // Each entry may change a page of its own, so a fill can outrun any disk, and clients' updates would be
+            // refused for it.
+            node.timers().wakeIn(FIRST_RETRY_MICROS);
             return;
         }
         Work next = Collections.min(unfinished, Comparator.comparingLong(work -> work.dueAt));
@@ -165,7 +149,7 @@ public final class IndexUpkeep {
         for (Shard shard : code.shards()) {
             for (IndexType index :
                     shard.group() == node.group() ? shard.service().indexes() : List.<IndexType>of()) {
-                IndexFill fill = index.readFill(state.get(IndexType.fillKey(shard.prefixOf(index.fills()))));
+                IndexFill fill = IndexFills.find(state, shard, index);
                 if (fill != null) {
                     byte[] rows =
                             new Encoder().i64(shard.prefixOf(index.table())).toBytes();
@@ -217,7 +201,7 @@ public final class IndexUpkeep {
         long rows =
                 Math.max(done, last.stream().mapToLong(work -> work.tableRows).sum());
         String progress = switch (stage) {
-            case CLEARING -> "deleted " + done + " entries of an earlier one";
+            case CLEARING -> "compared " + done + " earlier entries with their rows";
             case FILLING -> "entered " + done + " of about " + rows + " rows";
             case CHECKING -> "checked " + done + " of about " + rows + " keys for duplicates";
         };
