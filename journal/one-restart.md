@@ -51,7 +51,26 @@ machine. Clients sent keyed updates throughout, and each got every count right. 
 | | A restart of all, with no conversion | 20 to 21 s | 34 s |
 
 Stopping took 5 to 6 s, and the preparation of the one node that was timed 4 to 5 s. `upgrade --check` took 17 s and 25 s under that load.
-The pause has not been measured with the peak's data.
+
+### With most of the peak's data
+
+0.3.0 filled 12 groups of 3 with `bench peak.toml --fill-only --scale 0.7`: 216 MiB a group, on 36 nodes without TLS. Each had `-Xmx1100m -XX:SoftMaxHeapSize=700m`, and the
+two voting readers `--store-mb 3000`. The fill peaked at 43.5 GiB of resident memory, which was all the room there was, so scale 1 was not tried.
+The machine's 32 cores were shared with other work, the nodes had a low priority, and the load average was 40 to 98. `stillframe prepare` was not run. 0.4.0 was the package of `305d2a557`.
+
+`upgrade --check` took 150 s, and listed five undeclared tables of 0.3.0's Quillmarket. A first attempt went on regardless, and `upgrade` refused with nothing changed. The nodes went back
+to 0.3.0, which deployed 0.4.0's jar of Quillmarket. The check was not repeated. The second attempt is the one timed here.
+
+| Seconds from SIGTERM to all nodes, one run each | All had exited | A `fresh` product page was served | All answered `/v1/ready` | Target |
+|---|--:|--:|--:|--:|
+| The upgrade | 1.9 | 40.6 | 61.7 | 60 |
+| A restart of all, 27 s after that | 1.8 | 29.0 | 49.5 | 30 |
+
+Both targets are met by the first page, and missed by the readiness of every node. In the upgrade, the two readers were the last nodes. In the restart, the one whose log was read took 39 s to copy 2,037 MiB.
+The page was asked of a reader, with 0.2 s between tries of up to 2 s. No update was sent during either pause, so the pause of updates was not measured.
+
+After each pause, the package's `bench` played 500 pages a second, for 8 s after a warm-up of 10 s. It checked 4,236 and 4,235 pages, and none was wrong. The second run passed.
+The first failed one rule of latency: 2 of 185 pages that followed a write took over 30 ms, and at most 37 ms.
 
 ## Tests
 
