@@ -261,6 +261,18 @@ class WatchTest {
         assertThat(settled(READER, "front.page \"one\"").end.code()).isEqualTo(Code.BAD_REQUEST);
     }
 
+    @Test
+    void aRemovedMethodEndsEveryStreamThatSharesItsWatch() {
+        List<Client> clients = IntStream.range(0, 200)
+                .mapToObj(_ -> new Client(READER, "front.mine 1"))
+                .toList();
+        stage.runFor(3_000);
+        stage.cluster.deploy(TestJars.compile(SHOP.formatted(0).replace("int mine(", "int ours(")), 1);
+        stage.runFor(3_000);
+        assertThat(clients).extracting(client -> client.answers[0]).containsOnly("0");
+        assertThat(clients).extracting(client -> client.end.code()).containsOnly(Code.NOT_FOUND);
+    }
+
     private Client settled(int node, String... calls) {
         Client client = new Client(node, calls);
         stage.runFor(3_000);

@@ -63,7 +63,7 @@ final class Move implements Runs.Waiter {
         Summary summary = observation.summary();
         summaries[index] = summary;
         unrecorded |= observation.footprint() == null;
-        if (observation.content() instanceof Failure failure && !isAnAnswer(failure)) {
+        if (observation.content() instanceof Failure failure && !observation.isAnAnswer()) {
             refusal = failure;
         } else if (!closed && refusal == null && !summary.hasResultOf(shown[index])) {
             changed.add(new Changed(index, observation.content(), summary.heights()));
@@ -203,13 +203,5 @@ final class Move implements Runs.Waiter {
             }
         }
         return false;
-    }
-
-    /** Whether it depends on the rows, so that the watch goes on, and may have a result later. */
-    private static boolean isAnAnswer(Failure failure) {
-        return switch (failure.code()) {
-            case REJECTED, SERVICE_ERROR, TOO_DEEP, CYCLE, OVER_BUDGET -> true;
-            default -> false;
-        };
     }
 }

@@ -51,6 +51,15 @@ public record Observation(
         Response.write(content, out);
     }
 
+    /** A failure is one too if it depends on the rows, so that the watch may have a result later. Any other ends its streams. */
+    boolean isAnAnswer() {
+        return !(content instanceof Failure failure)
+                || switch (failure.code()) {
+                    case REJECTED, SERVICE_ERROR, TOO_DEEP, CYCLE, OVER_BUDGET -> true;
+                    default -> false;
+                };
+    }
+
     static long bytesOf(@Nullable Response content) {
         return switch (content) {
             case null -> 0;

@@ -200,6 +200,7 @@ public final class Watches {
             tracker().track(watch, summary.frame(), run.footprint());
         }
         if (watch.streams.size() > 1
+                && run.isAnAnswer()
                 && summary.hasResultOf(watch.latest)
                 && pool.bytes() + Observation.bytesOf(run.content()) < pool.shareBytes() / 2) {
             watch.content = run.content();
