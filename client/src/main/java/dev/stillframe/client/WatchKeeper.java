@@ -3,6 +3,7 @@ package dev.stillframe.client;
 import java.net.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -13,6 +14,7 @@ final class WatchKeeper {
     /** The most that a node takes in one request. */
     static final int MOST_QUERIES = 256;
 
+    private static final long FIRST_ANSWER_MS = Options.DEFAULT.deadline().toMillis();
     private static final long FIRST_PAUSE_MS = 20;
     private static final long MAX_PAUSE_MS = 2_000;
 
@@ -36,6 +38,8 @@ final class WatchKeeper {
     private final List<Nodes.Node> stalledOn = new ArrayList<>();
     private long patienceMs = Call.FIRST_PATIENCE_MS;
     private long pauseMs = FIRST_PAUSE_MS;
+    private volatile Attempt.Refused lastFailure =
+            Attempt.Refused.byClient(Code.DEADLINE, "no answer in " + FIRST_ANSWER_MS + " ms");
 
     private WatchKeeper(Watcher client, Watch<?> watch) {
         this.client = client;
@@ -43,18 +47,27 @@ final class WatchKeeper {
     }
 
     static void start(Watcher client, Watch<?> watch) {
-        watch.whenEnded(Thread.startVirtualThread(new WatchKeeper(client, watch)::run)::interrupt);
+        var keeper = new WatchKeeper(client, watch);
+        watch.whenEnded(Thread.startVirtualThread(keeper::run)::interrupt);
+        var due = new CompletableFuture<Boolean>().completeOnTimeout(true, FIRST_ANSWER_MS, TimeUnit.MILLISECONDS);
+        var _ = due.thenRunAsync(keeper::endIfUnanswered, Thread::startVirtualThread);
+        // Or the timer would keep a closed watch's answers.
+        watch.whenEnded(() -> due.cancel(false));
+    }
+
+    private void endIfUnanswered() {
+        if (!watch.isAnswered()) {
+            watch.end(lastFailure);
+        }
     }
 
     private void run() {
-        long beganNanos = System.nanoTime();
         try {
             while (!watch.hasEnded()) {
                 Attempt.Refused failure = listen();
                 watch.stayFreshFor(0);
-                boolean tooLate = !watch.isAnswered()
-                        && msSince(beganNanos) >= Options.DEFAULT.deadline().toMillis();
-                if (tooLate || !failure.code().isWorthRetrying()) {
+                lastFailure = failure;
+                if (!failure.code().isWorthRetrying()) {
                     watch.end(failure);
                 } else if (failure.code() == Code.DEADLINE) {
                     patienceMs = Math.min(2 * patienceMs, Call.MAX_PATIENCE_MS);

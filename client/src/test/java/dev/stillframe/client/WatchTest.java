@@ -169,6 +169,24 @@ class WatchTest {
         }
     }
 
+    @Test
+    void itEndsAtTheDeadlineOfItsFirstAnswerThoughARequestIsUnderWay() throws IOException {
+        MockNode.Step neverAnswers = exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            while (true) {
+                exchange.getResponseBody().write(": a proxy's comment\n".getBytes(UTF_8));
+                exchange.getResponseBody().flush();
+                Thread.sleep(100);
+            }
+        };
+        try (var node = node(neverAnswers);
+                var client = StillframeClient.builder(node.url()).build()) {
+            var watch = client.watch("shop", "stock", null, Integer.class);
+
+            assertThatThrownBy(() -> watch.poll(PATIENCE)).hasMessageStartingWith("deadline");
+        }
+    }
+
     private static MockNode node(MockNode.Step... script) throws IOException {
         return new MockNode(HttpServer.create(), script);
     }
