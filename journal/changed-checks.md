@@ -1,0 +1,30 @@
+# Checks that changed for 0.4.0
+
+A check that is changed to pass may hide a bug. So a model that had written none of these read each against its diff. The verdicts come from reading, unless they name a run.
+
+## The simulator's demands
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `FailureRules`, `Holders`: a move's target owes updates without its source only once it has run one | Yes. P8 lets a group that fails at the end of a move hold up the shard | Nearly. No log shows when the source let go, so the first update is excused whenever the source is unwell. Reads are still owed, and `CheckerTest` pins each edge |
+| `Throttles`: every seat of a slowed shared node is overworked | Yes. The seats have one processor | Yes. Other nodes get no excuse |
+| `Health`: a reader that restarts in an instant loses its calm | Yes. It had lost its calls, as any restarted node has | Yes. Its calm can begin again at once. The rule has no test of its own |
+| `LeaseRun`: early expiry is excused if wall clocks stood still for 1 s in all | Yes. Seed 61002591, run again, finds at 1.470 s that a row written at 1.920 s is gone, so the time did step back | No. The excuse covers the whole run, and held in 2 of 8 seeds that were run. Wrong values, overdue rows and limits are still checked in all. Excusing only a fall in a running replica's certified time was tried, and missed that seed's step |
+| `SimulatedCluster`: a new folder is formatted without the drive's faults | Yes. The fault struck the harness | Yes |
+| `Run`: a stray `PageMiss` fails its seed | It went unreported as a violation | Stricter |
+
+## Tests and scripts
+
+| Check | Verdict |
+|---|---|
+| `examples/studio/time.mjs` | Its method gave way to an index, and it then checked only 50 of 100 drafts. That is weaker: it should follow `next` to the end |
+| `LanesInUseTest` | Stricter: 100 ms, where it allowed 120 |
+| `ErasTest`, the healed link | Stricter. The first form needed no fresh frame, and passed with its bug planted |
+| `AtomicUpdateTest` | The helper `payWithNoWayBack` expects success, where it expected the balance 1, since a new caller has other balances. That is slightly weaker, in set-up only. The tests' own assertions stand |
+| `IndexTest` | As strict. A resharding during a fill is now allowed, so it expects refused scans and then exact ones |
+| `transfers-through-faults` | Stricter. The load could end before the faults did |
+| `web/test/demo.test.js` | As strict, but for the milliseconds that the footer no longer shows. It also kills the reader |
+| `web/test/browser.js` | As strict. No other origin is allowed unless a test names it |
+| `ServicesManualTest`, `client.test.ts` | They check a further page and a further field |
+| `StudioTest`, `CommandsTest`, `ClientsTest`, `ForwarderTest`, `Bank`, `Dealers`, `RealTimeRules`, `ClusterCheck` | They follow new names, signatures and ports, and demand the same |
+| Edits in `ReadBugs`, `ReuseBugs`, `SettlementBugs` and `UpdateBugs` | Each follows a renaming, and plants the same bug. No planted bug was deleted |
