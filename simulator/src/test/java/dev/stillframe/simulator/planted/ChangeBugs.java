@@ -50,6 +50,12 @@ final class ChangeBugs {
                     "transaction.writtenKeys().contains(row.key())",
                     "row == null",
                     "itMayBeAtomicAndSeesWhatItsEarlierRowsWrote"),
+            backfill(
+                    "reads its shard as it was before its step",
+                    RUN,
+                    "method.readsOwnService() ? 1 :",
+                    "",
+                    "itsReadsOfItsOwnShardSeeWhatItsEarlierRowsWrote"),
             widening(
                     "is cut short",
                     "codec/IntegerCodec.java",

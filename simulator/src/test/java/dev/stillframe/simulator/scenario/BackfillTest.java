@@ -60,6 +60,10 @@ class BackfillTest {
                 @Backfill("credit") public static void passOn(Update cx, Row<Integer, Integer> row) {
                     cx.get(CREDIT, row.key() + 1).ifPresent(next -> { cx.put(CREDIT, row.key() + 1, next + row.value()); cx.delete(CREDIT, row.key()); });
                 }
+                public static int creditOf(Read cx, int id) { return cx.get(CREDIT, id).orElse(0); }
+                @ReadsOwnService @Backfill("credit") public static void sumUp(Update cx, Row<Integer, Integer> row) {
+                    cx.put(CREDIT, row.key(), row.value() + cx.call(Bank::creditOf, row.key() - 1));
+                }
                 @Exposed public static List<Integer> credits(Read cx) { return cx.scan(CREDIT, null, null, 9999).stream().map(Row::value).toList(); }
                 @Exposed public static Map<Integer, Integer> census(Read cx) {
                     var counts = new TreeMap<Integer, Integer>();
@@ -193,6 +197,17 @@ class BackfillTest {
         stage.assertUnharmed();
         assertThat(stage.read(0, "bank.credits", "{}").outcome()).isEqualTo("[" + ROWS + "]");
         assertThat(stage.read(0, "bank.census", "{}").outcome()).isEqualTo("{}");
+    }
+
+    @Test
+    void itsReadsOfItsOwnShardSeeWhatItsEarlierRowsWrote() {
+        finish("users.give");
+        runUpTo(50, start("bank.sum_up", false, Long.MAX_VALUE));
+
+        stage.assertUnharmed();
+        assertThat(stage.read(0, "bank.credits", "{}").result())
+                .map(JsonNode::asInt)
+                .startsWith(IntStream.rangeClosed(1, 50).boxed().toArray(Integer[]::new));
     }
 
     @Test

@@ -113,10 +113,9 @@ final class BackfillRun {
 
     /** Returns the key of the first row that it has left, if any. */
     private byte @Nullable [] walk(VisitedRows visited, byte[] from, int wanted) throws Refusal {
-        int most = transaction.atomicRows() == null ? BackfillStep.MOST_ROWS : MOST_ATOMIC_ROWS;
         byte[] rest = from;
         int count = 0;
-        for (Entry row : page(from, Math.min(wanted, most))) {
+        for (Entry row : page(from, Math.min(wanted, mostRows()))) {
             // An earlier row's run may have changed this one.
             byte[] value = transaction.writtenKeys().contains(row.key()) ? transaction.peek(row.key()) : row.value();
             count += value != null && visit(visited, new Entry(row.key(), value)) ? 1 : 0;
@@ -128,6 +127,14 @@ final class BackfillRun {
         byte[] next = firstKey(rest);
         visited.advance(shard, next, count);
         return next;
+    }
+
+    /** A plain update's reads see its shard without its writes, so a second row's would miss what the first wrote. */
+    private int mostRows() {
+        if (transaction.atomicRows() != null) {
+            return MOST_ATOMIC_ROWS;
+        }
+        return method.readsOwnService() ? 1 : BackfillStep.MOST_ROWS;
     }
 
     /** A replica that reproduces an atomic update is given only the rows that its leader took, and may count its scans otherwise. */
