@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class TypeHistory {
     public static final String OTHER_KEY =
             "has another shard key than it has had, so its calls would miss their rows; give the method a new name,"
- + " unless an int in the key has only become a long: mark that as @WasInt";
+                    + " unless an int in the key has only become a long: mark that as @WasInt";
 
     /** What picks a method's shard. Without a shard key, the layout is empty. */
     private record ShardKey(String component, String layout, List<List<String>> constants) {

@@ -47,7 +47,8 @@ final class Comparison {
         return INT.matcher(from).results().count() >= INT.matcher(to).results().count()
                 ? change
                         + "; mark each long that was an int as @WasInt, or use keyWasInt() or valueWasInt() on its table"
-                : change + "; a long that was an int needs @WasInt, but one that was never an int can neither become one nor have that mark";
+                : change
+                        + "; a long that was an int needs @WasInt, but one that was never an int can neither become one nor have that mark";
     }
 
     private static String asLongs(String kind) {
