@@ -33,8 +33,9 @@ Each ran once. Voters' machines had 6 cores and readers' 8, with a round trip of
 | The whole size | `395e7238` | The fill stalled at 91%, with followers five minutes behind. A refactoring had dropped one line, so each turn queued the same job again | `46eb2df0` |
 | **The whole size** | `46eb2df0`, less the ten minutes of commits before it | [The manual](../docs/scale.md#on-120-groups) has the figures | No lead goes back while the cluster is jammed |
 | The whole size, on other machines and with 40 generators | That change, and the two that lost | 573,000 and 595,000 pages a second in the two phases, at 299 and 256 µs, with medians of 79 and 184 ms. None of 70 million was wrong. Void | |
+| The whole size, with 32 generators | `1a7631d1` | 627,000 and 594,000 pages a second, at 242 and 257 µs. Before the strike, 97.5% of product pages were good, with a p99 of 553 ms. After it, 11% were in the worst second, and 95% again after 9 s. None of 73 million was wrong. Void at five generators | The answer to question 6 is no. The hosts withheld 33 of the nodes' cores, and many readers' tunnels were over 90% busy, so it was not repeated |
 
-In the last run, the tunnel that carries a reader's traffic took 0.93 of its one core on average, against 0.78 before. That alone may explain its medians, so it says little about the changes.
+In the run with 40 generators, the tunnel that carries a reader's traffic took 0.93 of its one core on average, against 0.78 before. That alone may explain its medians, so it says little about the changes.
 More and smaller readers would avoid that limit.
 
 ## The first collapse

@@ -1,17 +1,15 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 980.
+A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 1300.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
-| 970 | On separate machines, `surge.toml` at 60,000 collapses in its last phase | [Probably](large-run.md#surgetoml-still-collapses) leaders fetch for their updates' reads without a ration. Spreading the leads did not help | None |
 | 743 | The whole drill fails P8 on shared nodes, mostly in its first seconds. No answer was wrong | Cold nodes on busy cores: see [its file](bugs/bug-743-drill-on-shared-nodes.md) | `drill-on-shared-nodes` |
 | 812 | Under scattered writes of about 110,000 rows a second, a starved reader loses track of groups and copies them again | Probably a replica serves the feed only from its window of snapshots. No fix was tried | `reader-keeps-up-with-feed`, with `WIDTH=12 NODES=2 RATE=210000 SPAN=22 HEAP=2500m` on four cores |
-| 941 | A read that moves to its group is `unavailable` once each replica has been silent for 120 ms, whatever its deadline, as in 0.3.0 | No fix was tried, since it would change how cut-off groups are refused | `moved-read-gives-up-early` |
 | 408 | A `throw` that is never reached counts as allocation in each round of its loop, as in 0.2.0 | A loop's whole body is paid for. Found by the tester of the second fixes to types (a model). No fix was tried | `untaken-throw-is-charged` |
 | 251 | The successor of a slow leader keeps its place for up to 2 minutes, though its own links crawl | No fix was tried, since a shorter wait adds elections to bug 282 | `slow-successor-keeps-its-place` |
 | 105 | Messages wait while only the link between two leaders is cut | A detour (`a459f37b`) passed the script, and was undone: `BackupTest` holds messages in flight by that very cut, and failed now and then. It can return once that test holds them in another way | `cut-leaders-stop-messages` |
@@ -58,7 +56,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 218 | A row with two spare releases holds them until another is awaited. Two large lone ones can unload each other |
 | 248, 259 | Cheap calls of a flooding method share its quota. A refusal can take over 1 s if updates take over 250 ms each, or the leader slows after it has promised them |
 | 270 | The room for followers is borrowed, and calls that come later do not see that it is taken |
-| 281 | On a small heap, 7 to 12% of a flood of large proofs end in `deadline`. A row that is read many times counts each time. One that waits for a silent group keeps other large ones out until its deadline. Rows of format 1 are built with no room reserved |
+| 281 | On a small heap, 7 to 12% of a flood of large proofs end in `deadline`. A row that is read many times counts each time. One that waits for a silent group keeps other large ones out until its deadline. |
 | 284 | An upload can be closed if all of a node's connections turn over within a second |
 | 305 | A dropped service cannot return in one step while its messages with callbacks wait for another that was removed |
 | 311 | A small update waits behind one page on a slow link. Under about 2 Mbit/s a full page cannot arrive in a request's 4.5 s |
@@ -82,13 +80,19 @@ None of these is known to lose data or to answer wrongly.
 |---|---|
 | Order | With no fault, a page with a new token is slower than under the hold, and so is an update that calls reads. While a group is in trouble, unrelated pages with a new token take about twice as long |
 | Order, 603 | A detour to the timekeepers has one step, so eras still change repeatedly in 6 of 48 partial partitions. No page failed |
-| Atomic updates, 890 to 893 | A forced election that loses an atomic update may leave its other half in other groups, and nothing says which. A callee cannot send messages or set timers. Lent rows wait while the one link between two leaders is cut. A follower gets a borrowed row's change twice |
+| Atomic updates, 890 to 893 | A forced election that loses an atomic update may leave its other half in other groups. `stillframe torn` names the rows, and nothing mends them. A callee cannot send messages or set timers. Lent rows wait while the one link between two leaders is cut. A follower gets a borrowed row's change twice |
 | Atomic updates, 954 and 955 | Using a new timer's id as a key in another group may run into the deadline. In a callee's shard, `cx.now()` need not be in order with other updates |
-| Order, 910 | In simulation, two groups that reach only each other still refused a read of both 1.1 s after their link had healed |
-| Fetches, 903 | Reads that lose their deposits while groups pause have a node refuse cheap reads afterwards. Seed 8700192 shows it at `a47dd142d`, and 850281 gives the same refusal |
-| Deadlines | An update that waits in `Parser` is not refused at its deadline. A reader with no vote can wait 3.2 s for a jar after an outage |
-| Lanes | `LanesInUseTest` no longer holds that a surge has all 32 lanes within 100 ms. Since lanes now double, it has 16 by then, and the test allows 120 ms |
-| Slow readers | In simulation, `Run.changingEras(1126, null)` fails the rule for P8: an update that calls a read ends in `deadline` while both readers' messages reach its group 352 ms late. It was not traced. No seed of `simulate` runs that cluster |
+| Atomic updates, 1020 | Past saturation, transfers lose throughput: on four cores, 10,000 offered gave 6,349, then 3,938 and 3,541 a second. The cause is not known |
+| Indexes, 1001 and 1002 | A new unique key needs every group of its service, and costs about eight plain writes. Every deployment rereads the indexed tables |
+| Indexes, 1006 and 1007 | A fill may take the last of a group's room. It does not rest between steps, and can double the median update's time |
+| Watches, 1162 and 1163 | A TypeScript client's watches wait for each other. Each that begins or ends reopens the others, which counts against the user's rate. Watches cost as much CPU as polling, and floods of them were not tried |
+| End users | Nothing caps all users' calls or watches together. Revoking the last key for users makes a cluster without TLS keyless again. A node that restarts while the issuer is down refuses users |
+| Backfills | One advances only while its command runs, and `status` does not list it |
+| Continuous backups | A restore holds one group's state in its heap. No moment is saved while any group is down. Nodes took 4 to 10% more CPU beside one |
+| Elections, 1122 | If three leaders in a row fall silent within about 2 s, replacing the third can take over a second |
+| P11, large clusters | With no reader left, voters must open links before they serve pages. On 120 groups of crowded machines, P11 is not met |
+| P11, cold nodes | A new cluster that gets its full load at once stays overloaded for over 3 s. `surge.toml` loses [a quarter of its first second](bugs/bug-970-surge-collapses.md#what-is-left) |
+| Deadlines | A reader with no vote can wait 3.2 s for a jar after an outage |
 | Compiled reads | Scans are no quicker than in 0.3.0. Voters seldom run compiled code. Reused calls do not count as reads of their tables, so a reader that is short of room may put those on disk |
 | Resharding | Under a flood, `reshard` can give up with `bad_request` |
 | Shared nodes | Nothing warms a successor's code, so a kill can stop updates for over 500 ms, and a hand-back for 250 to 300. Starved nodes fail over in up to 4 s. A failed write to one log ends the node. Two vast allocations with different arguments, or a death within 40 ms, can end two nodes. A bulk load still changes leaders. A cold cluster on starved cores answered 87% of its updates, late, and had not caught up after 70 s |
@@ -104,7 +108,7 @@ None of these is known to lose data or to answer wrongly.
 | 139 | JDK work that the budget misses restarts a majority. A cold node replies late |
 | 140 | Small stores, or returning replicas at the peak, stall under overload. One hot key did not |
 | | The fix of bug 335 may refuse the replacement of a jar that cannot be loaded, or a deployment that is half done across `upgrade`. After that of 338, recurring stalls may keep a long handler from ending |
-| | A replica that reaches too few of its leader's followers serves no proofs, and the simulator excuses all its calls |
+| | A replica that reaches too few of its leader's followers serves no proofs, and the simulator excuses those |
 | | A read that stays in one group, sent to a voter of it, can fail while the only reader is overloaded, since it is relayed (seen once) |
 | | On a saturated machine, `follow-starved-by-dead-group` once had a follower wait 12 s, and `relayed-overload-leaves-doubt` left 18 of 4,000 updates in doubt, as in bug 386. Each passed one run on quiet cores, as 0.3.0 did. The cause of the first is not known |
 | | With bugs planted in the conversion of files, the system tests' `ConversionTest` hung instead of failing, so three such bugs have no verdict |
@@ -115,15 +119,6 @@ None of these is known to lose data or to answer wrongly.
 The work toward 0.3.0 also admits that P11 is not met at 120 groups, that 7% of pages timed out in a twenty-fold surge, that the drill fails from cold on 8 cores,
 and that a lagging reader once cost half of all pages for 5 s.
 
-Six of 20,000 seeds from 9,500,000 failed the simulator's rule for P8 at `60b0f768`, and none any other. Four of them fail at `b9a89751` too. None was shown on real processes.
-
-| Seed | What happens |
-|--:|---|
-| 9503435, 9504382 | On a heap of 4 MiB, updates are held back for a slow replica that has copied the state and still trails |
-| 9502873 | Under a partial partition, a proof is relayed to a replica that hears the leader and too few others, and misses its deadline. Bug 391's fix does not cover that |
-| 9506314 | A voter sheds reads that a reader should have taken. The cause is not known |
-| 9516166 | The checker demands service of a shard whose move waits for a group that has lost its majority |
-
-The sixth, 9500823, was bug 571. Seeds replay only on the code that failed them.
+The [six seeds](six-seeds.md) that failed P8 under 0.3.0 are settled.
 
 The simulator asks nothing of P8 where links inside a group are slow or lossy. `LinkMessageFuzzTest` lets a replica stop if its peers contradict each other.

@@ -1,0 +1,142 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their figures, and what failed. An entry describes its own time, and the manual describes the product.
+[`bugs/`](bugs) has a file for each bug.
+
+## Start here
+
+- [The targets of 0.4.0, and what was reached](targets.md)
+- [The promises, checked under faults for 0.4.0](promises-checked.md)
+- [Open bugs](open-bugs.md)
+- [The baseline, and main against it](baseline.md)
+- [The peers: making them a fair fight](peers.md)
+- [Ten times the peak, on shared nodes](large-run.md)
+
+## Order and time
+
+- [Frames: one state for a read that crosses groups](frames.md)
+- [Order without wall clocks](order.md)
+- [A register in place of the hold](register.md)
+- [Pledges: a token page need not hear from a late group](pledges.md)
+- [Seals by way of hubs, and the end of the grid](hubs.md)
+- [Rounds before the tick, and none for messages](rounds-before-the-tick.md)
+- [Distant timekeepers (bugs 604 and 741)](distant-timekeepers.md)
+- [The time of day](time.md)
+- [Simulation: one order, proposed by the logs](simulation.md)
+
+## Reads
+
+- [One engine for reads](engine.md)
+- [Compiled reads](compiled-reads.md)
+- [Reusing results](result-reuse.md)
+- [Moving rows, not calls](moving-rows.md)
+- [Fewer round trips for a page](round-trips.md)
+- [How a read waits](waiting-reads.md)
+- [Where readers run, and how many](readers.md)
+- [The readers' store](store.md)
+- [The feed, the fill, and serving rows](feed.md)
+- [Rows on a reader's disk](rows-on-a-readers-disk.md)
+- [Lanes, and code that cannot be stopped](lanes.md)
+- [Pools: fewer nodes run the pages](pools.md)
+- [A reader's first seconds](rehearsal.md)
+- [The collapse at the peak: who stands in for the readers](stand-ins.md)
+- [Proving a computed answer](proofs.md)
+- [A signature names its epoch](signed-epochs.md)
+- [Following a table](following.md)
+- [Why following a large table was slow in the clients](follower-speed.md)
+- [Watches](watches.md)
+- [Exporting tables at one frame](export.md)
+
+## Updates and messages
+
+- [Where an update is tried, and what certifies it](updates.md)
+- [Named states for an update's tries](update-attempts.md)
+- [What an update costs](update-cost.md)
+- [The log holds outcomes](outcomes.md)
+- [Updates in a crowd](crowded-updates.md)
+- [Admitting updates](admitting-updates.md)
+- [The tick, and a hot leader's pipeline](tick-and-pipeline.md)
+- [A block's round, and a tick that follows the load](load-and-tick.md)
+- [Atomic updates by loans of rows](atomic-updates.md)
+- [Indexes as hidden tables and hidden methods](indexes.md)
+- [Backfills](backfills.md)
+- [Matching retries, and sharing the room for keys](idempotency-keys.md)
+- [Settling a refusal behind a proxy](settling-refusals.md)
+- [Tickets, in place of telling a proxy from a node](tickets.md)
+- [A message's name](message-names.md)
+- [Failed messages, full groups and timers](failed-messages.md)
+- [Ending a jam of queues](overdraft.md)
+- [Why a value of 2 MB costs more than ten of 200 KB](large-values.md)
+
+## Consensus and storage
+
+- [Consensus: a Raft core of our own](consensus.md)
+- [Quick failovers that starved machines can afford](failover.md)
+- [Pacing, and the slowest replica](pacing.md)
+- [Many groups' replicas in one process](shared-nodes.md)
+- [Shared or separate nodes, and the way between them](layouts.md)
+- [One sync for all of a node's logs](one-sync.md)
+- [Cheap voters](cheap-voters.md)
+- [The state tree](state-tree.md)
+- [The state in page files](paged-state.md)
+- [Using rows that may lie on disk, and counting room there](rows-on-disk.md)
+- [Cleaning page files, and what pins them](page-cleaning.md)
+- [Copying only what differs, and repairing pages](page-repair.md)
+- [A wiped replica with 1 GB of state](state-transfer.md)
+- [Voters with a tenth of their state in memory](tenth-in-memory.md)
+
+## Services and clients
+
+- [The service API, tried on a third application](service-api.md)
+- [Codecs](codecs.md)
+- [Keeping service code deterministic and bounded](sandbox.md)
+- [Tables say where their rows belong, and no bytecode is traced](declared-tables.md)
+- [Running code knows every stored field](stored-fields.md)
+- [Longs that were ints, and jars that break callers](wider-ints-and-callers.md)
+- [Judging a deployment, and unloading old ones](deployments.md)
+- [Codes on rejections](rejection-codes.md)
+- [What a client may believe, and whom it calls](clients.md)
+- [Clients that run for months, and bulk loads](long-running-clients.md)
+- [Clients hold back reads](holding-back.md)
+- [The TypeScript client in browsers, and watches in both clients](browser-client.md)
+- [Generated TypeScript types](generated-types.md)
+- [End users](end-users.md)
+- [The test kit skips idle time](idle-time.md)
+
+## Operating a cluster
+
+- [Changing who is in a running cluster](membership.md)
+- [Moving and splitting shards](placement.md)
+- [Backups, and replacing a machine](backup-and-replace.md)
+- [Growing by a final backup](final-backup.md)
+- [Restoring to a moment](continuous-backups.md)
+- [Upgrading by one restart of the whole cluster](one-restart.md)
+- [One set of rules, and one package for old state](old-state.md)
+- [Rotating keys](rotation.md)
+- [A change of keys counts once the nodes have taken it](keys-are-confirmed.md)
+- [The start script, and installations that are copied](launcher.md)
+- [Where the console and the shop get their data](console.md)
+
+## Load, memory and the JVM
+
+- [Overload: refusing in time](overload.md)
+- [One ledger of memory](memory-ledger.md)
+- [Keeping one update from exhausting a group](memory-limits.md)
+- [The collector, and what these machines make expensive](collector.md)
+- [The node's loop, and what a batch costs](node-loop.md)
+- [Home cores](home-cores.md)
+- [What an idle cluster costs](idle.md)
+- [Warming up](warm-up.md)
+- [Cold starts](cold-starts.md)
+- [From 12 groups to 140](scale.md)
+- [What the fixes cost a page](cost-of-the-fixes.md)
+
+## Checking
+
+- [What the code assumes of others](assumptions.md)
+- [Checking every page without slowing the load](benchmark.md)
+- [Checks that changed for 0.4.0](changed-checks.md)
+- [Running the checks side by side](checks-side-by-side.md)
+- [The manual's exceptions](exceptions.md)
+- [Checking the promises on real processes](fault-checks.md)
+- [Six seeds that failed P8](six-seeds.md)
