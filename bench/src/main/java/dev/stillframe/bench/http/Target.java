@@ -40,6 +40,10 @@ public record Target(
                         key);
     }
 
+    public Target withKey(String clientKey) {
+        return new Target(urls, weights, ofReaders, tls, clientKey);
+    }
+
     public static Target plain(List<URI> urls) {
         for (URI url : urls) {
             if (!"http".equals(url.getScheme())

@@ -41,11 +41,14 @@ public final class Access {
 
     private final ClientKey own = new ClientKey("rehearsal", ClientKey.hash(ownKey), false, false, true, List.of());
     private final String cluster;
-    private final boolean keyless;
+    private final boolean tls;
     private final OriginGuard origins = new OriginGuard();
     private final Consumer<Failure> count;
     private volatile List<ClientKey> keys = List.of();
     private volatile List<String> problems = List.of();
+
+    /** Never while a key is for users, or a user who left their token out would count as a program. */
+    private volatile boolean keyless;
 
     /** Null until a key is for users, so that other clusters load none of their libraries. */
     private volatile @Nullable Users users;
@@ -59,13 +62,15 @@ public final class Access {
     public Access(ClusterConfig config, String cluster, Consumer<Failure> count) {
         this.count = count;
         this.cluster = cluster;
-        this.keyless = !config.tls();
+        this.tls = config.tls();
         replaceKeys(config.clientKeys());
     }
 
     /** Any thread may call this. */
     public synchronized void replaceKeys(List<ClientKey> changed) {
-        if (users == null && changed.stream().anyMatch(key -> key.users() != null)) {
+        boolean hasUsers = changed.stream().anyMatch(key -> key.users() != null);
+        keyless = !tls && !hasUsers;
+        if (users == null && hasUsers) {
             users = new Users(count);
         }
         if (users != null) {
@@ -159,9 +164,10 @@ public final class Access {
                 throw unidentified("this page must send its user's token, in the header 'Authorization: Bearer TOKEN'");
             }
             if (keyless) {
-                return new Principal(ANONYMOUS, null, _ -> true);
+                return new Principal(ANONYMOUS, null, _ -> keyless);
             }
-            throw unidentified("this cluster needs a key: send the header 'Authorization: Bearer KEY'");
+            throw unidentified("this cluster needs a key: send the header 'Authorization: Bearer KEY'"
+                    + (tls ? "" : ". It has end users, so send a user's token, or a key such as that in its client.key"));
         }
         if (!authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw unidentified("the Authorization header must have the form 'Bearer KEY'");
