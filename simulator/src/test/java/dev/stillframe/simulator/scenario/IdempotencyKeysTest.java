@@ -33,7 +33,7 @@ class IdempotencyKeysTest {
                 static final Table<Integer, Integer> ROWS = Table.of("rows", Integer.class, Integer.class);
 
                 @Exposed(admin = true) public static String secret(Update cx, int unused) { return "1234"; }
-                @Exposed public static int add(Update cx, int key) {
+                @Exposed(users = true) public static int add(Update cx, int key) {
                     int count = cx.get(ROWS, key).orElse(0) + 1;
                     cx.put(ROWS, key, count);
                     return count;
@@ -101,6 +101,38 @@ class IdempotencyKeysTest {
         assertThat(outcome(call("app", "add", -1, "first"))).isEqualTo("1");
         assertThat(outcome(call("app", "remove", -1, "delete"))).isEqualTo("null");
         assertThat(burst("a")).isGreaterThan(500);
+    }
+
+    @Test
+    void aUserWhoTakesTooMuchIsRefusedAloneUntilTheirKeysExpire() {
+        stage = new Stage(JAR, 1, SMALL_ROOM.with(Limit.IDEMPOTENCY_MS, 20_000), HEAP_BYTES, 1);
+        assertThat(addUntilRefused(n -> "web?greedy&login=" + n)).isGreaterThan(20);
+
+        assertThat(outcome(call("web?greedy", "add", 0, "key 0"))).isEqualTo("1");
+        assertThat(outcome(call("web?ann", "add", 1, "k"))).isEqualTo("1");
+        assertThat(outcome(call("app", "add", 1, "k"))).isEqualTo("2");
+        stage.runFor(25_000);
+        assertThat(outcome(call("web?greedy", "add", 1, "k"))).isEqualTo("3");
+    }
+
+    @Test
+    void allUsersTogetherLeaveRoomForPrograms() {
+        stage = new Stage(JAR, 1, SMALL_ROOM, HEAP_BYTES, 1);
+        addUntilRefused(n -> "web?user" + n);
+
+        assertThat(keyBytes()).isBetween(ROOM_BYTES / 2, ROOM_BYTES * 3 / 4);
+        assertThat(burst("till")).isGreaterThan(100);
+    }
+
+    private int addUntilRefused(IntFunction<String> caller) {
+        for (int n = 0; ; n++) {
+            String outcome = outcome(call(caller.apply(n), "add", 0, "key " + n));
+            if (outcome.equals("overloaded")) {
+                return n;
+            }
+            assertThat(outcome).isEqualTo("" + (n + 1));
+            assertThat(n).isLessThan(5_000);
+        }
     }
 
     @Test

@@ -25,6 +25,12 @@ public final class KeyRoom {
     /** An update that makes its tables smaller may go on for longer, so that a service at its limit can still delete. */
     private static final int TIMES_FREE_TO_SHRINK = 15;
 
+    /** End users are refused sooner, so that all of them together leave room for programs. */
+    private static final int TIMES_FREE_FOR_USERS = 3;
+
+    /** One user may hold one part in this many of what users may still take. */
+    private static final int USER_PARTS = 32;
+
     /** The services' own parts are together one in this many of the room. */
     private static final int OWN_PARTS = 16;
 
@@ -47,14 +53,23 @@ public final class KeyRoom {
 
     /** Refuses, before it runs, an update that would have no room whatever it did. */
     public void checkBeforeRun(String shard) throws Refusal {
-        if (!admits(shard, TIMES_FREE_TO_SHRINK)) {
-            throw full(shard);
+        if (!admits(shard, TIMES_FREE_TO_SHRINK, 0)) {
+            throw full(serviceOf(shard));
         }
     }
 
     public void checkAfterRun(String shard, UpdateAttempt.Ready ready) throws Refusal {
-        if (!admits(shard, TIMES_FREE) && !shrinks(ready)) {
-            throw full(shard);
+        if (!admits(shard, TIMES_FREE, 0) && !shrinks(ready)) {
+            throw full(serviceOf(shard));
+        }
+    }
+
+    /** Refuses an end user who holds {@code heldBytes}, if that is over their part. Those who hold the most are refused first. */
+    public void checkUser(String shard, long heldBytes) throws Refusal {
+        // Each byte that a service takes also lowers its limit.
+        long spareBytes = heldBytes * USER_PARTS * (TIMES_FREE_FOR_USERS + 1);
+        if (!admits(shard, TIMES_FREE_FOR_USERS, spareBytes)) {
+            throw full(admits(shard, TIMES_FREE_FOR_USERS, 0) ? "this user" : serviceOf(shard));
         }
     }
 
@@ -63,8 +78,8 @@ public final class KeyRoom {
                 && ready.execution().transaction().growth() < 0;
     }
 
-    private boolean admits(String shard, int timesFree) {
-        if (run.keyBytes() <= timesFree * (sharedBytes - run.keyBytes())) {
+    private boolean admits(String shard, int timesFree, long spareBytes) {
+        if (run.keyBytes() + spareBytes <= timesFree * (sharedBytes - run.keyBytes())) {
             return true;
         }
         if (held == null) {
@@ -72,7 +87,7 @@ public final class KeyRoom {
         }
         long free =
                 sharedBytes - held.values().stream().mapToLong(Long::longValue).sum();
-        return held.getOrDefault(run.catalog().serviceNameOf(shard), 0L)
+        return held.getOrDefault(run.catalog().serviceNameOf(shard), 0L) + spareBytes
                 <= Math.max(timesFree * free, ownPartsBytes / Math.max(1, held.size()));
     }
 
@@ -98,9 +113,13 @@ public final class KeyRoom {
         return bytes;
     }
 
-    private Refusal full(String shard) {
+    private String serviceOf(String shard) {
+        return run.catalog().serviceNameOf(shard);
+    }
+
+    private Refusal full(String holder) {
         return Overload.IDEMPOTENCY_KEYS.refusal(
-                run.catalog().serviceNameOf(shard) + " holds too many idempotency keys in "
+                holder + " holds too many idempotency keys in "
                         + Topology.groupName(settings.group()) + " ("
                         + settings.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT) + ")");
     }

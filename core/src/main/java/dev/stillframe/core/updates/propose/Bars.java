@@ -10,6 +10,7 @@ import dev.stillframe.core.updates.block.Bar;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.UserKeyBytes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -27,7 +28,11 @@ final class Bars {
      */
     private static final int PARTS = 32;
 
+    /** An end user's bars may take one part in this many of the room. */
+    private static final int USER_PARTS = 256;
+
     private final Node node;
+    private final UserKeyBytes ofUsers;
     private final long roomBytes;
     private final Ration ration;
 
@@ -38,6 +43,7 @@ final class Bars {
 
     Bars(Node node) {
         this.node = node;
+        this.ofUsers = new UserKeyBytes(node.limits().micros(Limit.IDEMPOTENCY_MS), node.now());
         this.roomBytes = node.settings().heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT);
         this.ration = new Ration(roomBytes / PARTS / 2, node.limits().micros(Limit.IDEMPOTENCY_MS) / 2, node.now());
     }
@@ -71,12 +77,19 @@ final class Bars {
                 .filter(shard ->
                         cut.findInherited(shard, bar.key(), found -> Bar.isInEveryShard(found) == everywhere) == null)
                 .toList();
-        if (!open.isEmpty() && !hasRoom(cut.run().keyBytes(), (long) open.size() * Bar.BYTES)) {
+        long bytes = (long) open.size() * Bar.BYTES;
+        if (!open.isEmpty() && call.byUser() && ofUsers.heldBy(call.owner(), node.now()) > roomBytes / USER_PARTS) {
+            throw Overload.IDEMPOTENCY_KEYS.refusal("this user has settled too many calls of late: try again later");
+        }
+        if (!open.isEmpty() && !hasRoom(cut.run().keyBytes(), bytes)) {
             throw Overload.IDEMPOTENCY_KEYS.refusal(
                     Topology.groupName(node.group()) + " holds too many idempotency keys to settle this call ("
                             + node.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT) + ")");
         }
         open.forEach(shard -> cut.add(item.apply(shard)));
+        if (call.byUser()) {
+            ofUsers.add(call.owner(), bytes, node.now());
+        }
         if (height != cut.run().height()) {
             height = cut.run().height();
             newest.clear();

@@ -24,6 +24,7 @@ import dev.stillframe.core.updates.block.Task;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.UserKeyBytes;
 import dev.stillframe.core.updates.lead.Replies;
 import dev.stillframe.core.updates.lead.Rerouting;
 import dev.stillframe.core.updates.lead.Ticket;
@@ -41,10 +42,14 @@ import org.jspecify.annotations.Nullable;
  * way, and so finds the same receipt or the same shard, but adds a {@link Bar} where a try would run.
  */
 final class CallJob implements Job {
+    /** What a receipt takes beside its caller and its reply, if it is the only one of its block. */
+    private static final int RECEIPT_BYTES = 224;
+
     private final LeaderContext leading;
     private final Node node;
 
     private final Bars bars;
+    private final UserKeyBytes userKeys;
     private final Ticket ticket;
     private final long arrivedAt;
     private final boolean mayHaveRun;
@@ -74,11 +79,12 @@ final class CallJob implements Job {
     /** Its refusal, unless it turns out to have a receipt. */
     private @Nullable Failure shed;
 
-    CallJob(LeaderContext leading, Bars bars, Ticket ticket, Command.Call call) {
+    CallJob(LeaderContext leading, Bars bars, UserKeyBytes userKeys, Ticket ticket, Command.Call call) {
         this.leading = leading;
         this.node = leading.node();
 
         this.bars = bars;
+        this.userKeys = userKeys;
         this.ticket = ticket;
         this.arrivedAt = node.now();
         this.request = call.request();
@@ -218,6 +224,9 @@ final class CallJob implements Job {
                 throw new Refusal(Bar.REFUSAL);
             }
             cut.keyRoom().checkBeforeRun(request.service());
+            if (request.byUser()) {
+                cut.keyRoom().checkUser(request.service(), userKeys.heldBy(request.owner(), node.now()));
+            }
         }
         Parsed call = parse(cut);
         if (call == null) {
@@ -252,13 +261,12 @@ final class CallJob implements Job {
         Identity identity = key == null ? ticket.attempt() : cut.run().identityOf(key, request, call.argument());
         var item = new Item.Call(
                 request.service(), request.method(), call.argument(), request.caller(), identity, ready.inputs());
-        cut.replay(
-                ticket,
-                cut.run()
-                        .receiptOf(
-                                item,
-                                ready.execution(),
-                                cut.add(item, ready.execution()).result()));
+        Receipt receipt = cut.run().receiptOf(item, ready.execution(), cut.add(item, ready.execution()).result());
+        if (key != null && request.byUser()) {
+            String user = request.owner();
+            userKeys.add(user, (long) RECEIPT_BYTES + user.length() + receipt.result().size(), node.now());
+        }
+        cut.replay(ticket, receipt);
         return true;
     }
 

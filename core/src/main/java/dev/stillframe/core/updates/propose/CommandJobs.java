@@ -16,6 +16,8 @@ import dev.stillframe.core.updates.deploy.ReserveJob;
 import dev.stillframe.core.updates.deploy.TurnWait;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.UserKeyBytes;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.updates.lead.RequestJob;
 import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.mail.Mail;
@@ -27,6 +29,7 @@ final class CommandJobs {
     private final Node node;
 
     private final Bars bars;
+    private final UserKeyBytes userKeys;
     private final Mail mail;
     private final Mover mover;
     private final Resharder resharder;
@@ -37,6 +40,7 @@ final class CommandJobs {
         this.node = leading.node();
 
         this.bars = bars;
+        this.userKeys = new UserKeyBytes(leading.node().limits().micros(Limit.IDEMPOTENCY_MS), leading.node().now());
         this.mail = mail;
         this.mover = mover;
         this.resharder = resharder;
@@ -45,7 +49,7 @@ final class CommandJobs {
 
     Job of(Ticket ticket) {
         return switch (ticket.forward().command()) {
-            case Command.Call call -> new CallJob(leading, bars, ticket, call);
+            case Command.Call call -> new CallJob(leading, bars, userKeys, ticket, call);
             case Command.Recall recall -> new RecallJob(node, bars, ticket, recall.request(), recall.layout());
             case Command.Install install ->
                 new DeployJob(leading, rereads, ticket, install.release(), install.erased(), install.jar());
