@@ -33,7 +33,7 @@ They ran once each, in this order, on seven voters' machines with 6 cores and si
 | **Raise the target by 32 MiB for each collection** | New pages are then a few percent of what is allocated, at any pace. The collector works more while the heap is small: about 0.4 cores here, against 0.2 |
 
 The ration (`LocalRuns`) and the index (`LaidClaims`) stay, though neither was needed here, since any other stall would start the same loops. The ration's price is that updates which call reads
-can wait up to 0.6 s longer when the last reader goes. Shedding and the reproducer's patience are unchanged.
+can wait up to 0.6 s longer when the last reader goes. It is [lifted while a group is silent](bug-1260-ration-refuses-healthy-updates.md). Shedding and the reproducer's patience are unchanged.
 
 ## What is left
 

@@ -155,16 +155,17 @@ public final class Inquiries {
     }
 
     private boolean mayWatch(Terms terms) {
-        return isUrgent(terms) || localRuns.takeRation(node.now());
+        return needsNoRation(terms) || localRuns.takeRation(node.now());
     }
 
-    private boolean isUrgent(Terms terms) {
-        return terms.deadlineAt() - node.now() <= URGENT_MICROS;
+    /** Reads of a silent group fail at once here. Held back, their updates would fill the backlog and crowd out all others. */
+    private boolean needsNoRation(Terms terms) {
+        return terms.deadlineAt() - node.now() <= URGENT_MICROS || isAnySilent(_ -> false);
     }
 
     private void takeBack(Asked asked, Inquiry inquiry) {
         long now = node.now();
-        if (localRuns.takeBack(now) || isUrgent(asked.terms)) {
+        if (localRuns.takeBack(now) || needsNoRation(asked.terms)) {
             runHere(asked, inquiry);
         } else {
             resting.add(new Resting(asked, inquiry, now + REST_MICROS));
