@@ -167,7 +167,9 @@ public final class Access {
                 return new Principal(ANONYMOUS, null, _ -> keyless);
             }
             throw unidentified("this cluster needs a key: send the header 'Authorization: Bearer KEY'"
-                    + (tls ? "" : ". It has end users, so send a user's token, or a key such as that in its client.key"));
+                    + (tls
+                            ? ""
+                            : ". It has end users, so send a user's token, or a key such as that in its client.key"));
         }
         if (!authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw unidentified("the Authorization header must have the form 'Bearer KEY'");

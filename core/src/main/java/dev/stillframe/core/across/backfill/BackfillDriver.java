@@ -174,6 +174,9 @@ public final class BackfillDriver {
         private final long sentAt = port.nowMicros();
 
         Sent(int index, Turn turn, BackfillStep step) {
+            if (index > 0 && !numbered) {
+                throw new IllegalStateException("a step for one of several shards must name it");
+            }
             this.index = index;
             this.turn = turn;
             this.step = step;
@@ -189,6 +192,8 @@ public final class BackfillDriver {
                 shards.clear();
                 generation = progress.generation();
                 shardCount = progress.shards();
+                // A node that has yet to hear of a split gives the first shard whatever names only the service.
+                numbered |= shardCount > 1;
             }
             Progress before = shards.put(index, progress);
             if (step.onlyLook()) {

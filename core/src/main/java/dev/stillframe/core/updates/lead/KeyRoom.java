@@ -118,9 +118,8 @@ public final class KeyRoom {
     }
 
     private Refusal full(String holder) {
-        return Overload.IDEMPOTENCY_KEYS.refusal(
-                holder + " holds too many idempotency keys in "
-                        + Topology.groupName(settings.group()) + " ("
-                        + settings.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT) + ")");
+        return Overload.IDEMPOTENCY_KEYS.refusal(holder + " holds too many idempotency keys in "
+                + Topology.groupName(settings.group()) + " ("
+                + settings.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT) + ")");
     }
 }

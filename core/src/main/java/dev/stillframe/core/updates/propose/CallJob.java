@@ -24,11 +24,11 @@ import dev.stillframe.core.updates.block.Task;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
-import dev.stillframe.core.updates.lead.UserKeyBytes;
 import dev.stillframe.core.updates.lead.Replies;
 import dev.stillframe.core.updates.lead.Rerouting;
 import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.lead.UpdateAttempt;
+import dev.stillframe.core.updates.lead.UserKeyBytes;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Parsed;
 import java.util.List;
@@ -261,10 +261,17 @@ final class CallJob implements Job {
         Identity identity = key == null ? ticket.attempt() : cut.run().identityOf(key, request, call.argument());
         var item = new Item.Call(
                 request.service(), request.method(), call.argument(), request.caller(), identity, ready.inputs());
-        Receipt receipt = cut.run().receiptOf(item, ready.execution(), cut.add(item, ready.execution()).result());
+        Receipt receipt = cut.run()
+                .receiptOf(
+                        item,
+                        ready.execution(),
+                        cut.add(item, ready.execution()).result());
         if (key != null && request.byUser()) {
             String user = request.owner();
-            userKeys.add(user, (long) RECEIPT_BYTES + user.length() + receipt.result().size(), node.now());
+            userKeys.add(
+                    user,
+                    (long) RECEIPT_BYTES + user.length() + receipt.result().size(),
+                    node.now());
         }
         cut.replay(ticket, receipt);
         return true;

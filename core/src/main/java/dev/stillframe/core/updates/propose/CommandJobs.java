@@ -3,6 +3,7 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.reshard.Resharder;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.group.catalog.Equipment;
 import dev.stillframe.core.group.ledger.EpochRegister;
 import dev.stillframe.core.runtime.node.Node;
@@ -16,10 +17,9 @@ import dev.stillframe.core.updates.deploy.ReserveJob;
 import dev.stillframe.core.updates.deploy.TurnWait;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
-import dev.stillframe.core.updates.lead.UserKeyBytes;
-import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.updates.lead.RequestJob;
 import dev.stillframe.core.updates.lead.Ticket;
+import dev.stillframe.core.updates.lead.UserKeyBytes;
 import dev.stillframe.core.updates.mail.Mail;
 import dev.stillframe.core.updates.submit.Command;
 
@@ -40,7 +40,9 @@ final class CommandJobs {
         this.node = leading.node();
 
         this.bars = bars;
-        this.userKeys = new UserKeyBytes(leading.node().limits().micros(Limit.IDEMPOTENCY_MS), leading.node().now());
+        this.userKeys = new UserKeyBytes(
+                leading.node().limits().micros(Limit.IDEMPOTENCY_MS),
+                leading.node().now());
         this.mail = mail;
         this.mover = mover;
         this.resharder = resharder;
