@@ -1,9 +1,91 @@
 # The promises, checked under faults for 0.4.0
 
-A tester (a model) recorded what clients sent to real processes and got back, and checked that record against a model of the applications that is built from the
-record alone. The recorder is not in this repository. Its checker caught all 30 kinds of damage that were done to a record. No run showed a loss or a wrong answer.
+No run showed a loss or a wrong answer. Each figure is checks / breaches, and brackets count further breaches that have an excuse. [The breaches](#their-breaches) are all of time limits.
 
-Each cell has checks / breaches. Brackets count further breaches that have an [excuse](#the-breaches). The runs had eight cores of a busy machine.
+| Promise | Evidence | Seed 7501 |
+|---|---|--:|
+| P1. Updates last, and run once | Every row after a restart and in backups; retries, also by a proxy; cut-off minorities | 1,007,779 / 0 |
+| P2. Answers are exact | Each answer and its heights, against the model at its frame | 1,241,207 / 0 |
+| P3. States really existed | No effect before its cause; order by the clients' clock | 379,679 / 0 |
+| P4. Time does not run backward | Tokens, `fresh`, and the 2 s limit | 283,925 / 0 |
+| P5. Reads change nothing | Whole tables hold no row that nobody wrote | 35 / 0 |
+| P6. Replicas agree | Digests, disputes, and what updates read | 1,528 / 0 |
+| P7. Reads are whole or refused | Cycles, depth, caught refusals and deadlines | 325,316 / 0 |
+| P8. Groups are independent | 40 calls a second to each group, through the others' faults | 27,507 / **2** (+1) |
+| P9. A follower's copy is exact | Each page and change, against the model | 42,325 / 0 |
+| P10. Messages and timers run once | Counts, order over two hops, and no early timer | 147,141 / 0 |
+| P11. Overload ends within 3 s | Floods from 800 connections; the excess is refused within 1 s | 16,302 / **3** |
+| P12. Atomic updates are serializable | Transfers have whole sums, and one serial order | 177,866 / 0 |
+| P13. A watch is current, or says that it is stale | Every held answer after every event; `fresh_ms`; the Java client's `stale` | 484,527 / 0 |
+| An index is its table, and a unique key has one holder | Scans and cursors, also of an index that deployments add and remove; each `key_taken` | 34,050 / 0 |
+| A backfill visits each row once | Every row seen, with killed, doubled and atomic backfills | 809,290 / 0 |
+| An export shows one frame | Whole files of three services, as JSON lines and CSV | 56 / 0 |
+| `restore --at` gives that moment, or names a gap | Random times of a backup that was killed often. Its rows count under P1 | 15 / 0 |
+| Backups hold what was acknowledged | Restored copies, and a final backup under load | 9,715 / 0 |
+| Rows expire, and never early | Rows with a lifetime of 3 s | 8,718 / 0 |
+| A stored field lasts until `--erase` | Rollbacks past a field | 11,418 / 0 |
+| A call keeps to its shard key's rows | Calls that name another key's row | 593 / 0 |
+| Proofs hold, and forgeries fail | Each proof, and a changed copy of it | 1,242 / 0 |
+| Moves, reshardings and changes of nodes lose nothing | Rows, answers and the commands' outcomes | 172,139 / 0 |
+| Callbacks run once, and failed messages are kept | Also cancels and retries | 72,586 / 0 |
+| An update's reads are current, and ids are unique | Each update's reply | 31,732 / 0 |
+| Only the documented refusals occur | Each failure's code | 111,805 / 0 |
+
+A tester (a model that wrote none of Stillframe) recorded what clients sent to real processes and got back during [faults](#the-faults). It checked that record against a model of the
+applications, which is built from the record alone. The recorder is not in this repository. See also [what it does not judge](#what-it-does-not-judge).
+
+## The last runs
+
+Each seed ran once, on a machine of 32 cores that other work shared. Commits later than those named here were not checked in this way.
+
+|  | Seed 7501 |
+|---|--:|
+| Commit | `f688990b` |
+| Groups at the start | 3 of 3 |
+| Nodes | Separate |
+| `page_cache_kib`; `checkpoint_bytes` | Defaults |
+| Began on | 0.4.0 |
+| Seconds of faults, besides an upgrade | 294 |
+| Faults | 25 |
+| Floods among them | Updates and reads |
+| Load average at the start; at the end | 1; 97 |
+| Backfills finished | 10 |
+| Transfers acknowledged | 3,698 |
+| Exports | 14 |
+| Exports that failed | 0 |
+| Moments restored | 2 |
+| Answers that a watch's event carried over | 208,050 |
+| Times that the Java client was found saying `stale` | 876 |
+| `page_misses` | 0 |
+
+### Their breaches
+
+| Breach | Cause |
+|---|---|
+| Seed 7501, P8: two updates took 0.76 and 0.78 s | Each was sent within 15 ms of its group being cut off from all others, or ceasing to hear them. That fits a loss of the timekeepers, for which P8 allows under 1 s. The recorder allows only 750 ms, and did not note who the timekeepers were |
+| Seed 7501, P11: 3 of 10,231 refusals in a flood of updates took over 1 s | Probably [bug 259](bugs/bug-259-sustained-flood-refused-late.md) |
+
+Three shorter trials, seeds 7490 to 7492, came first. Two passed. Seed 7491 failed only because its clients watched a method that its jar lacked, which was the tester's mistake.
+The trials found [bug 1180](bugs/bug-1180-backup-list-needs-cluster.md), in `backup --list`.
+
+### The rules catch damage
+
+Records of the trials were damaged in 30 ways, one at a time, and each was caught by the rule meant for it. The rules for P1 to P11 had caught 30 other kinds before, and those for P12 another 13.
+
+| Subject | The damage |
+|---|---|
+| Watched answers | A wrong balance; a missed change; a first event that lacks an answer; another release's answer; a watched clock that stands still |
+| Streams | A frame that goes back; one before the token; a `fresh` start that is 2 s old; `fresh_ms` 1 s too long; an end in `not_found` |
+| The Java client's watch | It hides that it is stale; it shows half a transfer |
+| Indexes | A missing row; wrong order; a cursor that skips; a half-filled index; a scan that is 4 s old; a restored index that lacks a row |
+| Unique keys | A key given twice; a free key refused |
+| Backfills | A row visited twice; one skipped; an update overwritten; an atomic step torn |
+| Exports | Half a transfer; a row twice; a frame from before the command; a failure that leaves its folder |
+| Moments | One later than its time; one 15 s too early |
+
+## Earlier runs
+
+Each cell has checks / breaches. Brackets count further breaches that have an [excuse](#the-earlier-runs-breaches). The runs had eight cores of a busy machine.
 
 | | `c8265767`, seed 5104 | `c8265767`, seed 5105 | `bf5cd249`, seed 5106 |
 |---|--:|--:|--:|
@@ -30,7 +112,7 @@ Each cell has checks / breaches. Brackets count further breaches that have an [e
 | Updates' reads, and ids | 48,088 / 0 | 42,827 / 0 | 33,728 / 0 |
 | Only the documented refusals | 126,689 / 0 | 105,093 / 0 | 80,750 / 0 |
 
-## With timekeepers, shared nodes and page files
+### With timekeepers, shared nodes and page files
 
 The runs above came before those three designs. So did seeds 6201 and 6202 on `4e536462`, which showed no loss or wrong answer, and failed only P11:
 8 of 16,788 and 7 of 18,878 calls in floods of updates were refused late or left in doubt.
@@ -78,7 +160,7 @@ Each seed below ran once, on twelve cores of a machine with 32. No breach was ex
 
 One flood of updates without a breach does not show that bug 259 is gone. No run changed the layout, or had compiled reads with shared nodes or a small cache.
 
-## With reuse, readers' disks and atomic updates
+### With reuse, readers' disks and atomic updates
 
 Each seed below ran once on `12147c39`, and none showed a loss or a wrong answer. The machine's 32 cores were saturated, at a load average of up to 210, and all runs but 7405 had a low priority.
 So they say little about time (P7's deadlines, P8 and P11).
@@ -149,13 +231,16 @@ The accounts' shards were moved in every run that had them, and resharded in 740
 Every transfer had a key. None was a message's handler or ran during the final backup, and their application was deployed only once. No reader's file of rows was damaged.
 Seed 7404 acknowledged only two transfers a second, and its record was not kept, so the cause is not known. In 7405, which had 32 such clients instead of 8, they stalled only after a whole group was killed.
 
+Three more runs followed, and none had a loss or a wrong answer. Seed 7406, on shared nodes, failed P8: four updates took 0.79 to 0.95 s while three other nodes were paused. Seed 7407 passed with three floods.
+Seed 7408 passed on `0cf03c54`, with 16 faults on shared nodes.
+
 ## The faults
 
 Nodes were killed, paused, cut off (also one way, or in part), delayed, flooded, given wrong clocks and slow or failing disks, and restarted on empty, old or damaged disks.
 Meanwhile an operator moved and resharded, changed groups, replicas and readers, deployed, rolled back with `--erase`, and backed up. The upgrades ran under load, with kills.
 Some clients were behind a proxy that resent their updates unannounced. Each run ended with a final backup under load, which was restored to groups of 7.
 
-## The breaches
+## The earlier runs' breaches
 
 | Rule | Cause |
 |---|---|
@@ -177,6 +262,4 @@ A trial on four saturated cores, with a flood just after the upgrade, also broke
 - `kill -9` leaves the page cache, so a missing sync cannot show. `cx.now()` in an answer is not judged.
 - Only a minority's disks were ever old, so messages' names were not tried against a whole group's loss, nor was `force-election`.
 - It has no TLS, no revoked keys, no TypeScript client, no data of 0.1.0 or 0.2.0, and no more than five groups.
-
-Three more runs followed, and none had a loss or a wrong answer. Seed 7406, on shared nodes, failed P8: four updates took 0.79 to 0.95 s while three other nodes were paused. Seed 7407 passed with three floods.
-Seed 7408 passed on `0cf03c54`, with 16 faults on shared nodes.
+- It has no end users, no browser and no `@WasInt`. It keeps 28 streams of watches open, and its indexed table has 2,000 rows.
