@@ -8,6 +8,19 @@ In each comparison the two commits took turns on a virtual machine with 32 AMD E
 ran nothing else but the generator. Each run had a new cluster. No request failed. *Wait* is how long the host kept the
 machine's cores waiting during the whole run, in core-seconds.
 
+## 0.4.0 against the baseline
+
+```sh
+./stillframe bench workloads/peak.toml --rate 2000 --scale 0.1 --warmup 25 --seconds 10
+```
+
+| Commit, three runs each | p99, ms | A login's median, ms | CPU a page, ms | Peak memory, GiB | Wait |
+|---|---|---|---|---|---|
+| `f2387b8` | 243, 324, 352 | 77, 135, 134 | 11.1, 11.8, 11.6 | 27, 20, 20 | 69, 86, 118 |
+| `f688990b` | 3.3, 5.5, 4.7 | 8, 10, 14 | 1.7, 2.3, 1.6 | 19 to 20 | 1, 30, 11 |
+
+None had a wrong answer. The short warm-up and the busy host both count against the baseline, whose best median p99 below is 81 ms. `f688990b` had 1, 3 and 0 elections with no fault, which were not examined.
+
 ## With readers, against 0.1.0
 
 ```sh

@@ -1,5 +1,13 @@
 # Restoring to a moment
 
+**This is not in 0.4.0.** Commit `add0c5520` has the feature and its page, and was reverted, since it had no independent test and three open faults:
+
+- 1140: in one of two runs of its script, a restarted and then paused backup saved nothing for 30 s, and said nothing. The unbounded wait in `BlockPuller.ofEach` is suspected.
+- 1141, by reading: if another cluster reuses the folder, its retention deletes the first one's files.
+- 1142, by reading: a clock that leaps ahead makes the retention delete early.
+
+The rest of this entry describes that commit.
+
 With only full backups, a bad deployment at noon cost everything since the night. The [log holds outcomes](outcomes.md), so a base and
 the later blocks give any later state without service code. The options below were settled by argument.
 

@@ -8,6 +8,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
+| 1164 | **A wrong answer.** During a forced election, a reader gave a resumed watch a lost value, at a frame 40 s old, and called it fresh. `bad_token` followed 0.9 s later. Ordinary reads choose frames by the same code | Probably a forced leader confirms its old seal, and `Anchors.withGroup` then vouches for the lost blocks, since a `Confirmation` names no history. It was seen in one run on real processes, and not in one simulated. Untried: confirm nothing until the seal has passed the lost time | None |
 | 743 | The whole drill fails P8 on shared nodes, mostly in its first seconds. No answer was wrong | Cold nodes on busy cores: see [its file](bugs/bug-743-drill-on-shared-nodes.md) | `drill-on-shared-nodes` |
 | 812 | Under scattered writes of about 110,000 rows a second, a starved reader loses track of groups and copies them again | Probably a replica serves the feed only from its window of snapshots. No fix was tried | `reader-keeps-up-with-feed`, with `WIDTH=12 NODES=2 RATE=210000 SPAN=22 HEAP=2500m` on four cores |
 | 408 | A `throw` that is never reached counts as allocation in each round of its loop, as in 0.2.0 | A loop's whole body is paid for. Found by the tester of the second fixes to types (a model). No fix was tried | `untaken-throw-is-charged` |
@@ -88,7 +89,6 @@ None of these is known to lose data or to answer wrongly.
 | Watches, 1162 and 1163 | A TypeScript client's watches wait for each other. Each that begins or ends reopens the others, which counts against the user's rate. Watches cost as much CPU as polling, and floods of them were not tried |
 | End users | Nothing caps all users' calls or watches together. Revoking the last key for users makes a cluster without TLS keyless again. A node that restarts while the issuer is down refuses users |
 | Backfills | One advances only while its command runs, and `status` does not list it |
-| Continuous backups | A restore holds one group's state in its heap. No moment is saved while any group is down. Nodes took 4 to 10% more CPU beside one |
 | Elections, 1122 | If three leaders in a row fall silent within about 2 s, replacing the third can take over a second |
 | P11, large clusters | With no reader left, voters must open links before they serve pages. On 120 groups of crowded machines, P11 is not met |
 | P11, cold nodes | A new cluster that gets its full load at once stays overloaded for over 3 s. `surge.toml` loses [a quarter of its first second](bugs/bug-970-surge-collapses.md#what-is-left) |
@@ -105,6 +105,7 @@ None of these is known to lose data or to answer wrongly.
 
 | | What may happen |
 |--:|---|
+| 1008 | A loan that is granted between a group's write-off and its removal may part a row from its index entries |
 | 139 | JDK work that the budget misses restarts a majority. A cold node replies late |
 | 140 | Small stores, or returning replicas at the peak, stall under overload. One hot key did not |
 | | The fix of bug 335 may refuse the replacement of a jar that cannot be loaded, or a deployment that is half done across `upgrade`. After that of 338, recurring stalls may keep a long handler from ending |

@@ -32,6 +32,6 @@ Figures come from several commits of this release, and none from its very last.
 | Watches on one reader | 20,000 | Measured only at 10,000, beside a tenth of the load |
 | Their CPU against polling | A fifth | **Missed:** 1.1 times |
 | A change reaches one watcher; all watchers | 100 ms; 1 s | 7 ms; 0.5 s, at that smaller size |
-| A continuous backup's lag | 5 s at the peak | 1.1 to 1.6 s at a twentieth of the peak |
+| Restoring to a moment | | **[Built, and taken out](continuous-backups.md)** |
 | Regions | | **Not built** |
 | The pause of an upgrade; of a restart | 60 s; 30 s | At scale 0.7, pages resumed after 41 s and 29 s. **All nodes were ready only after 62 s and 50 s** |

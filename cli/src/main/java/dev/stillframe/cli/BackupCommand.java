@@ -1,15 +1,10 @@
 package dev.stillframe.cli;
 
-import dev.stillframe.cluster.Archive;
 import dev.stillframe.cluster.Backup;
 import dev.stillframe.cluster.BackupRun;
-import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FinalBackup;
 import java.nio.file.Path;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,15 +25,6 @@ final class BackupCommand implements Runnable {
                     + " run it again.")
     boolean last;
 
-    @ArgGroup(exclusive = false)
-    @Nullable
-    ContinuousOptions continuous;
-
-    @Option(
-            names = "--list",
-            description = "Only show the times to which a continuous backup can be restored, and its gaps.")
-    boolean list;
-
     @Mixin
     WaitOption wait = new WaitOption();
 
@@ -47,22 +33,7 @@ final class BackupCommand implements Runnable {
 
     @Override
     public void run() {
-        if (list) {
-            List<String> lines = new Archive(path).describe();
-            if (lines.isEmpty()) {
-                throw new ClusterException(path + " holds no moment of a continuous backup");
-            }
-            lines.forEach(System.out::println);
-            return;
-        }
         ClusterFolder folder = cluster.open();
-        if (continuous != null) {
-            if (last) {
-                throw new ClusterException("a backup is either --final or --continuous");
-            }
-            continuous.run(folder, path);
-            return;
-        }
         Backup backup = last
                 ? FinalBackup.take(folder, path, wait.watch())
                 : Progress.during("copying each group's state", () -> BackupRun.take(folder, path));

@@ -287,11 +287,6 @@ public final class AdminClient implements AutoCloseable {
                 succeed(node, request(node, "/v1/admin/pin?frame=" + frame).POST(BodyPublishers.noBody()), TIMEOUT));
     }
 
-    /** For a caller that would rather ask another node than wait. */
-    byte[] promptly(int node, String path) {
-        return succeed(node, request(node, path), STATUS_TIMEOUT);
-    }
-
     byte[] pinnedPart(int node, long frame, int index) {
         return succeed(node, request(node, "/v1/admin/pinned?frame=" + frame + "&part=" + index), TIMEOUT);
     }

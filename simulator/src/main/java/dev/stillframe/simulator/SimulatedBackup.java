@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 
 /** Every group's state at one frame, copied as {@code stillframe backup} does. A fault may leave it unfinished for good. */
 public final class SimulatedBackup {
@@ -51,19 +50,6 @@ public final class SimulatedBackup {
                                 Json.parse(pinned.json()).path("parts").asInt());
                     }
                 }));
-    }
-
-    private SimulatedBackup(SimulatedBackup base, long frame) {
-        this.cluster = base.cluster;
-        this.topology = base.topology;
-        this.frame = frame;
-    }
-
-    /** The backup of a later frame, given what each group's state has become by then. */
-    SimulatedBackup advancedTo(long later, BiFunction<Integer, AppliedBlock, AppliedBlock> advance) {
-        var advanced = new SimulatedBackup(this, later);
-        states.forEach((group, state) -> advanced.states.put(group, advance.apply(group, state)));
-        return advanced;
     }
 
     public long frame() {

@@ -61,8 +61,6 @@ public final class AdminRoutes {
             case "/v1/admin/messages/cancel_timers" -> triage(head, Triage.Verb.CANCEL_TIMERS);
             case "/v1/admin/pin" -> ofVoter(pin(head));
             case "/v1/admin/pinned" -> ofVoter(pinned(head));
-            case "/v1/admin/moment" -> ofVoter(moment(head));
-            case "/v1/admin/blocks" -> ofVoter(blocks(head));
             case "/v1/admin/stop" -> toLeader(head, _ -> new Command.Stop());
             case "/v1/admin/move" -> move(head);
             case "/v1/admin/shards" -> toLeader(head, Command.DescribeShards::new);
@@ -222,31 +220,12 @@ public final class AdminRoutes {
         int index = (int) parameter(head, "part", 0, Integer.MAX_VALUE);
         return get(
                 head,
-                (_, done) -> replica.run(
-                        it -> it.pins().part(frame, index, bytesTo(done), failure -> done.accept(Reply.of(failure)))));
-    }
-
-    private Route moment(HttpRequest head) {
-        long frame = parameter(head, "frame", 0, Long.MAX_VALUE);
-        return get(
-                head,
-                (_, done) -> replica.run(
-                        it -> it.blockSource().offer(frame, bytesTo(done), failure -> done.accept(Reply.of(failure)))));
-    }
-
-    private Route blocks(HttpRequest head) {
-        long after = parameter(head, "after", 0, Long.MAX_VALUE);
-        long saved = parameter(head, "saved", 0, Long.MAX_VALUE, 0);
-        return get(
-                head,
-                (_, done) -> replica.run(it -> {
-                    it.blockSource().noteSaved(saved);
-                    it.blockSource().blocksAfter(after, bytesTo(done), failure -> done.accept(Reply.of(failure)));
-                }));
-    }
-
-    private static Consumer<byte[]> bytesTo(Consumer<Reply> done) {
-        return bytes -> done.accept(new Reply(200, "application/octet-stream", bytes));
+                (_, done) -> replica.run(it -> it.pins()
+                        .part(
+                                frame,
+                                index,
+                                part -> done.accept(new Reply(200, "application/octet-stream", part)),
+                                failure -> done.accept(Reply.of(failure)))));
     }
 
     private Reply announce(byte[] roster) {

@@ -38,7 +38,6 @@ class ScriptedBugsTest {
                     LeaderBugs.ALL,
                     LegacyBugs.ALL,
                     MessageBugs.ALL,
-                    MomentBugs.ALL,
                     OrderBugs.ALL,
                     PageBugs.ALL,
                     ReadBugs.ALL,
