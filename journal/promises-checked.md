@@ -2,34 +2,34 @@
 
 No run showed a loss or a wrong answer. Each figure is checks / breaches, and brackets count further breaches that have an excuse. [The breaches](#their-breaches) are all of time limits.
 
-| Promise | Evidence | Seed 7501 |
-|---|---|--:|
-| P1. Updates last, and run once | Every row after a restart and in backups; retries, also by a proxy; cut-off minorities | 1,007,779 / 0 |
-| P2. Answers are exact | Each answer and its heights, against the model at its frame | 1,241,207 / 0 |
-| P3. States really existed | No effect before its cause; order by the clients' clock | 379,679 / 0 |
-| P4. Time does not run backward | Tokens, `fresh`, and the 2 s limit | 283,925 / 0 |
-| P5. Reads change nothing | Whole tables hold no row that nobody wrote | 35 / 0 |
-| P6. Replicas agree | Digests, disputes, and what updates read | 1,528 / 0 |
-| P7. Reads are whole or refused | Cycles, depth, caught refusals and deadlines | 325,316 / 0 |
-| P8. Groups are independent | 40 calls a second to each group, through the others' faults | 27,507 / **2** (+1) |
-| P9. A follower's copy is exact | Each page and change, against the model | 42,325 / 0 |
-| P10. Messages and timers run once | Counts, order over two hops, and no early timer | 147,141 / 0 |
-| P11. Overload ends within 3 s | Floods from 800 connections; the excess is refused within 1 s | 16,302 / **3** |
-| P12. Atomic updates are serializable | Transfers have whole sums, and one serial order | 177,866 / 0 |
-| P13. A watch is current, or says that it is stale | Every held answer after every event; `fresh_ms`; the Java client's `stale` | 484,527 / 0 |
-| An index is its table, and a unique key has one holder | Scans and cursors, also of an index that deployments add and remove; each `key_taken` | 34,050 / 0 |
-| A backfill visits each row once | Every row seen, with killed, doubled and atomic backfills | 809,290 / 0 |
-| An export shows one frame | Whole files of three services, as JSON lines and CSV | 56 / 0 |
-| `restore --at` gives that moment, or names a gap | Random times of a backup that was killed often. Its rows count under P1 | 15 / 0 |
-| Backups hold what was acknowledged | Restored copies, and a final backup under load | 9,715 / 0 |
-| Rows expire, and never early | Rows with a lifetime of 3 s | 8,718 / 0 |
-| A stored field lasts until `--erase` | Rollbacks past a field | 11,418 / 0 |
-| A call keeps to its shard key's rows | Calls that name another key's row | 593 / 0 |
-| Proofs hold, and forgeries fail | Each proof, and a changed copy of it | 1,242 / 0 |
-| Moves, reshardings and changes of nodes lose nothing | Rows, answers and the commands' outcomes | 172,139 / 0 |
-| Callbacks run once, and failed messages are kept | Also cancels and retries | 72,586 / 0 |
-| An update's reads are current, and ids are unique | Each update's reply | 31,732 / 0 |
-| Only the documented refusals occur | Each failure's code | 111,805 / 0 |
+| Promise | Evidence | Seed 7501 | Seed 7502 | Seed 7503 |
+|---|---|--:|--:|--:|
+| P1. Updates last, and run once | Every row after a restart and in backups; retries, also by a proxy; cut-off minorities | 1,007,779 / 0 | 981,789 / 0 | 1,038,262 / 0 |
+| P2. Answers are exact | Each answer and its heights, against the model at its frame | 1,241,207 / 0 | 912,949 / 0 | 820,067 / 0 |
+| P3. States really existed | No effect before its cause; order by the clients' clock | 379,679 / 0 | 341,203 / 0 | 226,331 / 0 |
+| P4. Time does not run backward | Tokens, `fresh`, and the 2 s limit | 283,925 / 0 | 255,275 / 0 | 179,953 / 0 |
+| P5. Reads change nothing | Whole tables hold no row that nobody wrote | 35 / 0 | 35 / 0 | 35 / 0 |
+| P6. Replicas agree | Digests, disputes, and what updates read | 1,528 / 0 | 1,552 / 0 | 533 / 0 |
+| P7. Reads are whole or refused | Cycles, depth, caught refusals and deadlines | 325,316 / 0 | 308,650 / 0 (+62) | 204,916 / 0 (+4) |
+| P8. Groups are independent | 40 calls a second to each group, through the others' faults | 27,507 / **2** (+1) | 14,169 / 0 | 21,829 / 0 (+19) |
+| P9. A follower's copy is exact | Each page and change, against the model | 42,325 / 0 | 40,948 / 0 | 25,196 / 0 |
+| P10. Messages and timers run once | Counts, order over two hops, and no early timer | 147,141 / 0 | 148,983 / 0 | 102,840 / 0 |
+| P11. Overload ends within 3 s | Floods from 800 connections; the excess is refused within 1 s | 16,302 / **3** | Not tried | Not tried |
+| P12. Atomic updates are serializable | Transfers have whole sums, and one serial order | 177,866 / 0 | 161,444 / 0 | 89,678 / 0 |
+| P13. A watch is current, or says that it is stale | Every held answer after every event; `fresh_ms`; the Java client's `stale` | 484,527 / 0 | 374,685 / 0 | 251,687 / 0 |
+| An index is its table, and a unique key has one holder | Scans and cursors, also of an index that deployments add and remove; each `key_taken` | 34,050 / 0 | 29,066 / 0 | 21,409 / 0 |
+| A backfill visits each row once | Every row seen, with killed, doubled and atomic backfills | 809,290 / 0 | 549,485 / 0 | 486,377 / 0 |
+| An export shows one frame | Whole files of three services, as JSON lines and CSV | 56 / 0 | 56 / 0 | 32 / 0 |
+| `restore --at` gives that moment, or names a gap | Random times of a backup that was killed often. Its rows count under P1 | 15 / 0 | 13 / 0 | 11 / 0 |
+| Backups hold what was acknowledged | Restored copies, and a final backup under load | 9,715 / 0 | 11,761 / 0 | 8,846 / 0 |
+| Rows expire, and never early | Rows with a lifetime of 3 s | 8,718 / 0 | 7,973 / 0 | 3,744 / 0 |
+| A stored field lasts until `--erase` | Rollbacks past a field | 11,418 / 0 | 11,200 / 0 | 4,715 / 0 |
+| A call keeps to its shard key's rows | Calls that name another key's row | 593 / 0 | 569 / 0 | 395 / 0 |
+| Proofs hold, and forgeries fail | Each proof, and a changed copy of it | 1,242 / 0 | 1,015 / 0 | 672 / 0 |
+| Moves, reshardings and changes of nodes lose nothing | Rows, answers and the commands' outcomes | 172,139 / 0 | 172,111 / 0 | 153,518 / 0 |
+| Callbacks run once, and failed messages are kept | Also cancels and retries | 72,586 / 0 | 72,470 / 0 | 45,934 / 0 |
+| An update's reads are current, and ids are unique | Each update's reply | 31,732 / 0 | 31,893 / 0 | 11,196 / 0 |
+| Only the documented refusals occur | Each failure's code | 111,805 / 0 | 125,361 / 0 | 95,090 / 0 |
 
 A tester (a model that wrote none of Stillframe) recorded what clients sent to real processes and got back during [faults](#the-faults). It checked that record against a model of the
 applications, which is built from the record alone. The recorder is not in this repository. See also [what it does not judge](#what-it-does-not-judge).
@@ -38,32 +38,33 @@ applications, which is built from the record alone. The recorder is not in this 
 
 Each seed ran once, on a machine of 32 cores that other work shared. Commits later than those named here were not checked in this way.
 
-|  | Seed 7501 |
-|---|--:|
-| Commit | `f688990b` |
-| Groups at the start | 3 of 3 |
-| Nodes | Separate |
-| `page_cache_kib`; `checkpoint_bytes` | Defaults |
-| Began on | 0.4.0 |
-| Seconds of faults, besides an upgrade | 294 |
-| Faults | 25 |
-| Floods among them | Updates and reads |
-| Load average at the start; at the end | 1; 97 |
-| Backfills finished | 10 |
-| Transfers acknowledged | 3,698 |
-| Exports | 14 |
-| Exports that failed | 0 |
-| Moments restored | 2 |
-| Answers that a watch's event carried over | 208,050 |
-| Times that the Java client was found saying `stale` | 876 |
-| `page_misses` | 0 |
+|  | Seed 7501 | Seed 7502 | Seed 7503 |
+|---|--:|--:|--:|
+| Commit | `f688990b` | `f688990b` | `f688990b` |
+| Groups at the start | 3 of 3 | 2 of 5 | 4 of 3 |
+| Nodes | Separate | Separate | 6 shared |
+| `page_cache_kib`; `checkpoint_bytes` | Defaults | Defaults | 256; 512 KiB |
+| Began on | 0.4.0 | 0.3.0 | 0.4.0 |
+| Seconds of faults, besides an upgrade | 294 | 275 | 274 |
+| Faults | 25 | 23 | 19 |
+| Floods among them | Updates and reads | None | None |
+| Load average at the start; at the end | 1; 97 | 64; 155 | 97; 50 |
+| Backfills finished | 10 | 8 | 4 |
+| Transfers acknowledged | 3,698 | 3,634 | 713 |
+| Exports | 14 | 14 | 8 |
+| Exports that failed | 0 | 0 | 0 |
+| Moments restored | 2 | 2 | 2 |
+| Answers that a watch's event carried over | 208,050 | 151,296 | 109,700 |
+| Times that the Java client was found saying `stale` | 876 | 407 | 2,441 |
+| `page_misses` | 0 | 0 | 222,787 |
 
 ### Their breaches
 
 | Breach | Cause |
 |---|---|
 | Seed 7501, P8: two updates took 0.76 and 0.78 s | Each was sent within 15 ms of its group being cut off from all others, or ceasing to hear them. That fits a loss of the timekeepers, for which P8 allows under 1 s. The recorder allows only 750 ms, and did not note who the timekeepers were |
-| Seed 7501, P11: 3 of 10,231 refusals in a flood of updates took over 1 s | Probably [bug 259](bugs/bug-259-sustained-flood-refused-late.md) |
+| Seed 7501, P11: 3 of 10,231 refusals in a flood of updates took 1.06 s | All three were sent in the flood's first 50 ms, and the cores were 93% busy. Probably [bug 259](bugs/bug-259-sustained-flood-refused-late.md), which is open |
+| Excused: one slow update in seed 7501; 62 late replies in 7502; 4 late replies, 17 slow updates and 2 long pauses of updates in 7503 | The machine was saturated, so these runs say less about time than about data |
 
 Three shorter trials, seeds 7490 to 7492, came first. Two passed. Seed 7491 failed only because its clients watched a method that its jar lacked, which was the tester's mistake.
 The trials found [bug 1180](bugs/bug-1180-backup-list-needs-cluster.md), in `backup --list`.
