@@ -20,7 +20,7 @@ No run showed a loss or a wrong answer. Each figure is checks / breaches, and br
 | An index is its table, and a unique key has one holder | Scans and cursors, also of an index that deployments add and remove; each `key_taken` | 34,050 / 0 | 29,066 / 0 | 21,409 / 0 |
 | A backfill visits each row once | Every row seen, with killed, doubled and atomic backfills | 809,290 / 0 | 549,485 / 0 | 486,377 / 0 |
 | An export shows one frame | Whole files of three services, as JSON lines and CSV | 56 / 0 | 56 / 0 | 32 / 0 |
-| `restore --at` gives that moment, or names a gap | Random times of a backup that was killed often. Its rows count under P1 | 15 / 0 | 13 / 0 | 11 / 0 |
+| Not in the release, since `12b2eca1` took it out: `restore --at` gives that moment | Random times of a backup that was killed often. Its rows count under P1 | 15 / 0 | 13 / 0 | 11 / 0 |
 | Backups hold what was acknowledged | Restored copies, and a final backup under load | 9,715 / 0 | 11,761 / 0 | 8,846 / 0 |
 | Rows expire, and never early | Rows with a lifetime of 3 s | 8,718 / 0 | 7,973 / 0 | 3,744 / 0 |
 | A stored field lasts until `--erase` | Rollbacks past a field | 11,418 / 0 | 11,200 / 0 | 4,715 / 0 |
@@ -67,7 +67,7 @@ Each seed ran once, on a machine of 32 cores that other work shared. Commits lat
 | Excused: one slow update in seed 7501; 62 late replies in 7502; 4 late replies, 17 slow updates and 2 long pauses of updates in 7503 | The machine was saturated, so these runs say less about time than about data |
 
 Three shorter trials, seeds 7490 to 7492, came first. Two passed. Seed 7491 failed only because its clients watched a method that its jar lacked, which was the tester's mistake.
-The trials found [bug 1180](bugs/bug-1180-backup-list-needs-cluster.md), in `backup --list`.
+The trials found that `backup --list` required a `--cluster` that it did not use. That option left the release with continuous backups.
 
 ### The rules catch damage
 
