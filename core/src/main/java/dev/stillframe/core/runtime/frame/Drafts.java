@@ -28,6 +28,7 @@ final class Drafts {
     private int answering;
     private boolean hurried;
     private long sealed;
+    private long answersFrom;
 
     // These are of one spell.
     private long spell;
@@ -41,6 +42,10 @@ final class Drafts {
         this.horizon = horizon;
         this.gate = gate;
         this.answers = new Pace(node.timers());
+    }
+
+    void answerFrom(long stamp) {
+        answersFrom = stamp;
     }
 
     void take(Ask ask) {
@@ -80,7 +85,7 @@ final class Drafts {
     private void draft() {
         long stored = gate.isIn() ? horizon.eras.stored() : 0;
         // Questions that come while one is being confirmed share the next echo.
-        boolean answer = answers.take(0, questionCount, hurried && answering == 0);
+        boolean answer = sealed >= answersFrom && answers.take(0, questionCount, hurried && answering == 0);
         if (!answer && stored <= drafted) {
             return;
         }

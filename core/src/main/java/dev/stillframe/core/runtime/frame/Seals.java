@@ -59,6 +59,14 @@ public final class Seals {
         horizon.eras.lead(true);
     }
 
+    /**
+     * For a group that may have lost blocks: tells no node how far it has sealed until it has sealed the present. A node that holds
+     * the lost blocks would find its frame beyond an older seal, and take that frame for fresh.
+     */
+    public void dateNothingOlderThanNow() {
+        drafts.answerFrom(node.clock().now());
+    }
+
     /** Runs something once every later block may hold what has arrived by now. */
     public void admit(Runnable start) {
         gate.admit(start);

@@ -170,6 +170,9 @@ public final class Proposer {
         this.bars = new Bars(node);
         this.worker = parts.worker();
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
+        if (HistoryLoss.keepsApart(ledger.certified())) {
+            seals.dateNothingOlderThanNow();
+        }
 
         var loads = new PageLoads(node, Long.MAX_VALUE);
         this.coldChores = new ColdChores(chores, loads, () -> news = true);

@@ -39,6 +39,8 @@ final class Bench {
         }
     }
 
+    final List<Confirmation> confirmations = new ArrayList<>();
+
     private final Topology topology;
     private final List<Run> processes = new ArrayList<>();
     private final ArrayDeque<Batch> flying = new ArrayDeque<>();
@@ -99,6 +101,8 @@ final class Bench {
                 register.receive(batch.from(), Raise.read(body));
             } else if (tag == Tag.RAISED) {
                 register.receive(batch.from(), Raised.read(body));
+            } else if (tag == Tag.CONFIRMATION) {
+                confirmations.add(Confirmation.read(body));
             }
         }
     }

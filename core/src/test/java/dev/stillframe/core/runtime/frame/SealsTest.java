@@ -87,6 +87,20 @@ class SealsTest {
     }
 
     @Test
+    void aGroupThatMayHaveLostBlocksDatesNoFrameByItsOldSeal() {
+        long lostFrame = 500;
+        leader.node.clock().hear(900);
+        seals.dateNothingOlderThanNow();
+        seals.receive(new Ask(1, Ask.Kind.CONFIRM, 0, 7));
+        run(50);
+        assertThat(bench.confirmations).isEmpty();
+
+        commit(leader.node.clock().now());
+        run(50);
+        assertThat(bench.confirmations).singleElement().matches(answer -> answer.stamp() > lostFrame);
+    }
+
+    @Test
     void p8WithoutTimekeepersItGoesOnAloneAndVouchesForNothing() {
         goAlone();
 
