@@ -8,7 +8,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
-| 1164 | **A wrong answer.** During a forced election, a reader gave a resumed watch a lost value, at a frame 40 s old, and called it fresh. `bad_token` followed 0.9 s later. Ordinary reads choose frames by the same code | Probably a forced leader confirms its old seal, and `Anchors.withGroup` then vouches for the lost blocks, since a `Confirmation` names no history. It was seen in one run on real processes, and not in one simulated. Untried: confirm nothing until the seal has passed the lost time | None |
+| 1164 | **A wrong answer.** During a forced election, a reader gave a resumed watch a lost value, at a frame 40 s old, and called it fresh. `bad_token` followed 0.9 s later. Ordinary reads choose frames by the same code | [Its likely cause](bugs/bug-1164-lost-frame-called-fresh.md) is fixed, which only a unit test shows | None |
 | 743 | The whole drill fails P8 on shared nodes, mostly in its first seconds. No answer was wrong | Cold nodes on busy cores: see [its file](bugs/bug-743-drill-on-shared-nodes.md) | `drill-on-shared-nodes` |
 | 812 | Under scattered writes of about 110,000 rows a second, a starved reader loses track of groups and copies them again | Probably a replica serves the feed only from its window of snapshots. No fix was tried | `reader-keeps-up-with-feed`, with `WIDTH=12 NODES=2 RATE=210000 SPAN=22 HEAP=2500m` on four cores |
 | 408 | A `throw` that is never reached counts as allocation in each round of its loop, as in 0.2.0 | A loop's whole body is paid for. Found by the tester of the second fixes to types (a model). No fix was tried | `untaken-throw-is-charged` |
