@@ -20,12 +20,10 @@ import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 
 /** The users of one client key, and the checks of their tokens. Any thread may use it. */
 final class Audience {
-    /** OpenID Connect's limit. */
-    private static final int MOST_SUBJECT_CHARS = 255;
-
     private static final int MOST_UNKNOWN_KEYS = 1024;
 
     private final ClientKey key;
@@ -43,12 +41,12 @@ final class Audience {
 
     private volatile boolean closed;
 
-    Audience(ClientKey key, InstantSource clock, UserLimits limits) {
+    Audience(ClientKey key, InstantSource clock, LongSupplier nanos, UserLimits limits) {
         this.key = key;
         this.terms = Objects.requireNonNull(key.users());
         this.clock = clock;
         this.limits = limits;
-        this.signingKeys = new SigningKeys(terms);
+        this.signingKeys = new SigningKeys(terms, nanos);
         JWTClaimsSet exact = new JWTClaimsSet.Builder().issuer(terms.issuer()).build();
         this.claimsVerifier = new DefaultJWTClaimsVerifier<>(terms.audience(), exact, new HashSet<>()) {
             @Override
@@ -100,14 +98,10 @@ final class Audience {
             throw UserToken.refused("does not hold now: " + e.getMessage());
         }
         // The library counts a claim that is null as present.
-        String subject = claims.getSubject();
-        if (claims.getExpirationTime() == null
-                || subject == null
-                || subject.isEmpty()
-                || subject.length() > MOST_SUBJECT_CHARS) {
-            throw UserToken.refused("needs an exp, and a sub of 1 to " + MOST_SUBJECT_CHARS + " characters");
+        if (claims.getExpirationTime() == null) {
+            throw UserToken.refused("needs an exp");
         }
-        var user = new User(key.name(), subject, Claims.of(claims));
+        User user = Claims.userOf(key.name(), token);
         return new UserToken(
                 this,
                 signer,
@@ -126,10 +120,11 @@ final class Audience {
             }
         }
         signingKeys.readSoon();
-        if (fitting.isEmpty()) {
+        if (fitting.isEmpty() || header.getKeyID() == null) {
             // To refuse a token of the issuer's newest key would sign its user out. So only a read that began later may
-            // say no.
-            ByteBuffer name = ByteBuffer.wrap(ClientKey.hash(header.getAlgorithm() + " " + header.getKeyID()));
+            // say no. Each token that names no key may be of another.
+            Object signer = header.getKeyID() == null ? token.getSignature() : header.getKeyID();
+            ByteBuffer name = ByteBuffer.wrap(ClientKey.hash(header.getAlgorithm() + " " + signer));
             if (found.read() < unknownKeys.get(name, _ -> signingKeys.nextRead())) {
                 throw new Refusal(
                         Code.UNAVAILABLE,

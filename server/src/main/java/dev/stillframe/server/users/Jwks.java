@@ -1,7 +1,6 @@
 package dev.stillframe.server.users;
 
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.TextFile;
@@ -18,17 +17,31 @@ import java.nio.file.Path;
 import java.text.ParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads an issuer's public keys from their file or address. It blocks, so no lane may call it. */
 public final class Jwks {
     private static final int MOST_BYTES = 1 << 20;
     private static final int TIMEOUT_SECONDS = 5;
 
-    /** {@code listed} also counts the keys that cannot be used. */
-    record Contents(List<SigningKey> keys, int listed) {
+    /**
+     * @param listed also counts the keys that cannot be used
+     * @param leaks whether it holds a secret. Such a list withdraws the keys that it lacks, and brings no new one
+     */
+    record Contents(List<SigningKey> keys, int listed, boolean leaks) {
+        void requirePublic(UserTerms terms) {
+            if (leaks) {
+                throw new ClusterException("cannot take the signing keys from " + terms.jwks()
+                        + ": it holds a private or shared key. List only public keys there");
+            }
+        }
+
         String describe(UserTerms terms) {
             return keys.size() + " of the " + listed + " keys in " + terms.jwks() + " can check tokens"
                     + (keys.size() == listed
@@ -42,6 +55,7 @@ public final class Jwks {
     /** Says how many of the keys can check tokens, and throws if none can. */
     public static String requireUsable(UserTerms terms) {
         Contents contents = read(terms);
+        contents.requirePublic(terms);
         if (contents.keys().isEmpty()) {
             throw new ClusterException(terms.jwks() + " has no key for signatures that is " + SigningKey.KINDS);
         }
@@ -58,21 +72,35 @@ public final class Jwks {
     }
 
     private static Contents parse(String text) {
-        List<JWK> keys;
-        int listed;
+        List<Object> entries;
         try {
-            Map<String, Object> json = JSONObjectUtils.parse(text);
-            keys = JWKSet.parse(json).getKeys();
-            listed = JSONObjectUtils.getJSONArray(json, "keys").size();
+            entries = Objects.requireNonNull(JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(text), "keys"));
+            if (!entries.isEmpty() && entries.stream().noneMatch(Map.class::isInstance)) {
+                throw new ParseException("none of its keys is an object", 0);
+            }
         } catch (ParseException | RuntimeException e) { // The library throws the latter at a misplaced null.
             throw new ClusterException("it is no JWKS, like {\"keys\": [{\"kty\": \"RSA\", ...}]}"
                     + (e instanceof ParseException ? ": " + e.getMessage() : ""));
         }
-        if (keys.stream().anyMatch(JWK::isPrivate)) {
-            throw new ClusterException("it holds a private or shared key. List only public keys there");
-        }
+        List<JWK> keys =
+                entries.stream().flatMap(entry -> keyOf(entry).stream()).toList();
         return new Contents(
-                keys.stream().flatMap(key -> SigningKey.of(key).stream()).toList(), listed);
+                keys.stream()
+                        .flatMap(key -> Stream.ofNullable(key.toPublicJWK()))
+                        .flatMap(key -> SigningKey.of(key).stream())
+                        .toList(),
+                entries.size(),
+                keys.stream().anyMatch(JWK::isPrivate));
+    }
+
+    /** Empty for an entry that cannot be understood, which must not hide the others (RFC 7517, 5). */
+    @SuppressWarnings("unchecked") // The names in a JSON object are texts.
+    private static Optional<JWK> keyOf(@Nullable Object entry) {
+        try {
+            return entry instanceof Map ? Optional.of(JWK.parse((Map<String, Object>) entry)) : Optional.empty();
+        } catch (ParseException | RuntimeException _) {
+            return Optional.empty();
+        }
     }
 
     private static String read(Path file) throws IOException {

@@ -56,8 +56,12 @@ record SigningKey(JWK jwk, JWSVerifier verifier) {
         }
     }
 
+    /** A header's thumbprints do not count, since an issuer need not list them with its keys. */
     boolean fits(JWSHeader header) {
-        return JWKMatcher.forJWSHeader(header).matches(jwk);
+        JWSHeader bare = new JWSHeader.Builder(header.getAlgorithm())
+                .keyID(header.getKeyID())
+                .build();
+        return JWKMatcher.forJWSHeader(bare).matches(jwk);
     }
 
     boolean hasSigned(SignedJWT token) {

@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An issuer's public keys as they were last read. A thread of its own reads them again, and a read that fails changes nothing. */
+/** An issuer's public keys as they were last read. A thread of its own reads them again, and they outlast failed reads for a limited time. */
 final class SigningKeys {
     private static final Logger LOG = LoggerFactory.getLogger(SigningKeys.class);
 
@@ -19,17 +20,23 @@ final class SigningKeys {
 
     private static final Duration FETCH_INTERVAL = Duration.ofSeconds(30);
 
-    /** {@code read} is the number of the read that found these, or 0 before any has. */
+    /** Longer than most outages of an issuer. A key that it has withdrawn meanwhile ends no later than this. */
+    private static final Duration GREATEST_AGE = Duration.ofHours(1);
+
+    /** {@code read} is the number of the read that found these, or 0 if none vouches for them. */
     record Found(List<SigningKey> keys, long read) {}
 
     private final UserTerms terms;
+    private final LongSupplier nanos;
     private final Semaphore wanted = new Semaphore(0);
     private final AtomicLong readsBegun = new AtomicLong();
     private volatile Found found = new Found(List.of(), 0);
+    private volatile long foundNanos;
     private volatile String problem = "";
     private volatile boolean closed;
 
-    SigningKeys(UserTerms terms) {
+    SigningKeys(UserTerms terms, LongSupplier nanos) {
+        this.nanos = nanos;
         this.terms = terms;
     }
 
@@ -37,6 +44,7 @@ final class SigningKeys {
     void inherit(SigningKeys earlier) {
         if (earlier.terms.jwks().equals(terms.jwks())) {
             found = new Found(earlier.found.keys(), 0);
+            foundNanos = earlier.foundNanos;
         }
     }
 
@@ -96,16 +104,25 @@ final class SigningKeys {
         try {
             Jwks.Contents contents = Jwks.read(terms);
             List<SigningKey> keys = contents.keys().stream().map(this::known).toList();
+            if (contents.leaks()) {
+                found = new Found(keys.stream().filter(this::has).toList(), found.read());
+            }
+            contents.requirePublic(terms);
             if (found.read() == 0 || !keys.equals(found.keys())) {
                 LOG.info("{}", contents.describe(terms));
             }
             found = new Found(keys, number);
+            foundNanos = nanos.getAsLong();
             problem = "";
         } catch (RuntimeException e) {
+            if (!found.keys().isEmpty() && nanos.getAsLong() - foundNanos >= GREATEST_AGE.toNanos()) {
+                LOG.warn("the signing keys from {} are an hour old, so they count no longer", terms.jwks());
+                found = new Found(List.of(), 0);
+            }
             String now = ClusterException.reason(e);
             if (!now.equals(problem)) {
                 LOG.warn(
-                        "{}; keeping the {} that this node has",
+                        "{}; keeping the {} that this node has until they are an hour old",
                         now,
                         found.keys().size());
             }

@@ -1,5 +1,7 @@
 package dev.stillframe.server.users;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -31,6 +33,7 @@ public final class TestIssuer {
     private static final String ISSUER = "stillframe-test-issuer";
     private static final String PRIVATE_KEY = "test-issuer.key";
     private static final String JWKS = "test-issuer.jwks.json";
+    private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Path jwks;
     private final String audience;
@@ -81,9 +84,12 @@ public final class TestIssuer {
         return new UserTerms(ISSUER, audience, jwks.toString(), origins, rate, watches);
     }
 
+    /** The claims are named as a service would ask for them. */
     public String token(String subject, Map<String, ?> claims, Duration life) {
         var all = new JWTClaimsSet.Builder();
-        claims.forEach(all::claim);
+        var nested = JSON.createObjectNode();
+        claims.forEach((name, value) -> put(nested, ClaimName.pathOf(name), value));
+        nested.forEachEntry((name, value) -> all.claim(name, JSON.convertValue(value, Object.class)));
         all.issuer(ISSUER)
                 .audience(audience)
                 .subject(subject)
@@ -96,5 +102,17 @@ public final class TestIssuer {
             throw ClusterException.of("cannot sign with " + PRIVATE_KEY, e);
         }
         return token.serialize();
+    }
+
+    private static void put(ObjectNode claims, List<String> path, Object value) {
+        String name = path.getFirst();
+        if (claims.has(name) && (path.size() == 1 || !claims.get(name).isObject())) {
+            throw new ClusterException("the claim '" + name + "' cannot have both a value and members");
+        }
+        if (path.size() == 1) {
+            claims.putPOJO(name, value);
+        } else {
+            put(claims.withObjectProperty(name), path.subList(1, path.size()), value);
+        }
     }
 }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** A token that has passed its checks. Any thread may use it. */
 public final class UserToken {
     private static final Failure EXPIRED = failure("has expired: get a new one");
-    private static final Failure WITHDRAWN =
-            failure("was signed with a key that its issuer has withdrawn: get a new one");
+    private static final Failure WITHDRAWN = failure(
+            "was signed with a key that its issuer has withdrawn, or has not confirmed for an hour: get a new one");
     private static final Failure REVOKED = failure("is of a client key that has been revoked or changed");
 
     private final Audience audience;

@@ -20,6 +20,7 @@ public final class Users {
     private static final int ENTRY_BYTES = 320;
 
     private final InstantSource clock;
+    private final LongSupplier nanos;
     private final UserLimits limits;
     private final Consumer<SigningKeys> keepFresh;
 
@@ -44,6 +45,7 @@ public final class Users {
 
     Users(InstantSource clock, LongSupplier nanos, Consumer<Failure> count, Consumer<SigningKeys> keepFresh) {
         this.clock = clock;
+        this.nanos = nanos;
         this.limits = new UserLimits(nanos, count);
         this.keepFresh = keepFresh;
     }
@@ -63,7 +65,7 @@ public final class Users {
     }
 
     private Audience open(ClientKey key) {
-        var audience = new Audience(key, clock, limits);
+        var audience = new Audience(key, clock, nanos, limits);
         audiences.forEach(earlier -> audience.signingKeys().inherit(earlier.signingKeys()));
         keepFresh.accept(audience.signingKeys());
         return audience;
@@ -112,11 +114,18 @@ public final class Users {
         if (!SigningKey.ALGORITHMS.contains(token.getHeader().getAlgorithm())) {
             throw UserToken.refused("must be signed with one of " + SigningKey.ALGORITHMS);
         }
-        for (Audience audience : audiences) {
-            if (audience.isNamedBy(claims)) {
-                return audience.check(token, claims);
-            }
-        }
-        throw UserToken.refused("has an iss and an aud that no client key names");
+        List<Audience> named = audiences.stream()
+                .filter(audience -> audience.isNamedBy(claims))
+                .toList();
+        return switch (named.size()) {
+            case 0 -> throw UserToken.refused("has an iss and an aud that no client key names");
+            case 1 -> named.getFirst().check(token, claims);
+            default ->
+                throw UserToken.refused("has the audiences of several client keys, "
+                        + named.stream()
+                                .map(audience -> audience.key().name())
+                                .sorted()
+                                .toList() + ": get a token for only one");
+        };
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.JWSObject;
@@ -30,8 +31,10 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.server.http.Refusal;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +100,127 @@ class UsersTest {
         assertRefused(sign(ANN.replace("ann", "a".repeat(256))), "a sub of");
         assertRefused(sign(ANN + ",'sub':'bob'"), "no signed JWT");
         assertRefused(sign(ANN + ",'" + "n".repeat(1000) + "':[" + "1,".repeat(9) + "1]"), "claims of over");
+    }
+
+    @Test
+    void numbersKeepEveryDigit() {
+        String id = "108234567890123456781";
+        User user = userOf(sign(ANN.replace("'ann'", id) + ",'tenant':" + id + ",'share':0.10000000000000000001"));
+        assertThat(user.subject()).isEqualTo(id);
+        assertThat(user.claims()).isEqualTo(Map.of("tenant", List.of(id), "share", List.of("0.10000000000000000001")));
+        assertRefused(sign(ANN.replace("'ann'", "1.0823456789012346E20")), "a sub of");
+    }
+
+    @Test
+    void aTokenThatCanBeReadInTwoWaysIsRefused() throws JOSEException {
+        assertRefused(sign(ANN + ",'app':{'role':'guest','role':'admin'}"), "no signed JWT");
+        String latin = "{" + ANN.replace("ann", "ren\u00e9").replace('\'', '"') + "}";
+        var token = new JWSObject(header("rsa").build(), new Payload(latin.getBytes(StandardCharsets.ISO_8859_1)));
+        token.sign(new RSASSASigner(RSA));
+        assertRefused(token.serialize(), "no signed JWT");
+    }
+
+    @Test
+    void aDotInANameIsNotTheDotOfAMember() {
+        assertThat(userOf(sign(ANN + ",'app.role':'a','app':{'role':'b'},'app\\\\':{'role':'c'}"
+                                + ",'https://id.example/app':{'role':'d'},'https://id.example/app.role':'e'"
+                                + ",'https://id':{'example/app':{'role':'f'}},'https://id.example':'g'"))
+                        .claims())
+                .isEqualTo(Map.of(
+                        "app\\.role", List.of("a"),
+                        "app.role", List.of("b"),
+                        "app\\\\.role", List.of("c"),
+                        "https://id.example/app.role", List.of("d"),
+                        "https://id.example/app\\.role", List.of("e"),
+                        "https:\\//id.example/app.role", List.of("f"),
+                        "https://id.example", List.of("g")));
+    }
+
+    @Test
+    void aListsObjectsGiveOnlyValuesThatLineUp() {
+        String orgs = ",'orgs':[{'id':'A','role':'admin','tags':['x','y']},{'id':'B','tags':[]}]";
+        assertThat(userOf(sign(ANN + orgs + ",'teams':[{'tags':['x','y']}]")).claims())
+                .isEqualTo(Map.of("orgs.id", List.of("A", "B"), "teams.tags", List.of("x", "y")));
+    }
+
+    @Test
+    void onlyASignInIsTaken() throws JOSEException {
+        for (String type : List.of("JWT", "at+jwt", "application/at+JWT", "JOSE")) {
+            assertThat(identify(signAs(type)).ended()).isNull();
+        }
+        for (String type : List.of("logout+jwt", "application/secevent+JWT")) {
+            assertRefused(signAs(type), "is no sign-in");
+        }
+        assertRefused(
+                sign(ANN + ",'events':{'http://schemas.openid.net/event/backchannel-logout':{}}"), "is no sign-in");
+        assertThat(userOf(sign(ANN + ",'events':{'seen':['gala']}")).claims("events.seen"))
+                .containsExactly("gala");
+    }
+
+    @Test
+    void aTokenForTwoKeysIsRefused() throws IOException {
+        var staff = new UserTerms("id", "staff", terms(1).jwks(), List.of(), 1, 1);
+        users.replaceKeys(List.of(key(10), ClientKey.forUsers("staff", false, List.of(), staff)));
+        publish(RSA);
+        assertRefused(sign(ANN.replace("'shop'", "['staff','shop']")), "[staff, web]");
+    }
+
+    @Test
+    void anUnusableEntryHidesNoWithdrawal() throws Exception {
+        String next = sign(new JWSHeader.Builder(JWSAlgorithm.ES256).keyID("ec").build(), ANN, new ECDSASigner(EC));
+        for (String odd : List.of("{'kty':'EC','crv':'BP-256','x':'AA','y':'AA'}", "{'kty':'RSA'}", "null")) {
+            publish(RSA);
+            UserToken old = identify(sign(ANN));
+            write("{\"keys\":[" + odd.replace('\'', '"') + "," + EC.toPublicJWK() + "]}");
+            assertThat(old.ended()).asString().contains("withdrawn");
+            assertThat(identify(next).ended()).isNull();
+        }
+    }
+
+    @Test
+    void aListThatHoldsASecretStillWithdraws() throws IOException {
+        UserToken old = identify(sign(ANN));
+        write(new JWKSet(EC).toString(false));
+        assertThat(users.problems()).singleElement().asString().contains("private or shared key");
+        assertThat(old.ended()).asString().contains("withdrawn");
+        assertThat(issuers.getFirst().found().keys()).isEmpty();
+    }
+
+    @Test
+    void keysThatCannotBeReadEndAfterAnHour() throws IOException {
+        UserToken token = identify(sign(ANN));
+        nanos += Duration.ofHours(1).toNanos() - 1;
+        write("");
+        assertThat(token.ended()).isNull();
+
+        users.replaceKeys(List.of(key(11)));
+        nanos++;
+        write("");
+        assertRefused(sign(ANN), "has yet to get");
+        publish(RSA);
+        assertThat(identify(sign(ANN)).ended()).isNull();
+    }
+
+    @Test
+    void aThumbprintNeedNotBeListed() throws JOSEException {
+        JWSHeader header = header("rsa")
+                .x509CertSHA256Thumbprint(Base64URL.encode(new byte[32]))
+                .build();
+        assertThat(identify(sign(header, ANN, new RSASSASigner(RSA))).ended()).isNull();
+    }
+
+    @Test
+    void aTokenThatNamesNoKeyIsRefusedOnlyByALaterRead() throws Exception {
+        RSAKey next = make(new RSAKeyGenerator(2048));
+        String stray = sign(new JWSHeader(JWSAlgorithm.RS256), ANN + ",'jti':'1'", new RSASSASigner(next));
+        assertRefused(stray, "has yet to get");
+        publish(RSA);
+        assertRefused(stray, "not signed by");
+
+        String early = sign(new JWSHeader(JWSAlgorithm.RS256), ANN, new RSASSASigner(next));
+        assertRefused(early, "has yet to get");
+        publish(next);
+        assertThat(identify(early).ended()).isNull();
     }
 
     @Test
@@ -256,6 +380,14 @@ class UsersTest {
 
     private UserToken identify(String token) {
         return users.identify(token, ClientKey.hash(token));
+    }
+
+    private User userOf(String token) {
+        return new Caller.Outside(identify(token).caller()).user().orElseThrow();
+    }
+
+    private static String signAs(String type) throws JOSEException {
+        return sign(header("rsa").type(new JOSEObjectType(type)).build(), ANN, new RSASSASigner(RSA));
     }
 
     private void assertRefused(String token, String words) {
