@@ -3,6 +3,7 @@ package dev.stillframe.cli;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClientKeys;
 import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.UserTerms;
 import java.util.HashSet;
 import java.util.List;
@@ -71,7 +72,7 @@ final class KeyCommand {
             } else {
                 ClientKeys.addForUsers(cluster.open(), name, readsOnly, allowed, users.terms(cluster.open(), name));
             }
-            wait.confirm(cluster.open());
+            wait.confirm(cluster.open(), false);
         }
     }
 
@@ -119,7 +120,7 @@ final class KeyCommand {
         @Override
         public void run() {
             ClientKeys.revoke(cluster.open(), name);
-            wait.confirm(cluster.open());
+            wait.confirm(cluster.open(), true);
         }
     }
 
@@ -135,7 +136,9 @@ final class KeyCommand {
 
         @Override
         public void run() {
-            System.out.println(wait.check(cluster.open()));
+            ClusterFolder folder = cluster.open();
+            System.out.println(
+                    wait.check(folder, !folder.config().revocations().keys().isEmpty()));
         }
     }
 }

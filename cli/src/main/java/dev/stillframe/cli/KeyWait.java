@@ -17,14 +17,20 @@ final class KeyWait {
             description = "Fail if a node has not taken the keys after this long. Default: " + DEFAULT_SECONDS + ".")
     int seconds = DEFAULT_SECONDS;
 
-    String check(ClusterFolder folder) {
-        return KeyCheck.awaitClientKeys(folder, new Watch(Duration.ofSeconds(seconds), System.err::println));
+    @Option(
+            names = "--never-started",
+            description = "No node has ever run from any copy of this folder, so a revocation waits for none.")
+    boolean neverStarted;
+
+    String check(ClusterFolder folder, boolean revokes) {
+        return KeyCheck.awaitClientKeys(
+                folder, neverStarted || !revokes, new Watch(Duration.ofSeconds(seconds), System.err::println));
     }
 
     /** For a command that has changed the cluster file. Its own output is a key or nothing. */
-    void confirm(ClusterFolder folder) {
+    void confirm(ClusterFolder folder, boolean revokes) {
         try {
-            System.err.println("Changed cluster.toml. " + check(folder));
+            System.err.println("Changed cluster.toml. " + check(folder, revokes));
         } catch (ClusterException e) {
             throw new ClusterException("cluster.toml is changed, but " + e.getMessage(), e);
         }

@@ -60,7 +60,10 @@ final class NewClusterOptions {
                                         .filter(member -> !topology.isHeld(member.node()))
                                         .count()
                         - 1,
-                plan.tls() ? "with TLS and keys" : "on loopback without TLS");
+                plan.tls()
+                        ? "with TLS and keys"
+                        : "on loopback without TLS"
+                                + (folder.config().needsKeys() ? ", and every call needs a key" : ""));
         List<Integer> shared = topology.sharedNodes();
         if (!shared.isEmpty()) {
             System.out.printf("Their replicas share %d nodes, node-0 to node-%d.%n", shared.size(), shared.size() - 1);

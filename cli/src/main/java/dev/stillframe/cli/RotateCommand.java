@@ -27,7 +27,7 @@ final class RotateCommand {
         } else {
             ClientKeys.rotate(cluster.open(), name, Output::key);
         }
-        wait.confirm(cluster.open());
+        wait.confirm(cluster.open(), finish);
     }
 
     @Command(name = "certificates", description = "Gives each node a new TLS key, from the same authority.")

@@ -25,13 +25,21 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A folder with every group's state at one frame. Its manifest is written last, so half a backup is none.
  *
  * @param digests in the order of the groups' numbers, each one's certified digest at the frame, which covers its whole state
+ * @param keysRequired whether its cluster refused calls with no key, or null if the backup is too old to say
  */
-public record Backup(Path path, long frame, Topology topology, Limits limits, List<byte[]> digests) {
+public record Backup(
+        Path path,
+        long frame,
+        Topology topology,
+        Limits limits,
+        List<byte[]> digests,
+        @Nullable Boolean keysRequired) {
     private static final String MANIFEST = "backup.toml";
     private static final int FORMAT = 2;
 
@@ -61,7 +69,8 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
                     ClusterFile.limits(fields.table("limits")),
                     topology.groupNumbers().stream()
                             .map(group -> digests.hex(Topology.groupName(group), Sha256.BYTES))
-                            .toList());
+                            .toList(),
+                    fields.has(Revocations.KEYS_REQUIRED) ? fields.flag(Revocations.KEYS_REQUIRED) : null);
             digests.done();
             fields.done();
             return backup;
@@ -139,7 +148,17 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         var restoration = new Restoration(frame, headers, new SecureRandom());
         Topology restored = Restoration.topologyOf(topology, plan.topology().replicas());
         return NewCluster.write(
-                plan.withLimits(limits).withTopology(restored), folder, cluster -> seed(cluster, restoration));
+                plan.withLimits(limits).withTopology(restored),
+                folder,
+                neededKeys(),
+                cluster -> seed(cluster, restoration));
+    }
+
+    private boolean neededKeys() {
+        return keysRequired != null
+                ? keysRequired
+                : KeyNeed.hasMethodsForUsers(
+                        read(topology.groupNumbers().getFirst(), false).state());
     }
 
     private void seed(ClusterFolder cluster, Restoration restoration) {
@@ -178,6 +197,7 @@ public record Backup(Path path, long frame, Topology topology, Limits limits, Li
         text.append("format = " + FORMAT + "\nframe = " + frame + "\n");
         text.append("groups = " + topology.groupBound() + "\nreplicas = " + topology.voting() + "\n");
         text.append("founding_groups = " + topology.foundingGroups() + "\nversion = " + Version.CURRENT + "\n");
+        text.append(Revocations.KEYS_REQUIRED + " = " + neededKeys() + "\n");
         text.append("\n[digests]\n");
         for (int group : topology.groupNumbers()) {
             text.append(Topology.groupName(group) + " = \"" + HexFormat.of().formatHex(digestOf(group)) + "\"\n");

@@ -91,7 +91,10 @@ public final class BackupRun {
         List<byte[]> digests = sources.stream()
                 .gather(Gatherers.mapConcurrent(sources.size(), (Member source) -> copy(source, frame)))
                 .toList();
-        return new Backup(path, frame, config.topology(), config.limits(), digests);
+        // This copy of the cluster file may be from before the cluster had users.
+        boolean needsKeys = config.needsKeys()
+                || sources.stream().anyMatch(source -> KeyCheck.needsKeys(admin, config.holderOf(source)));
+        return new Backup(path, frame, config.topology(), config.limits(), digests, needsKeys);
     }
 
     /** A copy of the cluster file from before a group was added would leave that group's shards out. */

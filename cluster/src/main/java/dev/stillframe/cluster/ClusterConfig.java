@@ -19,11 +19,25 @@ public record ClusterConfig(
         List<Member> everyMember,
         List<ClientKey> clientKeys,
         List<String> names,
-        Changes changes) {
+        Changes changes,
+        Revocations revocations) {
 
     public ClusterConfig(
             Topology topology, boolean tls, Limits limits, List<Member> everyMember, List<ClientKey> clientKeys) {
-        this(topology, tls, limits, everyMember, clientKeys, List.of(), Changes.NONE);
+        this(
+                topology,
+                tls,
+                limits,
+                everyMember,
+                clientKeys,
+                List.of(),
+                Changes.NONE,
+                Revocations.NONE.given(clientKeys));
+    }
+
+    /** Whether a call that bears no key is refused. */
+    public boolean needsKeys() {
+        return tls || revocations.keysRequired();
     }
 
     public Roster roster() {
@@ -31,11 +45,12 @@ public record ClusterConfig(
     }
 
     public ClusterConfig with(Roster roster) {
-        return new ClusterConfig(roster.topology(), tls, limits, roster.everyMember(), clientKeys, names, changes);
+        return new ClusterConfig(
+                roster.topology(), tls, limits, roster.everyMember(), clientKeys, names, changes, revocations);
     }
 
     ClusterConfig with(Changes changed) {
-        return new ClusterConfig(topology, tls, limits, everyMember, clientKeys, names, changed);
+        return new ClusterConfig(topology, tls, limits, everyMember, clientKeys, names, changed, revocations);
     }
 
     /** Those members that are a process each, with a folder, ports and keys. */

@@ -54,8 +54,10 @@ public final class ClusterFile {
         List<String> names = file.texts("names");
         names.forEach(Authority::requireName);
         Changes changes = Changes.read(file, roster);
+        Revocations revocations = Revocations.read(file).given(keys);
         file.done();
-        return new ClusterConfig(roster.topology(), tls, limits, roster.everyMember(), keys, names, changes);
+        return new ClusterConfig(
+                roster.topology(), tls, limits, roster.everyMember(), keys, names, changes, revocations);
     }
 
     static Fields fields(String text) throws IOException {

@@ -28,7 +28,9 @@ final class ClusterFileText {
     private ClusterFileText() {}
 
     static String of(ClusterConfig config) {
-        var text = new StringBuilder(head(config)).append(of(config.limits()));
+        var text = new StringBuilder(head(config))
+                .append(config.revocations().toToml())
+                .append(of(config.limits()));
         return text.append(of(config.clientKeys())).append(nodes(config)).toString();
     }
 
@@ -128,17 +130,28 @@ final class ClusterFileText {
         });
     }
 
-    /** Changes the client keys as they are in the file now. */
+    /** Changes the client keys as they are in the file now, and notes what that takes away. */
     static void editKeys(ClusterFolder folder, UnaryOperator<List<ClientKey>> change) {
         edit(folder, text -> {
-            List<ClientKey> keys = parse(text).clientKeys();
-            return TomlEdit.apply(text, TomlEdit.tree(of(keys)), of(change.apply(keys)));
+            ClusterConfig found = parse(text);
+            List<ClientKey> keys = change.apply(found.clientKeys());
+            String written = Revocations.read(fields(text)).toToml() + of(found.clientKeys());
+            Revocations revocations = found.revocations().afterChange(found.clientKeys(), keys);
+            return TomlEdit.apply(text, TomlEdit.tree(written), revocations.toToml() + of(keys));
         });
     }
 
     static ClusterConfig parse(String text) {
         try {
             return ClusterFile.parse(text);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static Fields fields(String text) {
+        try {
+            return ClusterFile.fields(text);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

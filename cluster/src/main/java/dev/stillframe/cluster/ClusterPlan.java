@@ -116,7 +116,7 @@ public record ClusterPlan(
 
     /** Writes the cluster into a new or empty folder. */
     public ClusterFolder create(Path path) {
-        return NewCluster.write(this, path, null);
+        return NewCluster.write(this, path, false, null);
     }
 
     /** Its nodes, each with the public key of one of these. */

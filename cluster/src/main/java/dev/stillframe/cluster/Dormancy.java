@@ -20,16 +20,21 @@ final class Dormancy {
     }
 
     /**
-     * Whether a node that does not answer has never started, or runs from this very folder and is stopped.
+     * Whether a node that does not answer runs from this very folder and is stopped.
      *
      * @param refused whether nothing listens at its address
      */
-    static boolean explains(ClusterFolder folder, Member member, boolean refused) {
+    static boolean isStoppedHere(ClusterFolder folder, Member member, boolean refused) {
+        return refused && Member.isLoopback(member.host()) && RevocationsFile.ranFrom(folder.node(member.node()));
+    }
+
+    /** A copy from before the node's first start says the same. */
+    static boolean seemsUnstarted(ClusterFolder folder, Member member) {
         Path data = folder.node(member.node()).data();
         try (Stream<Path> files = Files.list(data)) {
             if (files.map(file -> file.getFileName().toString())
                     .anyMatch(name -> name.equals(Identity.NAME) || name.endsWith("-used.toml"))) {
-                return refused && Member.isLoopback(member.host());
+                return false;
             }
         } catch (IOException _) {
             return false; // Its data is elsewhere.

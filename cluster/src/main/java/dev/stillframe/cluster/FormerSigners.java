@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /** Reads from the nodes' clocks the frames at which the {@link Signers} of a change begin and end. */
@@ -66,19 +65,15 @@ final class FormerSigners {
 
     /**
      * The last frame for the key of a node that has been fenced, once that has passed. It cannot wait for a node to be ready,
-     * since the group may need the successor for that. It is empty if no node answers.
+     * since the group may need the successor for that. If no node is sure of the time, the clock of this machine counts too.
      */
-    static OptionalLong predecessorsEnd(List<NodeStatus> nodes) {
-        OptionalLong clock = sureClocks(nodes).max();
-        if (clock.isEmpty()) {
-            // One that has just started may have yet to hear the cluster's clock.
-            long wallMicros = System.currentTimeMillis() * 1000;
-            clock = nodes.stream()
-                    .filter(node -> !node.isDown())
-                    .mapToLong(node -> Math.max(node.clockMicros(), wallMicros))
-                    .max();
-        }
-        return clock.isEmpty() ? clock : OptionalLong.of(passedEnd(clock.getAsLong()));
+    static long predecessorsEnd(List<NodeStatus> nodes) {
+        return passedEnd(sureClocks(nodes)
+                .max()
+                .orElseGet(() -> nodes.stream()
+                        .filter(node -> !node.isDown())
+                        .mapToLong(NodeStatus::clockMicros)
+                        .reduce(System.currentTimeMillis() * 1000, Math::max)));
     }
 
     private static long passedEnd(long clock) {

@@ -42,7 +42,9 @@ public final class KeyCheck {
         /** It answers, but not this question. */
         UNKNOWN,
         UNREACHABLE,
-        /** It has never started, or is stopped and will read this folder. */
+        /** This folder shows no sign that it has started, though it may have, from another copy. */
+        UNSTARTED,
+        /** It is stopped, and will read this folder. */
         DORMANT
     }
 
@@ -58,9 +60,10 @@ public final class KeyCheck {
      * Waits until every node accepts exactly the client keys of the folder's cluster file, and says so in a sentence.
      * A cluster that is not running at all has nothing to wait for.
      *
+     * @param trustsFolder whether a node counts as never started if this folder shows no sign of that. No revocation may rest on this
      * @throws ClusterException that names each node which has not, and why
      */
-    public static String awaitClientKeys(ClusterFolder folder, Watch watch) {
+    public static String awaitClientKeys(ClusterFolder folder, boolean trustsFolder, Watch watch) {
         try (AdminClient admin = clientOf(folder)) {
             var troubled = new ArrayList<Finding>();
             List<Finding> left = await(watch, () -> {
@@ -81,6 +84,12 @@ public final class KeyCheck {
                         + (troubled.isEmpty() ? "" : " These have warnings:" + describe(troubled));
             }
             if (left.size() == folder.config().processes().size() && areDormant(left)) {
+                if (!trustsFolder && left.stream().anyMatch(node -> node.state == State.UNSTARTED)) {
+                    throw new ClusterException(
+                            "no node answers, and nodes that run from another copy of this folder would"
+                                    + " still accept a revoked key. Copy cluster.toml to their hosts, and run `stillframe key check`."
+                                    + " If no node has ever started, nothing is left to do, and --never-started says so");
+                }
                 return "The cluster is not running. Each node takes the keys when it starts with this cluster.toml: "
                         + idsOf(left) + ".";
             }
@@ -219,9 +228,21 @@ public final class KeyCheck {
         }
     }
 
+    /** By the node's own word. One of an earlier release does not say. */
+    static boolean needsKeys(AdminClient admin, Member node) {
+        try {
+            byte[] report = admin.send(node.node(), admin.request(node.node(), KeyReport.PATH), TIMEOUT)
+                    .body();
+            return JSON.readValue(report, KeyReport.class).needsKeys();
+        } catch (IOException e) {
+            throw ClusterException.of(node.id() + " does not say whether calls need a key", e);
+        }
+    }
+
     private static Finding compare(ClusterFolder folder, Member member, KeyReport report) {
         ClusterConfig config = folder.config();
-        KeyReport wanted = KeyReport.of(member, config.topology().epoch(), config.clientKeys(), List.of());
+        KeyReport wanted =
+                KeyReport.of(member, config.topology().epoch(), config.needsKeys(), config.clientKeys(), List.of());
         if (!wanted.publicKey().equals(report.publicKey())) {
             return absent(folder, member, false, "another node answers at its address");
         }
@@ -236,8 +257,10 @@ public final class KeyCheck {
     }
 
     private static Finding absent(ClusterFolder folder, Member member, boolean refused, String reason) {
-        return new Finding(
-                member, Dormancy.explains(folder, member, refused) ? State.DORMANT : State.UNREACHABLE, reason);
+        State state = Dormancy.isStoppedHere(folder, member, refused)
+                ? State.DORMANT
+                : Dormancy.seemsUnstarted(folder, member) ? State.UNSTARTED : State.UNREACHABLE;
+        return new Finding(member, state, reason);
     }
 
     private static AdminClient clientOf(ClusterFolder folder) {
@@ -251,7 +274,7 @@ public final class KeyCheck {
     }
 
     private static boolean areDormant(List<Finding> nodes) {
-        return nodes.stream().allMatch(node -> node.state == State.DORMANT);
+        return nodes.stream().allMatch(node -> node.state == State.DORMANT || node.state == State.UNSTARTED);
     }
 
     private static String idsOf(List<Finding> nodes) {

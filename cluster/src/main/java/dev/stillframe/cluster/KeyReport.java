@@ -14,27 +14,35 @@ import java.util.Set;
  *
  * @param publicKey the node's, which tells it from any other that has its address
  * @param fingerprint of all the keys, with their rights and in any order
+ * @param needsKeys whether it refuses a call that bears none
  * @param keys each one's name and fingerprint. Only an admin key is told
  * @param problems why it has not taken what its files hold. Only an admin key is told
  */
-public record KeyReport(String publicKey, long epoch, String fingerprint, List<String> keys, List<String> problems) {
+public record KeyReport(
+        String publicKey, long epoch, String fingerprint, boolean needsKeys, List<String> keys, List<String> problems) {
     public static final String PATH = "/v1/keys";
     private static final int FINGERPRINT_BYTES = 16;
 
-    public static KeyReport of(Member member, long epoch, List<ClientKey> keys, List<String> problems) {
+    public static KeyReport of(
+            Member member, long epoch, boolean needsKeys, List<ClientKey> keys, List<String> problems) {
         List<String> entries = keys.stream().map(KeyReport::entryOf).sorted().toList();
         return new KeyReport(
-                HexFormat.of().formatHex(member.publicKey()), epoch, fingerprint(entries), entries, problems);
+                HexFormat.of().formatHex(member.publicKey()),
+                epoch,
+                fingerprint(entries),
+                needsKeys,
+                entries,
+                problems);
     }
 
     public KeyReport withoutDetails() {
-        return new KeyReport(publicKey, epoch, fingerprint, List.of(), List.of());
+        return new KeyReport(publicKey, epoch, fingerprint, needsKeys, List.of(), List.of());
     }
 
     /** In words, how its keys differ from those of the cluster file here. Empty if they do not. */
     List<String> differencesFrom(KeyReport wanted) {
         if (fingerprint.equals(wanted.fingerprint)) {
-            return List.of();
+            return wanted.needsKeys && !needsKeys ? List.of("it still takes calls with no key") : List.of();
         }
         if (keys.isEmpty()) {
             return List.of("its client keys are not those of this cluster.toml, so it may still accept a revoked key");

@@ -25,7 +25,7 @@ final class NewCluster {
     private NewCluster() {}
 
     /** {@code seed} writes the replicas' data, unless they begin with nothing. */
-    static ClusterFolder write(ClusterPlan plan, Path path, @Nullable Consumer<ClusterFolder> seed) {
+    static ClusterFolder write(ClusterPlan plan, Path path, boolean needsKeys, @Nullable Consumer<ClusterFolder> seed) {
         try {
             requireEmpty(DataFolder.createDurably(path));
             List<byte[]> signingKeys =
@@ -43,7 +43,8 @@ final class NewCluster {
                             roster.everyMember(),
                             clientKeys,
                             plan.names(),
-                            Changes.NONE));
+                            Changes.NONE,
+                            new Revocations(needsKeys && !plan.tls(), List.of())));
             writeNodes(folder, signingKeys, seed != null);
             if (seed != null) {
                 seed.accept(folder);

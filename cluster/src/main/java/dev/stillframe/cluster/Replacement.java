@@ -99,9 +99,9 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
                             roster)
                     .values());
 
-            FormerSigners.predecessorsEnd(admin.survey(changed.config().members()))
-                    .ifPresent(end -> ClusterFileText.editSigners(
-                            changed, signers -> signers.withKeysEnded(old.publicKeys(), end)));
+            long end =
+                    FormerSigners.predecessorsEnd(admin.survey(changed.config().members()));
+            ClusterFileText.editSigners(changed, signers -> signers.withKeysEnded(old.publicKeys(), end));
             NodeFolder folder = changed.node(old.node());
             issuer.issue(folder, signingKey);
             return new Done(folder, reasons);

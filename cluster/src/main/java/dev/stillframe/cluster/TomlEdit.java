@@ -4,8 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import dev.stillframe.cluster.TomlLayout.Entry;
 import dev.stillframe.cluster.TomlLayout.Table;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -58,11 +56,7 @@ final class TomlEdit {
     }
 
     static Map<String, Object> tree(String text) {
-        try {
-            return valuesOf(ClusterFile.fields(text).values());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return valuesOf(ClusterFileText.fields(text).values());
     }
 
     private void changeTopEntry(String key, Map<String, Object> wanted) {

@@ -89,19 +89,23 @@ class ClusterFileEditTest {
         ClientKeys.revoke(folder, "client");
 
         assertThat(keys()).map(ClientKey::name).containsExactly("admin", "shop");
-        assertSameBut("client_keys", before, style);
+        assertThat(ClusterFolder.open(folder.path()).config().revocations().keys())
+                .hasSize(2)
+                .allMatch(entry -> entry.startsWith("client:"));
+        assertSameBut(List.of("client_keys", "revoked_keys"), before, style);
     }
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "INLINE_ON_ONE_LINE")
-    void addingAKeyAndRevokingItLeavesEveryByte(Style style) throws IOException {
+    void addingAKeyAndRevokingItLeavesEveryByteAndAddsOneLine(Style style) throws IOException {
         ClusterFolder folder = create(style::of);
         String before = text();
 
         ClientKeys.add(folder, "shop", false, false, true, List.of("cart"));
         ClientKeys.revoke(folder, "shop");
 
-        assertThat(text()).isEqualTo(before);
+        assertThat(text().replaceFirst("revoked_keys = \\[\"shop:\\w+\"].*\\R", ""))
+                .isEqualTo(before);
     }
 
     @ParameterizedTest
@@ -118,7 +122,7 @@ class ClusterFileEditTest {
         assertThat(ClusterFileText.rewrite(folder, changed).config())
                 .usingRecursiveComparison()
                 .isEqualTo(changed);
-        assertSameBut("nodes", before, style);
+        assertSameBut(List.of("nodes"), before, style);
     }
 
     @Test
@@ -132,10 +136,10 @@ class ClusterFileEditTest {
                 .isEqualTo("a = 2 # mine\nc = \"new\"\nends.x = 1\nends.y = 2\n\n# ends\n\n[limits]\nb = 7\n");
     }
 
-    private void assertSameBut(String key, String before, Style style) throws IOException {
+    private void assertSameBut(List<String> keys, String before, Style style) throws IOException {
         Map<String, Object> others = TomlEdit.tree(before);
-        others.remove(key);
-        assertThat(TomlEdit.tree(text())).containsAllEntriesOf(others).hasSize(others.size() + 1);
+        keys.forEach(others::remove);
+        assertThat(TomlEdit.tree(text())).containsAllEntriesOf(others).hasSize(others.size() + keys.size());
         assertThat(text().lines())
                 .containsSubsequence(before.lines()
                         .filter(line -> line.strip().startsWith("# "))

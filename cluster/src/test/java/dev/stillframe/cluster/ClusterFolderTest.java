@@ -117,7 +117,8 @@ class ClusterFolderTest {
 
         assertThat(stored.sha256()).isEqualTo(ClientKey.hash(key));
         assertThat(List.of("cart", "carts", "auth")).map(stored::mayCall).containsExactly(true, false, false);
-        assertThat(dir.resolve("cluster.toml")).content().isEqualToIgnoringNewLines(before);
+        assertThat(Files.readString(dir.resolve("cluster.toml")).replaceFirst("revoked_keys = \\[\"shop:\\w+\"].*", ""))
+                .isEqualToIgnoringNewLines(before);
         assertThatThrownBy(() -> ClientKeys.revoke(ClusterFolder.open(dir), "admin"))
                 .hasMessageContaining("the only admin key");
     }

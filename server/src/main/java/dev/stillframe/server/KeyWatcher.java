@@ -1,32 +1,47 @@
 package dev.stillframe.server;
 
 import dev.stillframe.cluster.ClientKey;
+import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFile;
+import dev.stillframe.cluster.NodeFolder;
+import dev.stillframe.cluster.Revocations;
+import dev.stillframe.cluster.RevocationsFile;
 import dev.stillframe.cluster.TextFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Takes the client keys from the cluster file again when it changes, so that revoking one needs no restart. */
+/**
+ * Takes the client keys from the cluster file again when it changes, so that revoking one needs no restart. It remembers what has been
+ * revoked, so that no older file undoes that.
+ */
 final class KeyWatcher implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(KeyWatcher.class);
 
     private final Path file;
-    private final Consumer<List<ClientKey>> keys;
+    private final NodeFolder folder;
+    private final BiConsumer<List<ClientKey>, Boolean> keys;
+    private Revocations known;
 
     /** By its text, not by its time, which a copy may keep or round, and which two writes may share. */
     private @Nullable String seen;
 
     private String problem = "";
 
-    KeyWatcher(Path file, Consumer<List<ClientKey>> keys) {
-        this.file = file;
+    /** {@code keys} is told those that count, and whether every call needs one, first before this returns. */
+    KeyWatcher(NodeFolder folder, BiConsumer<List<ClientKey>, Boolean> keys) {
+        this.file = folder.clusterFile();
+        this.folder = folder;
         this.keys = keys;
+        known = RevocationsFile.read(folder);
+        take(folder.config());
     }
 
     /** Why it keeps keys that may not be the file's, or nothing. */
@@ -51,9 +66,8 @@ final class KeyWatcher implements Runnable {
         boolean first = seen == null && problem.isEmpty();
         seen = text;
         try {
-            keys.accept(ClusterFile.parse(text).clientKeys());
-            problem = "";
-            if (!first) {
+            take(ClusterFile.parse(text));
+            if (!first && problem.isEmpty()) {
                 LOG.info(
                         "read the client keys again; changed limits and addresses in {} need a restart",
                         ClusterFile.NAME);
@@ -63,9 +77,33 @@ final class KeyWatcher implements Runnable {
         }
     }
 
+    private void take(ClusterConfig config) {
+        known = known.and(config.revocations());
+        Map<Boolean, List<ClientKey>> ended = config.clientKeys().stream()
+                .collect(Collectors.partitioningBy(key -> known.ends(key, config.revocations())));
+        keys.accept(ended.getOrDefault(false, List.of()), config.needsKeys() || known.keysRequired());
+        List<String> names = ended.getOrDefault(true, List.of()).stream()
+                .map(ClientKey::name)
+                .toList();
+        try {
+            RevocationsFile.write(folder, known);
+            note(
+                    names.isEmpty()
+                            ? ""
+                            : "refusing the revoked keys " + names + ", though " + file
+                                    + " lists them. Copy the newest file there");
+        } catch (IOException e) {
+            seen = null;
+            note("cannot record which keys are revoked: " + ClusterException.reason(e));
+        }
+    }
+
     private void complain(Exception cause) {
-        String now = "keeping the old client keys: " + file + ": " + ClusterException.reason(cause);
-        if (!now.equals(problem)) {
+        note("keeping the old client keys: " + file + ": " + ClusterException.reason(cause));
+    }
+
+    private void note(String now) {
+        if (!now.isEmpty() && !now.equals(problem)) {
             LOG.warn("{}", now);
         }
         problem = now;

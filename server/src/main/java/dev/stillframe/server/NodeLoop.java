@@ -160,6 +160,7 @@ final class NodeLoop {
 
         Executor aside = threads("reports", 1);
         var access = new Access(config, Identity.fingerprintOf(folder), replica.counters()::failed);
+        var keys = new KeyWatcher(folder, access::replaceKeys);
         var controls = new NodeControls(
                 () -> folder.replica(membership.config(), self.node()),
                 links::announce,
@@ -210,7 +211,6 @@ final class NodeLoop {
                         replica::tryToParse,
                         thread -> stalls.add(thread, turnNanos)));
         replica.rehearsal().playWith(lanes.player(self, access.ownKey()));
-        var keys = new KeyWatcher(folder.clusterFile(), access::replaceKeys);
         var ownKeys = new NodeKeys.Watcher(folder, nodeKeys, later -> loop.execute(() -> rotate(later)));
         heap = new HeapTarget(laneCount + held.size() / 2);
         lendToStore();

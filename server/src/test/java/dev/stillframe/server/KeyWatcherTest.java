@@ -7,6 +7,7 @@ import dev.stillframe.cluster.ClientKeys;
 import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ClusterPlan;
+import dev.stillframe.cluster.UserTerms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,13 +18,60 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KeyWatcherTest {
     private List<ClientKey> keys = List.of();
+    private boolean needed;
+
+    @Test
+    void noOlderFileBringsARevokedKeyBack(@TempDir Path dir) throws IOException {
+        ClusterFolder folder = ClusterPlan.loopback(1, 1, 7000).create(dir);
+        Path file = dir.resolve(ClusterFile.NAME);
+        addUsers(folder);
+        ClientKeys.rotate(folder, "admin", _ -> {});
+        String old = Files.readString(file);
+        KeyWatcher watcher = start(dir);
+        ClientKeys.revoke(folder, "client");
+        ClientKeys.revoke(folder, "web");
+        ClientKeys.finishRotation(folder, "admin");
+        watcher.run();
+        String newest = Files.readString(file);
+
+        Files.writeString(file, old);
+        watcher.run();
+        assertThat(keys).map(ClientKey::name).containsExactly("admin");
+        watcher = start(dir);
+        assertThat(keys).map(ClientKey::name).containsExactly("admin");
+        assertThat(watcher.problem()).contains("[admin, client, web]");
+
+        Files.writeString(file, newest);
+        addUsers(folder);
+        ClientKeys.add(folder, "client", false, false, false, List.of());
+        watcher.run();
+        assertThat(keys).map(ClientKey::name).containsExactly("admin", "web", "client");
+        assertThat(watcher.problem()).isEmpty();
+    }
+
+    @Test
+    void aClusterThatHasHadUsersNeverOpensAgain(@TempDir Path dir) throws IOException {
+        ClusterFolder folder = ClusterPlan.loopback(1, 1, 7000).create(dir);
+        String open = Files.readString(dir.resolve(ClusterFile.NAME));
+        KeyWatcher watcher = start(dir);
+        assertThat(needed).isFalse();
+
+        addUsers(folder);
+        ClientKeys.revoke(folder, "web");
+        watcher.run();
+        assertThat(needed).isTrue();
+
+        Files.writeString(dir.resolve(ClusterFile.NAME), open);
+        start(dir).run();
+        assertThat(needed).isTrue();
+    }
 
     @Test
     void aRevocationIsSeenThoughItsCopyWasReadHalfWayAndKeptTheOldTime(@TempDir Path dir) throws IOException {
         ClusterFolder folder = ClusterPlan.loopback(1, 1, 7000).create(dir);
         Path file = dir.resolve(ClusterFile.NAME);
         FileTime time = Files.getLastModifiedTime(file);
-        var watcher = new KeyWatcher(file, read -> keys = read);
+        var watcher = start(dir);
         watcher.run();
         ClientKeys.revoke(folder, "client");
         String revoked = Files.readString(file);
@@ -35,5 +83,16 @@ class KeyWatcherTest {
         Files.setLastModifiedTime(Files.writeString(file, revoked), time);
         watcher.run();
         assertThat(keys).map(ClientKey::name).containsExactly("admin");
+    }
+
+    private KeyWatcher start(Path dir) {
+        return new KeyWatcher(ClusterFolder.open(dir).node(0), (read, mustBear) -> {
+            keys = read;
+            needed = mustBear;
+        });
+    }
+
+    private static void addUsers(ClusterFolder folder) {
+        ClientKeys.addForUsers(folder, "web", false, List.of(), new UserTerms("id", "shop", "/jwks", List.of(), 1, 1));
     }
 }

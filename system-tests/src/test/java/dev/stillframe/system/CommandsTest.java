@@ -123,7 +123,7 @@ class CommandsTest {
 
         List<Process> edits = Stream.concat(
                         names.stream().map(name -> Cli.start("key", "add", name, "--cluster", dir)),
-                        Stream.of(Cli.start("key", "revoke", "client", "--cluster", dir)))
+                        Stream.of(Cli.start("key", "revoke", "client", "--never-started", "--cluster", dir)))
                 .toList();
 
         assertThat(edits).map(edit -> edit.onExit().join().exitValue()).containsOnly(0);

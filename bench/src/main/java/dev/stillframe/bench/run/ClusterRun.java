@@ -144,10 +144,9 @@ public record ClusterRun(
     private Target target(List<Integer> nodes) {
         ClusterConfig config = folder.config();
         var urls = nodes.stream().map(config::member).map(config::url).toList();
-        boolean hasUsers = config.clientKeys().stream().anyMatch(key -> key.users() != null);
         Target all = config.tls()
                 ? Target.secure(urls, folder.authorityCertificate(), folder.clientKey())
-                : hasUsers ? Target.plain(urls).withKey(folder.clientKey()) : Target.plain(urls);
+                : config.needsKeys() ? Target.plain(urls).withKey(folder.clientKey()) : Target.plain(urls);
         return footprint.anyNode() ? all : all.preferring(new Caller(admin, config.members()).readers());
     }
 

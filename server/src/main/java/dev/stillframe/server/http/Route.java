@@ -51,6 +51,10 @@ public record Route(
         return new Route(64 << 10, "64 KiB", handler);
     }
 
+    public Route handledBy(Handler given) {
+        return new Route(maxBodyBytes, bodyLimit, given, sideBySide, reads, null, headers);
+    }
+
     public Route repeatedBy(Repeat given) {
         return new Route(maxBodyBytes, bodyLimit, handler, sideBySide, reads, given, headers);
     }

@@ -47,7 +47,7 @@ public final class Access {
     private volatile List<ClientKey> keys = List.of();
     private volatile List<String> problems = List.of();
 
-    /** Never while a key is for users, or a user who left their token out would count as a program. */
+    /** Once it is false, it stays so. */
     private volatile boolean keyless;
 
     /** Null until a key is for users, so that other clusters load none of their libraries. */
@@ -63,13 +63,17 @@ public final class Access {
         this.count = count;
         this.cluster = cluster;
         this.tls = config.tls();
-        replaceKeys(config.clientKeys());
+        this.keyless = true;
+        replaceKeys(config.clientKeys(), config.needsKeys());
     }
 
     /** Any thread may call this. */
-    public synchronized void replaceKeys(List<ClientKey> changed) {
+    public synchronized void replaceKeys(List<ClientKey> changed, boolean needed) {
         boolean hasUsers = changed.stream().anyMatch(key -> key.users() != null);
-        keyless = !tls && !hasUsers;
+        if (hasUsers && !needed) {
+            throw new IllegalStateException("a user who left their token out would count as a program");
+        }
+        keyless = keyless && !needed;
         if (users == null && hasUsers) {
             users = new Users(count);
         }
@@ -98,7 +102,11 @@ public final class Access {
         if (users != null) {
             all.addAll(users.problems());
         }
-        return KeyReport.of(config.member(id), config.topology().epoch(), keys, all);
+        return KeyReport.of(config.member(id), config.topology().epoch(), needsKeys(), keys, all);
+    }
+
+    boolean needsKeys() {
+        return !keyless;
     }
 
     boolean isAdmin(HttpHeaders headers) {
@@ -167,18 +175,20 @@ public final class Access {
                 return new Principal(ANONYMOUS, null, _ -> keyless);
             }
             throw unidentified("this cluster needs a key: send the header 'Authorization: Bearer KEY'"
-                    + (tls
-                            ? ""
-                            : ". It has end users, so send a user's token, or a key such as that in its client.key"));
+                    + (tls ? "" : ". Send a user's token, or a key such as that in its client.key"));
         }
         if (!authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw unidentified("the Authorization header must have the form 'Bearer KEY'");
         }
         String secret = authorization.substring(BEARER.length()).strip();
         byte[] hash = ClientKey.hash(secret);
+        BooleanSupplier sameKeys = watchKeys();
         for (ClientKey key : keys) {
             if (MessageDigest.isEqual(hash, key.sha256())) {
-                return new Principal(key, null, it -> keys.stream().anyMatch(it::isSameAs));
+                return new Principal(
+                        key,
+                        null,
+                        it -> sameKeys.getAsBoolean() || keys.stream().anyMatch(it::isSameAs));
             }
         }
         if (MessageDigest.isEqual(hash, own.sha256())) {

@@ -158,7 +158,7 @@ final class CallRoute {
     }
 
     private void submitIfAllowed(Form form, Request request, Consumer<Reply> done) {
-        Reply refused = form.who().isUser() ? refusalOfUser(form) : null;
+        Reply refused = refusalOfCaller(form);
         if (refused != null) {
             done.accept(refused);
             return;
@@ -178,11 +178,10 @@ final class CallRoute {
         }
     }
 
-    /** The token is looked at again, since a body may come long after its head. */
-    private static @Nullable Reply refusalOfUser(Form form) {
-        Failure ended = form.who().ended();
-        if (ended != null) {
-            Reply reply = Reply.failure(401, ended.code(), ended.message());
+    /** The key or token is looked at again, since a body may come long after its head. */
+    private static @Nullable Reply refusalOfCaller(Form form) {
+        Reply reply = form.who().refusal();
+        if (reply != null) {
             return form.kind() == Kind.SETTLE ? Access.forSettling(reply) : reply;
         }
         Failure excess = switch (form.kind()) {

@@ -15,11 +15,6 @@ record Crossing(Executor lane, Executor replicaThread) {
     }
 
     Route onReplica(Route route) {
-        return new Route(
-                route.maxBodyBytes(),
-                route.bodyLimit(),
-                (body, done) -> ask(reply -> route.handler().handle(body, reply), done),
-                route.sideBySide(),
-                route.reads());
+        return route.handledBy((body, done) -> ask(reply -> route.handler().handle(body, reply), done));
     }
 }

@@ -21,6 +21,7 @@ final class KeysJson {
             out.writeStringField("public_key", report.publicKey());
             out.writeNumberField("epoch", report.epoch());
             out.writeStringField("fingerprint", report.fingerprint());
+            out.writeBooleanField("needs_keys", report.needsKeys());
             write(out, "keys", report.keys());
             write(out, "problems", report.problems());
             out.writeEndObject();

@@ -3,6 +3,7 @@ package dev.stillframe.server.routes;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.users.UserToken;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,13 @@ public final class Principal {
         return isAccepted.test(key)
                 ? null
                 : new Failure(Code.UNAUTHORIZED, "the key '" + key.name() + "' has been revoked or changed");
+    }
+
+    /** The same as a reply. */
+    @Nullable
+    Reply refusal() {
+        Failure ended = ended();
+        return ended == null ? null : Reply.failure(401, ended.code(), ended.message());
     }
 
     /** Counts all of these calls against a user's rate, or none and gives a refusal. */

@@ -85,13 +85,13 @@ public final class Reports {
         });
     }
 
-    void openApi(ClientKey caller, Consumer<Reply> done) {
+    void openApi(ClientKey caller, boolean needsKey, Consumer<Reply> done) {
         replica.run(it -> {
             Catalog catalog = it.catalog();
             if (catalog.shards().isEmpty() && !it.isReady()) {
                 done.accept(Reply.failure(Code.UNAVAILABLE, "this node does not know the applications yet"));
             } else {
-                aside.reply(() -> OpenApi.render(catalog, caller, config.get().tls()), done);
+                aside.reply(() -> OpenApi.render(catalog, caller, needsKey), done);
             }
         });
     }

@@ -13,6 +13,8 @@ import dev.stillframe.server.lane.HttpLane;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Every path that a node serves, for one lane. All but reads and the health check cross to the replica's thread. */
@@ -63,7 +65,19 @@ public final class Routes implements Function<HttpRequest, Route> {
         if (path.equals("/v1/health")) {
             return get(head, (_, done) -> done.accept(health.reply()));
         }
-        return crossing.onReplica(report(path, head));
+        return report(path, head).handledBy((body, done) -> serve(path, head, body, done));
+    }
+
+    /** A body may come long after its head, so the caller's rights are those of this moment. */
+    private void serve(String path, HttpRequest head, byte[] body, Consumer<Reply> done) {
+        Route route;
+        try {
+            route = crossing.onReplica(report(path, head));
+        } catch (Refusal e) {
+            done.accept(e.reply());
+            return;
+        }
+        route.handler().handle(body, done);
     }
 
     private Route settle(String target, HttpRequest head) {
@@ -83,7 +97,7 @@ public final class Routes implements Function<HttpRequest, Route> {
             return admin.route(path, head);
         }
         if (path.startsWith(TableRoutes.PATH)) {
-            return TableRoutes.route(path, head, access.caller(head.headers()), replica);
+            return table(path, head);
         }
         if (path.startsWith(CONSOLE)) {
             return get(head, (_, done) -> reports.consoleFile(path.substring(CONSOLE.length()), done));
@@ -105,6 +119,14 @@ public final class Routes implements Function<HttpRequest, Route> {
                 Code.NOT_FOUND,
                 "there is nothing at " + path + ". A call is a POST to " + READ + "SERVICE/METHOD or " + UPDATE
                         + "SERVICE/METHOD");
+    }
+
+    /** A follower's request waits for changes, which may be from after its key's end. */
+    private Route table(String path, HttpRequest head) {
+        Principal who = access.principal(head.headers());
+        Route route = TableRoutes.route(path, head, access.caller(head.headers()), replica);
+        return route.handledBy((body, done) ->
+                route.handler().handle(body, reply -> done.accept(Objects.requireNonNullElse(who.refusal(), reply))));
     }
 
     private Route nodes(HttpRequest head) {
@@ -130,6 +152,6 @@ public final class Routes implements Function<HttpRequest, Route> {
 
     private Route openApi(HttpRequest head) {
         ClientKey caller = access.caller(head.headers());
-        return get(head, (_, done) -> reports.openApi(caller, done));
+        return get(head, (_, done) -> reports.openApi(caller, access.needsKeys(), done));
     }
 }

@@ -102,8 +102,7 @@ final class WatchClient implements Watcher {
 
     /** It is asked before each event, since tokens expire, keys are revoked, and a deployment can give a shard's name to a service. */
     private @Nullable Reply objection() {
-        Failure ended = who.ended();
-        Reply refusal = ended == null ? null : Reply.failure(401, ended.code(), ended.message());
+        Reply refusal = who.refusal();
         for (int i = 0; refusal == null && i < request.reads().size(); i++) {
             refusal = Access.refusalOf(who.key(), request.reads().get(i).service(), shared.likelyCatalog);
         }
