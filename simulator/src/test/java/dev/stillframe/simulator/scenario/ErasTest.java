@@ -8,10 +8,13 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedBackup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups that lose their timekeepers find their way into one era again. */
 class ErasTest {
@@ -94,6 +97,38 @@ class ErasTest {
         }
 
         assertThat(updates).map(update -> stage.await(update).code()).containsOnly("ok");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void anIdleGroupStaysInOrderThoughItsLastUpdateWaitedLong(long seed) {
+        var stage = new Stage(JAR, new Topology(2, 3), Limits.DEFAULTS, 256 << 20, seed);
+        stage.runFor(1_000);
+        Set<Integer> all = stage.cluster.nodes(_ -> true);
+        stage.cluster.network().add(LinkFault.lag(all, all, 25_000));
+        LinkFault apart = LinkFault.cut(Set.of(0, 1, 2), Set.of(3, 4, 5));
+        stage.cluster.network().add(apart);
+        call(50, stage);
+        stage.runFor(3_000);
+
+        stage.cluster.network().remove(apart);
+        List<Machine> leaders = List.of(stage.cluster.awaitLeader(0), stage.cluster.awaitLeader(1));
+        stage.cluster
+                .network()
+                .add(LinkFault.cut(
+                        Set.of(leaders.getFirst().node()),
+                        Set.of(leaders.getLast().node())));
+        stage.runFor(3_000);
+
+        List<Machine> followers = leaders.stream()
+                .map(leader -> stage.cluster.machine(leader.node() / 3 * 3 + (leader.node() + 1) % 3))
+                .toList();
+        for (int i = 0; i < 10; i++) {
+            var backup = new SimulatedBackup(stage.cluster, followers);
+            stage.runFor(3_330);
+            assertThat(backup.refusals()).isEmpty();
+            assertThat(backup.isFinished()).isTrue();
+        }
     }
 
     private static long eraOf(Stage stage) {

@@ -80,6 +80,7 @@ final class OrderGate {
     private long silentSince = NEVER;
     private long longestWaitMicros;
     private long longestWaitAt;
+    private long lastStartAt;
     private boolean hurried;
 
     /** {@code inherited} is the stamp of the term's first block, which is above all that earlier leaders can acknowledge. */
@@ -228,7 +229,7 @@ final class OrderGate {
     /** Whether an update's two waits have together taken nearly twice {@code hold_ms}, as they do only if the timekeepers are far. */
     boolean isOverdue(long heldSince) {
         return isIn()
-                && node.timers().isDue(heldSince + node.limits().micros(Limit.HOLD_MS) / 4 * 7 - longestWaitMicros);
+                && node.timers().isDue(heldSince + node.limits().micros(Limit.HOLD_MS) / 4 * 7 - waitBefore(heldSince));
     }
 
     /** Has it go alone in its next turn, which lets every reply out. */
@@ -326,10 +327,16 @@ final class OrderGate {
                 ? Math.min(since, spellBeganAt) + patience
                 : Math.min(
                         since + patience,
-                        heldSince + Math.max(patience - longestWaitMicros, patience / 8 + tripMicros));
+                        heldSince + Math.max(patience - waitBefore(heldSince), patience / 8 + tripMicros));
+    }
+
+    /** How long the work of a seal from that time may have waited to start. A wait from long before was that of other work. */
+    private long waitBefore(long heldSince) {
+        return heldSince - lastStartAt > patienceMicros() ? 0 : longestWaitMicros;
     }
 
     private void noteWait(long micros) {
+        lastStartAt = node.now();
         if (micros >= longestWaitMicros || node.now() - longestWaitAt > patienceMicros()) {
             longestWaitMicros = micros;
             longestWaitAt = node.now();
