@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.Installation;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Release;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,6 +39,14 @@ final class DeployCommand implements Runnable {
     List<String> erased = List.of();
 
     @Option(
+            names = "--expire",
+            paramLabel = "SERVICE.TABLE",
+            split = ",",
+            description = "Lets this jar's expiry delete the rows that a table already has, such as audit.events."
+                    + " Without it, a jar is refused if a stored row would expire sooner. Repeat it for more tables.")
+    List<String> expiring = List.of();
+
+    @Option(
             names = "--keep-callers",
             description =
                     "Refuses a jar that could fail the running version's clients. Without it, such changes are only listed.")
@@ -49,7 +58,8 @@ final class DeployCommand implements Runnable {
         ClusterFolder folder = cluster.open();
         try (var admin = new AdminClient(folder)) {
             JsonNode answer = Progress.during(
-                    "deploying " + jar.getFileName(), () -> admin.deploy(jar, spread, erased, keepCallers));
+                    "deploying " + jar.getFileName(),
+                    () -> admin.deploy(jar, spread, new Consent(erased, expiring), keepCallers));
             JsonNode breaks = answer.path("result") instanceof ObjectNode result ? result.remove("breaks") : null;
             System.out.println(
                     "deployed " + application + ": " + (answer.has("result") ? answer.get("result") : answer));

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Release;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -185,28 +186,28 @@ public final class AdminClient implements AutoCloseable {
 
     /** Installs or upgrades an application through any ready node, and returns that node's answer. */
     public JsonNode deploy(Path jar, int spread) {
-        return deploy(jar, spread, List.of());
+        return deploy(jar, spread, Consent.NONE);
     }
 
-    /** The same, which gives up the stored fields that {@code erased} names. */
-    public JsonNode deploy(Path jar, int spread, List<String> erased) {
-        return deploy(jar, spread, erased, false);
+    /** The same, which may destroy what the operator has named. */
+    public JsonNode deploy(Path jar, int spread, Consent consent) {
+        return deploy(jar, spread, consent, false);
     }
 
     /** {@code keepCallers} refuses a jar that could fail the running version's clients. */
-    public JsonNode deploy(Path jar, int spread, List<String> erased, boolean keepCallers) {
+    public JsonNode deploy(Path jar, int spread, Consent consent, boolean keepCallers) {
         try {
-            return deploy(Files.readAllBytes(jar), spread, erased, keepCallers);
+            return deploy(Files.readAllBytes(jar), spread, consent, keepCallers);
         } catch (IOException e) {
             throw ClusterException.of("cannot deploy " + jar, e);
         }
     }
 
     public JsonNode deploy(byte[] jar, int spread) throws IOException {
-        return deploy(jar, spread, List.of(), false);
+        return deploy(jar, spread, Consent.NONE, false);
     }
 
-    private JsonNode deploy(byte[] jar, int spread, List<String> erased, boolean keepCallers) throws IOException {
+    private JsonNode deploy(byte[] jar, int spread, Consent consent, boolean keepCallers) throws IOException {
         var query = new StringJoiner("&", "?", "").setEmptyValue("");
         if (spread != Release.SAME_SPREAD) {
             query.add("spread=" + spread);
@@ -214,7 +215,8 @@ public final class AdminClient implements AutoCloseable {
         if (keepCallers) {
             query.add("keep_callers=1");
         }
-        erased.forEach(field -> query.add("erase=" + URLEncoder.encode(field, UTF_8)));
+        consent.erased().forEach(field -> query.add("erase=" + URLEncoder.encode(field, UTF_8)));
+        consent.expiring().forEach(table -> query.add("expire=" + URLEncoder.encode(table, UTF_8)));
         int node = anyReadyOr(status -> status.cannotLoadAnApplication() || status.leadsApart())
                 .node();
         HttpRequest.Builder request = request(node, "/v1/admin/deploy" + query).POST(BodyPublishers.ofByteArray(jar));

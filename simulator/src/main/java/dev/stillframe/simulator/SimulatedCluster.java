@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.reads.export.Exports;
 import dev.stillframe.core.replica.Replica;
@@ -230,12 +231,12 @@ public final class SimulatedCluster {
 
     /** Begins a deployment without waiting. */
     public void submitDeployment(int node, byte[] jar, int spread, Consumer<Response> done) {
-        submitDeployment(node, jar, spread, List.of(), done);
+        submitDeployment(node, jar, spread, Consent.NONE, done);
     }
 
-    /** The same, which gives up the stored fields that {@code erased} names. */
-    public void submitDeployment(int node, byte[] jar, int spread, List<String> erased, Consumer<Response> done) {
-        connect(node, (replica, reply) -> replica.deploy(jar, spread, erased, reply), done);
+    /** The same, which may destroy what the operator has named. */
+    public void submitDeployment(int node, byte[] jar, int spread, Consent consent, Consumer<Response> done) {
+        connect(node, (replica, reply) -> replica.deploy(jar, spread, consent, reply), done);
     }
 
     /** Sends a request, and runs until its response is back. */
@@ -245,7 +246,11 @@ public final class SimulatedCluster {
 
     /** Deploys through the first running node, and runs until all running nodes agree on what is deployed. */
     public void deploy(byte[] jar, int spread, String... erased) {
-        if (tryDeploy(running().getFirst().node(), jar, spread, erased) instanceof Failure failure) {
+        deploy(jar, spread, Consent.toErase(erased));
+    }
+
+    public void deploy(byte[] jar, int spread, Consent consent) {
+        if (tryDeploy(running().getFirst().node(), jar, spread, consent) instanceof Failure failure) {
             throw new IllegalStateException("the deployment failed: " + failure);
         }
         await("every node to know the application", () -> {
@@ -261,7 +266,11 @@ public final class SimulatedCluster {
 
     /** Runs until a deployment's response is back. Some nodes may not have the application yet. */
     public Response tryDeploy(int node, byte[] jar, int spread, String... erased) {
-        return awaitResponse(done -> submitDeployment(node, jar, spread, List.of(erased), done));
+        return tryDeploy(node, jar, spread, Consent.toErase(erased));
+    }
+
+    public Response tryDeploy(int node, byte[] jar, int spread, Consent consent) {
+        return awaitResponse(done -> submitDeployment(node, jar, spread, consent, done));
     }
 
     /** Begins to give a new group the applications of a node's own, without waiting. */

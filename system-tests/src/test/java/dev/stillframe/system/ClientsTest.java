@@ -16,6 +16,7 @@ import dev.stillframe.core.codec.AnyValues;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.UnsupportedTypeException;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.system.Tally.Count;
 import java.io.IOException;
 import java.io.InputStream;
@@ -184,7 +185,7 @@ class ClientsTest {
             assertThatThrownBy(() -> deploy(Tally.FIRST)).hasMessageContaining("--erase Count.newer");
             pause.run();
 
-            cluster.admin().deploy(Tally.FIRST.jarIn(folder), 1, List.of("Count.newer"));
+            cluster.admin().deploy(Tally.FIRST.jarIn(folder), 1, Consent.toErase("Count.newer"));
             pause.run();
             assertThat(get("get", "upgrade-0").newer()).isZero();
         });

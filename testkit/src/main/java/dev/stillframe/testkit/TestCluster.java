@@ -13,6 +13,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.ReaderChoice;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.thread.DiskWaits;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
@@ -99,11 +100,24 @@ public final class TestCluster extends TestClient {
      * @return the changes that could fail a client of the version before
      */
     public List<String> deploy(Class<?> application, String... erased) {
-        return deploy(ApplicationJar.ofModule(application), erased);
+        return deploy(ApplicationJar.ofModule(application), Consent.toErase(erased));
     }
 
     public List<String> deploy(Path jar, String... erased) {
-        return deploy(contentsOf(jar), erased);
+        return deploy(contentsOf(jar), Consent.toErase(erased));
+    }
+
+    /**
+     * The same for a version under which stored rows expire sooner, as {@code stillframe deploy --expire} does.
+     *
+     * @param expiring the tables of those rows, such as {@code "audit.events"}
+     */
+    public List<String> deploy(Class<?> application, List<String> expiring, String... erased) {
+        return deploy(ApplicationJar.ofModule(application), new Consent(List.of(erased), expiring));
+    }
+
+    public List<String> deploy(Path jar, List<String> expiring, String... erased) {
+        return deploy(contentsOf(jar), new Consent(List.of(erased), expiring));
     }
 
     /**
@@ -222,8 +236,8 @@ public final class TestCluster extends TestClient {
                 .allMatch(status -> status.ready() && !status.services().isEmpty());
     }
 
-    private List<String> deploy(byte[] jar, String... erased) {
-        Response response = cluster.tryDeploy(groups.getFirst().leader().number(), jar, 1, erased);
+    private List<String> deploy(byte[] jar, Consent consent) {
+        Response response = cluster.tryDeploy(groups.getFirst().leader().number(), jar, 1, consent);
         if (response instanceof Failure failure) {
             throw new CallFailed(failure);
         }
@@ -309,7 +323,7 @@ public final class TestCluster extends TestClient {
                     readersApart + readers - voters.readers().size());
             var started = new TestCluster(new SimulatedCluster(whole, limits, HEAP_BYTES, seed), seed);
             started.heal();
-            started.deploy(jar);
+            started.deploy(jar, Consent.NONE);
             started.cluster.await("every node to have the application", started::isDeployedEverywhere);
             return started;
         }

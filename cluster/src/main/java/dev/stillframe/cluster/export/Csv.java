@@ -2,8 +2,10 @@ package dev.stillframe.cluster.export;
 
 import java.io.IOException;
 import java.io.Writer;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Writes rows as RFC 4180 has them. Text is always in quotes, so that it differs from a number, and an empty text from null. */
@@ -17,6 +19,7 @@ final class Csv {
     private final boolean guarded;
     private final List<String> keyFields;
     private final List<String> valueFields;
+    private final Set<String> missedColumns = new LinkedHashSet<>();
 
     /**
      * Writes the header.
@@ -35,19 +38,33 @@ final class Csv {
     void write(String json) throws IOException {
         Map<String, String> row = RawJson.fields(json);
         out.write(cellOf(RawJson.required(row, "shard")));
-        writeCells(RawJson.required(row, "key"), keyFields);
-        writeCells(RawJson.required(row, "value"), valueFields);
+        writeCells(RawJson.required(row, "key"), "key.", keyFields);
+        writeCells(RawJson.required(row, "value"), "value.", valueFields);
         out.write("\r\n");
     }
 
-    private void writeCells(String json, List<String> names) throws IOException {
+    /** The columns that some row has had and the header lacks. If there are any, the file is not whole. */
+    Set<String> missedColumns() {
+        return missedColumns;
+    }
+
+    private void writeCells(String json, String prefix, List<String> names) throws IOException {
         if (names.isEmpty()) {
             out.append(',').append(cellOf(json));
             return;
         }
         Map<String, String> fields = json.equals("null") ? Map.of() : RawJson.fields(json);
+        int written = 0;
         for (String name : names) {
-            out.append(',').append(cellOf(fields.getOrDefault(name, "null")));
+            String field = fields.get(name);
+            out.append(',').append(field == null ? "" : cellOf(field));
+            written += field == null ? 0 : 1;
+        }
+        if (written < fields.size()) {
+            fields.keySet().stream()
+                    .filter(name -> !names.contains(name))
+                    .sorted()
+                    .forEach(name -> missedColumns.add(prefix + name));
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
@@ -137,15 +138,26 @@ public final class TableExport {
 
     private static Path toCsv(TableCopy copy, Path rows, boolean guarded) throws IOException {
         Path file = rows.resolveSibling(copy.table() + ".cells.part");
-        try (BufferedReader in = Files.newBufferedReader(rows);
-                Writer out = Files.newBufferedWriter(file)) {
-            var csv = new Csv(out, copy.columns(), guarded);
-            for (String line = in.readLine(); line != null; line = in.readLine()) {
-                csv.write(line);
-            }
+        // The first page names its own group's columns. Another group may run a version that has more.
+        List<String> columns = new ArrayList<>(copy.columns());
+        for (boolean widened = true; widened; ) {
+            widened = columns.addAll(writeCsv(rows, file, columns, guarded));
         }
         Files.delete(rows);
         return file;
+    }
+
+    /** Returns the columns that it has missed. */
+    private static Set<String> writeCsv(Path rows, Path file, List<String> columns, boolean guarded)
+            throws IOException {
+        try (BufferedReader in = Files.newBufferedReader(rows);
+                Writer out = Files.newBufferedWriter(file)) {
+            var csv = new Csv(out, columns, guarded);
+            for (String line = in.readLine(); line != null; line = in.readLine()) {
+                csv.write(line);
+            }
+            return csv.missedColumns();
+        }
     }
 
     private static void pause(int earlier) {

@@ -135,6 +135,34 @@ class TableExportTest {
     }
 
     @Test
+    void aCsvHasTheFieldsThatOnlyAnotherGroupsVersionHas(@TempDir Path folder) throws IOException {
+        TableSource halfDeployed = (_, request) -> {
+            boolean newer = request.contains("page=");
+            return Map.of(
+                    "frame",
+                    "\"1\"",
+                    "token",
+                    "\"1\"",
+                    "changes",
+                    "[]",
+                    "more",
+                    "false",
+                    "next",
+                    newer ? "null" : "\"second\"",
+                    "columns",
+                    newer ? "[\"key\",\"value.credit\",\"value.age\"]" : "[\"key\",\"value.age\"]",
+                    "rows",
+                    newer
+                            ? "[{\"shard\":\"shop-1\",\"key\":2,\"value\":{\"credit\":7,\"age\":40}}]"
+                            : "[{\"shard\":\"shop-0\",\"key\":1,\"value\":{\"age\":30}}]");
+        };
+        new TableExport(halfDeployed, 1000, _ -> {})
+                .write(List.of("shop.users"), TableExport.Format.CSV, folder.resolve("export"));
+        assertThat(Files.readAllLines(folder.resolve("export/shop.users.csv")))
+                .containsExactly("shard,key,value.age,value.credit", "\"shop-0\",1,30,", "\"shop-1\",2,40,7");
+    }
+
+    @Test
     void textStaysTextInCsv() throws IOException {
         assertThat(cellOf("\"=1+1\"", true)).isEqualTo("\"'=1+1\"");
         assertThat(cellOf("\"\\t@a\"", true)).isEqualTo("\"'\t@a\"");

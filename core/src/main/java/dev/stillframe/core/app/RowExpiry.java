@@ -1,6 +1,8 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.api.Table;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.FieldPath;
 import dev.stillframe.core.codec.UnsupportedTypeException;
@@ -15,12 +17,14 @@ public final class RowExpiry {
     /** Far beyond any clock, and small enough to add. */
     private static final long MOST_SECONDS = Long.MAX_VALUE / 4_000_000;
 
+    private final String fieldName;
     private final FieldPath field;
     private final long lifetimeMicros;
 
-    private RowExpiry(FieldPath field, Duration lifetime) {
+    private RowExpiry(String fieldName, FieldPath field, long lifetimeMicros) {
+        this.fieldName = fieldName;
         this.field = field;
-        this.lifetimeMicros = microsOf(lifetime.toSeconds(), lifetime.toNanosPart());
+        this.lifetimeMicros = lifetimeMicros;
     }
 
     /**
@@ -38,7 +42,42 @@ public final class RowExpiry {
             throw new IllegalArgumentException("expires by " + declared.field() + ", so its value, "
                     + table.valueType().getSimpleName() + ", must be a record with an Instant of that name");
         }
-        return new RowExpiry(field, declared.lifetime());
+        Duration lifetime = declared.lifetime();
+        return new RowExpiry(declared.field(), field, microsOf(lifetime.toSeconds(), lifetime.toNanosPart()));
+    }
+
+    /** What another version has {@linkplain #write written}, for this version's rows. Null if those lack its field. */
+    public static @Nullable RowExpiry read(Decoder in, Codec value) {
+        String name = in.string();
+        try {
+            FieldPath field = FieldPath.to(value, name, Instant.class);
+            return field == null ? null : new RowExpiry(name, field, in.i64());
+        } catch (UnsupportedTypeException e) {
+            throw new IllegalStateException("an Instant is a key type", e);
+        }
+    }
+
+    public Encoder write(Encoder out) {
+        return out.string(fieldName).i64(lifetimeMicros);
+    }
+
+    public String fieldName() {
+        return fieldName;
+    }
+
+    /** Whether some row could be due sooner than under another version's expiry, or under none. */
+    boolean mayPrecede(@Nullable RowExpiry other) {
+        return other == null || !fieldName.equals(other.fieldName) || lifetimeMicros < other.lifetimeMicros;
+    }
+
+    /** The instant from which a row's lifetime counts. */
+    public @Nullable Object storedIn(byte[] value) {
+        return field.follow(value, 0, value.length);
+    }
+
+    /** What service code finds in that field, once a constructor has made the row. */
+    public @Nullable Object shownIn(@Nullable Object row) {
+        return field.follow(row);
     }
 
     public long lifetimeMicros() {

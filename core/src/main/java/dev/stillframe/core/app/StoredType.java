@@ -15,12 +15,28 @@ public record StoredType(String service, String slot, Codec codec) {
 
     /** A handler's argument, or a callback's context. Unlike a table's, its slot has no colon. */
     public static StoredType argumentOf(ServiceMethod method) {
-        String part = method.kind() == ServiceMethod.Kind.CALLBACK ? " context" : " argument";
-        return new StoredType(method.service().name(), method.name() + part, method.argument());
+        return new StoredType(method.service().name(), argumentSlot(method.name(), method.kind()), method.argument());
     }
 
     public static StoredType outcomeOf(ServiceMethod callback) {
-        return new StoredType(callback.service().name(), callback.name() + " outcome", callback.reply());
+        return new StoredType(callback.service().name(), outcomeSlot(callback.name()), callback.reply());
+    }
+
+    public static String argumentSlot(String method, ServiceMethod.Kind kind) {
+        return method + (kind == ServiceMethod.Kind.CALLBACK ? " context" : " argument");
+    }
+
+    public static String outcomeSlot(String callback) {
+        return callback + " outcome";
+    }
+
+    public static boolean isOfTable(String slot) {
+        return slot.contains(":");
+    }
+
+    /** The name of a slot's table or method. */
+    public static String nameIn(String slot) {
+        return slot.substring(0, slot.indexOf(isOfTable(slot) ? ':' : ' '));
     }
 
     public static Stream<StoredType> allOf(Program program) {

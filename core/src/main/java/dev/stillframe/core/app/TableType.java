@@ -103,7 +103,7 @@ public final class TableType {
         return name + ":" + key.layout() + ":" + value.layout();
     }
 
-    /** Whether a row that another version reads or has left could be unreadable or indexed otherwise, although both are compatible. */
+    /** Whether a row that another version reads or has left could be unreadable, indexed otherwise or due sooner, although both are compatible. */
     public boolean mayRefuseRowsOf(@Nullable Program other) {
         if (hiddenBy != null) {
             return false;
@@ -114,6 +114,7 @@ public final class TableType {
         return old == null
                 || (owner != null && !owner.isDeclaredAs(old.owner))
                 || indexes.stream().anyMatch(kept -> kept.counterpartIn(other) != null)
+                || (expiry != null && expiry.mayPrecede(old.expiry))
                 || !key.cannotRead(old.key).isEmpty()
                 || program.evolution().mayRefuse(key)
                 || program.mayRefuse(value, old.value);

@@ -138,6 +138,13 @@ public final class TypeHistory {
         return shapesOf(type.slot());
     }
 
+    /** The same for each slot that a version lacks, which is every one if it lacks the service. */
+    public SortedMap<String, List<TypeShape>> shapesLackedBy(@Nullable ServiceType service) {
+        SortedMap<String, List<TypeShape>> lacked = new TreeMap<>(shapes);
+        Stream.ofNullable(service).flatMap(StoredType::allOf).forEach(type -> lacked.remove(type.slot()));
+        return lacked;
+    }
+
     /** Why a type would take what is stored in its place for something else, if it would. Each version was checked so, so the newest tells. */
     public @Nullable String misreading(StoredType type) {
         return shapesOf(type).isEmpty() ? null : shapesOf(type).getFirst().misreadBy(type.codec());

@@ -48,6 +48,21 @@ public final class Erasure {
         return targets.isEmpty() ? null : new Erasure(name, TypeShape.of(type), targets);
     }
 
+    /** The same for a type of which only the shape is left. Each of these records of it has the field. */
+    static Erasure of(String name, TypeShape shape, List<Place> records, String field) {
+        return new Erasure(
+                name,
+                shape,
+                records.stream()
+                        .map(record -> new Target(
+                                record.index(),
+                                Component.tagOf(
+                                        field,
+                                        Objects.requireNonNull(record.part(field))
+                                                .kind())))
+                        .toList());
+    }
+
     public static Erasure read(Decoder in) {
         return new Erasure(
                 in.string(),

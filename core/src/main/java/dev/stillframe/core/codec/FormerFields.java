@@ -1,9 +1,11 @@
 package dev.stillframe.core.codec;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -33,12 +35,30 @@ public final class FormerFields {
 
     private record Former(String name, String kind) {}
 
+    /** Whether another version's record is the one that an operator has named. */
+    private enum Kinship {
+        SAME,
+        OTHER,
+        UNKNOWN
+    }
+
     private final Map<RecordCodec, Map<Integer, Former>> byTag = new HashMap<>();
+
+    /** By this version's name of a record, what other versions have called the records in its places. */
+    private final Map<String, Set<String>> formerNames = new HashMap<>();
+
+    private final Set<RecordCodec> records = new HashSet<>();
 
     /** Takes in the types that other versions have stored where this one has {@code reader}. */
     public void add(Codec reader, List<TypeShape> writers) {
+        TypeShape.codecsIn(reader).stream()
+                .filter(RecordCodec.class::isInstance)
+                .forEach(record -> records.add((RecordCodec) record));
         for (TypeShape writer : writers) {
             writer.pairRecords(reader, (place, record) -> {
+                formerNames
+                        .computeIfAbsent(record.type.getSimpleName(), _ -> new HashSet<>())
+                        .add(place.recordName());
                 for (String name : place.names()) {
                     String kind = Objects.requireNonNull(place.part(name)).kind();
                     int tag = Component.tagOf(name, kind);
@@ -59,6 +79,53 @@ public final class FormerFields {
     /** What erases a field from a type's values. Null if no record in the type has had it. */
     public @Nullable Erasure erasure(Codec reader, String name) {
         return Erasure.of(name, reader, record -> tagsOf(record, name));
+    }
+
+    /**
+     * What erases a field from a table or a method that this version lacks. Null if none of its records is known to be the named one.
+     *
+     * @param shapes its types, newest first
+     */
+    public @Nullable Erasure erasureFromLeft(List<TypeShape> shapes, String name) {
+        return erasureFrom(shapes, name, Kinship.SAME);
+    }
+
+    /** The same for its records that may or may not be the named one. It only serves to find their data. */
+    public @Nullable Erasure doubtfulErasureFromLeft(List<TypeShape> shapes, String name) {
+        return erasureFrom(shapes, name, Kinship.UNKNOWN);
+    }
+
+    private @Nullable Erasure erasureFrom(List<TypeShape> shapes, String name, Kinship wanted) {
+        String field = fieldOf(name);
+        for (TypeShape shape : shapes) {
+            List<TypeShape.Place> holders = shape.records().stream()
+                    .filter(record -> record.part(field) != null)
+                    .toList();
+            if (!holders.isEmpty()) {
+                List<TypeShape.Place> picked = holders.stream()
+                        .filter(record -> kinship(record.recordName(), name) == wanted)
+                        .toList();
+                return picked.isEmpty() ? null : Erasure.of(name, shape, picked, field);
+            }
+        }
+        return null;
+    }
+
+    private Kinship kinship(String recordName, String name) {
+        if (recordName.isEmpty()) {
+            return Kinship.UNKNOWN;
+        }
+        String named = name.substring(0, name.indexOf('.'));
+        if (!recordName.equals(named)
+                && !formerNames.getOrDefault(named, Set.of()).contains(recordName)) {
+            return Kinship.OTHER;
+        }
+        boolean mayLiveOn = records.stream()
+                .filter(record -> has(record, fieldOf(name)))
+                .map(record -> record.type.getSimpleName())
+                .anyMatch(keeper -> keeper.equals(recordName)
+                        || formerNames.getOrDefault(keeper, Set.of()).contains(recordName));
+        return mayLiveOn ? Kinship.UNKNOWN : Kinship.SAME;
     }
 
     /** Why a name cannot be that of a field to erase, whatever other versions have had. {@code stored} are all of a jar's stored types. */

@@ -3,6 +3,7 @@ package dev.stillframe.core.codec;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a type's bytes mean, in a form that can be stored and outlives its classes: the names and kinds of all its parts. */
@@ -27,6 +29,11 @@ public final class TypeShape {
     record Place(TypeShape shape, int index) {
         String kind() {
             return shape.nodes.get(index).kind();
+        }
+
+        /** A record's simple name. Empty for any other type, and in a shape from before cluster version 5. */
+        String recordName() {
+            return shape.recordNames.get(index);
         }
 
         /** Of a record's fields, or a sealed interface's subtypes. */
@@ -54,8 +61,12 @@ public final class TypeShape {
     /** The first is the type itself. */
     private final List<Node> nodes;
 
-    private TypeShape(List<Node> nodes) {
+    /** One for each node. They say nothing of the bytes, so equal shapes may differ in them. */
+    private final List<String> recordNames;
+
+    private TypeShape(List<Node> nodes, List<String> recordNames) {
         this.nodes = nodes;
+        this.recordNames = recordNames;
     }
 
     public static TypeShape of(Codec root) {
@@ -68,7 +79,11 @@ public final class TypeShape {
             partsOf(codec).forEach((name, part) -> parts.put(name, places.get(part)));
             nodes.add(new Node(codec.kind, parts));
         }
-        return new TypeShape(nodes);
+        return new TypeShape(
+                nodes,
+                codecs.stream()
+                        .map(codec -> codec instanceof RecordCodec ? codec.type.getSimpleName() : "")
+                        .toList());
     }
 
     /** A type and all its parts, in the order of its shape's nodes. */
@@ -82,22 +97,32 @@ public final class TypeShape {
     }
 
     public static TypeShape read(Decoder in) {
-        return new TypeShape(in.list(_ -> {
+        List<Node> unnamed = readNodes(in);
+        return unnamed.isEmpty()
+                ? new TypeShape(readNodes(in), in.list(Decoder::string))
+                : new TypeShape(unnamed, Collections.nCopies(unnamed.size(), ""));
+    }
+
+    private static List<Node> readNodes(Decoder in) {
+        return in.list(_ -> {
             var node = new Node(in.string(), new TreeMap<>());
             for (int left = in.count(); left > 0; left--) {
                 node.parts().put(in.string(), in.below(Integer.MAX_VALUE));
             }
             return node;
-        }));
+        });
     }
 
+    /** It begins with an empty list, where a shape with no names has its nodes. */
     public void write(Encoder out) {
-        out.list(
-                nodes,
-                (node, _) -> out.string(node.kind())
-                        .list(
-                                node.parts().entrySet(),
-                                (part, _) -> out.string(part.getKey()).varint(part.getValue())));
+        out.varint(0)
+                .list(
+                        nodes,
+                        (node, _) -> out.string(node.kind())
+                                .list(
+                                        node.parts().entrySet(),
+                                        (part, _) -> out.string(part.getKey()).varint(part.getValue())));
+        out.list(recordNames, (name, _) -> out.string(name));
     }
 
     /**
@@ -112,6 +137,13 @@ public final class TypeShape {
 
     Place root() {
         return new Place(this, 0);
+    }
+
+    List<Place> records() {
+        return IntStream.range(0, nodes.size())
+                .mapToObj(index -> new Place(this, index))
+                .filter(place -> place.kind().equals("record"))
+                .toList();
     }
 
     /** Visits each of its records with the record that another version of the type has in its place. */

@@ -8,6 +8,7 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.StateFiles;
@@ -241,20 +242,20 @@ public final class Replica {
 
     /** Checks a jar, and installs or upgrades it in every group. */
     public void deploy(byte[] jar, int spread, Consumer<Response> done) {
-        deploy(jar, spread, List.of(), done);
+        deploy(jar, spread, Consent.NONE, done);
     }
 
-    /** {@code erased} names the stored fields that the jar lacks, and whose data is to be deleted. */
-    public void deploy(byte[] jar, int spread, List<String> erased, Consumer<Response> done) {
-        deploy(jar, spread, erased, false, done);
+    /** The same, which may destroy what the operator has named. */
+    public void deploy(byte[] jar, int spread, Consent consent, Consumer<Response> done) {
+        deploy(jar, spread, consent, false, done);
     }
 
     /** {@code keepCallers} refuses a jar that could fail the running version's clients. */
-    public void deploy(byte[] jar, int spread, List<String> erased, boolean keepCallers, Consumer<Response> done) {
+    public void deploy(byte[] jar, int spread, Consent consent, boolean keepCallers, Consumer<Response> done) {
         List<String> past = voter == null ? List.of() : PastReleases.all(voter.ledger.newestState());
         new Deployer(node, protocols.submissions, protocols.tokens)
                 .keepingCallers(keepCallers)
-                .deploy(jar, spread, erased, protocols.catalogs, past, done);
+                .deploy(jar, spread, consent, protocols.catalogs, past, done);
     }
 
     /** Gives a group that has just been added the applications that this node's group runs. */

@@ -12,6 +12,7 @@ import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.catalog.Release;
@@ -25,7 +26,6 @@ import dev.stillframe.server.http.Route;
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -140,13 +140,13 @@ public final class AdminRoutes {
 
     private Route deploy(HttpRequest head) {
         int spread = (int) parameter(head, "spread", 1, Release.MAX_SPREAD, Release.SAME_SPREAD);
-        List<String> erased = Heads.texts(head, "erase");
+        var consent = new Consent(Heads.texts(head, "erase"), Heads.texts(head, "expire"));
         boolean keepCallers = parameter(head, "keep_callers", 0, 1, 0) == 1;
         return new Route(
                 Limits.MAX_JAR_BYTES,
                 (Limits.MAX_JAR_BYTES >> 20) + " MiB for a jar",
                 (jar, done) -> replica.run(it ->
-                        it.deploy(jar, spread, erased, keepCallers, response -> done.accept(Reply.of(response)))));
+                        it.deploy(jar, spread, consent, keepCallers, response -> done.accept(Reply.of(response)))));
     }
 
     private void drop(byte[] name, Consumer<Reply> done) {

@@ -2,6 +2,7 @@ package dev.stillframe.simulator.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.ApplicationJar;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -153,7 +154,7 @@ final class Evolutions {
         if (widens && rolledBack) {
             owners.hurry(() -> deployers.contains(by));
         }
-        cluster.submitDeployment(by.node(), jar, 1, erased, response -> {
+        cluster.submitDeployment(by.node(), jar, 1, new Consent(erased, List.of()), response -> {
             deployers.remove(by);
             erasuresOpen -= erases;
             cluster.trace().note(() -> "a deployment of the wallets ends with " + response);

@@ -14,7 +14,7 @@ final class FieldBugs {
             bug(
                     "a verdict holds whatever is erased",
                     "group/catalog/Candidates.java",
-                    "&& erased.equals(fields)",
+                    "&& consent.equals(given)",
                     "",
                     "aTryThatErasesLendsItsVerdictToNoneThatDoesNot"),
             bug(

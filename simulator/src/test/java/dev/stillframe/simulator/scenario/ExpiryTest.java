@@ -3,6 +3,7 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
@@ -74,7 +75,7 @@ class ExpiryTest {
     void rowsThatWereStoredBeforeTheDeclarationOrByAnotherLeaderOrShardGoToo() {
         Stage stage = new Stage(TestJars.compile(SOURCE.formatted("")), 2);
         IntStream.range(0, 8).forEach(user -> open(stage, user, 10, user < 4 ? 60_000 : 0));
-        stage.cluster.deploy(JAR, 1);
+        stage.cluster.deploy(JAR, 1, Consent.toExpire("logins.sessions"));
         stage.runFor(500);
         assertThat(count(stage)).isEqualTo(40);
         stage.administer(0, 0, new Command.ReshardService("logins", 4)).body();

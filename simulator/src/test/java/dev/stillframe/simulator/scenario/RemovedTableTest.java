@@ -59,9 +59,18 @@ class RemovedTableTest {
         stage.update(0, "store.put", "''").result();
 
         for (byte[] retyped : List.of(release("Integer", "String", "0, \"\""), release("Long", "Integer", "0L, 0"))) {
-            assertThat(rowsAfter(stage, WITHOUT, retyped)).isEqualTo("[]");
+            stage.cluster.deploy(WITHOUT, 1);
+            assertThat(stage.cluster.tryDeploy(0, retyped, 1))
+                    .asString()
+                    .contains(
+                            "store.rows: has rows from an earlier version with another type",
+                            "stillframe drop store.rows");
         }
         assertThat(rowsAfter(stage, WITHOUT, first)).isEqualTo("[Row[key=7, value=65]]");
+
+        stage.cluster.deploy(WITHOUT, 1);
+        stage.await(stage.startDrop("store.rows")).body();
+        assertThat(rowsAfter(stage, release("Long", "Integer", "0L, 0"))).isEqualTo("[]");
     }
 
     private static String rowsAfter(Stage stage, byte[]... releases) {

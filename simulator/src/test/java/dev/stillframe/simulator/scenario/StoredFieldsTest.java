@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
@@ -155,8 +156,8 @@ class StoredFieldsTest {
     void norDoTwoSuchTriesKeepEachOtherFromTheirVerdicts() {
         fill();
         List<Response> ended = new ArrayList<>();
-        cluster.submitDeployment(0, OLD, 1, List.of(), ended::add);
-        cluster.submitDeployment(1, OLD, 1, List.of(CREDIT), ended::add);
+        cluster.submitDeployment(0, OLD, 1, Consent.NONE, ended::add);
+        cluster.submitDeployment(1, OLD, 1, Consent.toErase(CREDIT), ended::add);
         stage.runFor(5_000);
 
         assertThat(ended).hasSize(2);
@@ -273,7 +274,7 @@ class StoredFieldsTest {
     void theDeploymentAnswersOnceTheSweepHasEndedAndUpdatesGoOnMeanwhile() {
         fill();
         List<Response> deployed = new ArrayList<>();
-        cluster.submitDeployment(0, OLD, 1, List.of(CREDIT), deployed::add);
+        cluster.submitDeployment(0, OLD, 1, Consent.toErase(CREDIT), deployed::add);
         cluster.await("the sweep", this::isSweeping);
 
         stage.update(3, "back.login", ROWS - 1).result();
@@ -392,7 +393,7 @@ class StoredFieldsTest {
     /** The first group agrees to a jar, and is down when the others switch. The deployer then dies. */
     private void cutShortAfterGroupOne(byte[] jar, String... erased) {
         cluster.group(1).forEach(Machine::pause);
-        cluster.submitDeployment(6, jar, 1, List.of(erased), _ -> {});
+        cluster.submitDeployment(6, jar, 1, Consent.toErase(erased), _ -> {});
         stage.runFor(2_000);
         cluster.group(0).forEach(Machine::kill);
         cluster.group(1).forEach(Machine::resume);
@@ -444,13 +445,13 @@ class StoredFieldsTest {
     /** The first round of a deployment, in every group. */
     private void agreeTo(byte[] jar, String... erased) {
         for (int group = 0; group < 3; group++) {
-            var install = new Command.Install(releaseOf(jar), jar, List.of(erased));
+            var install = new Command.Install(releaseOf(jar), jar, Consent.toErase(erased));
             assertThat(stage.administer(0, group, install).code()).isEqualTo("ok");
         }
     }
 
     private void activate(int group, byte[] jar, String... erased) {
-        var activate = new Command.Activate(releaseOf(jar), true, List.of(erased));
+        var activate = new Command.Activate(releaseOf(jar), true, Consent.toErase(erased));
         assertThat(stage.administer(0, group, activate).code()).isEqualTo("ok");
     }
 

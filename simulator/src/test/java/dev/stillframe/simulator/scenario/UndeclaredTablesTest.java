@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.updates.submit.Command;
 import java.util.List;
@@ -81,7 +82,7 @@ class UndeclaredTablesTest {
         assertThat(stage.administer(0, 0, new Command.Install(release, UNDECLARED))
                         .code())
                 .isEqualTo("ok");
-        assertThat(stage.administer(0, 0, new Command.Activate(release, true, List.of()))
+        assertThat(stage.administer(0, 0, new Command.Activate(release, true, Consent.NONE))
                         .code())
                 .isEqualTo("ok");
         stage.runFor(500);

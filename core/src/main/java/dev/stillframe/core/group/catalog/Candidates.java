@@ -19,20 +19,20 @@ public final class Candidates {
      *
      * @param epoch the regime's when the fence went up. Rows that a move brings later have not passed it
      * @param checked whether the release has also read all that was stored before the fence
-     * @param erased the fields that its deployment gives up, which pass both the fence and that reading
+     * @param consent what its deployment gives up, which passes both the fence and that reading
      */
     public record Candidate(
-            Release release, long fromStamp, long untilStamp, long epoch, boolean checked, List<String> erased) {
+            Release release, long fromStamp, long untilStamp, long epoch, boolean checked, Consent consent) {
         public static Candidate unfenced(Release release) {
-            return new Candidate(release, 0, 0, 0, false, List.of());
+            return new Candidate(release, 0, 0, 0, false, Consent.NONE);
         }
 
-        Candidate erasing(List<String> fields) {
-            return new Candidate(release, fromStamp, untilStamp, epoch, checked, fields);
+        Candidate with(Consent given) {
+            return new Candidate(release, fromStamp, untilStamp, epoch, checked, given);
         }
 
-        boolean isOf(Release other, List<String> fields) {
-            return release.equals(other) && erased.equals(fields);
+        boolean isOf(Release other, Consent given) {
+            return release.equals(other) && consent.equals(given);
         }
 
         public boolean isFencedAt(long stamp) {
@@ -49,19 +49,24 @@ public final class Candidates {
         }
         var in = new Decoder(row);
         List<Candidate> all = in.list(
-                _ -> new Candidate(Release.read(in), in.varint(), in.varint(), in.varint(), in.bool(), List.of()));
-        // What each erases follows the list, if any does.
-        return in.remaining() == 0
-                ? all
-                : all.stream()
-                        .map(each -> each.erasing(in.list(Decoder::string)))
-                        .toList();
+                _ -> new Candidate(Release.read(in), in.varint(), in.varint(), in.varint(), in.bool(), Consent.NONE));
+        // What each erases may follow the list, and then what each lets expire.
+        List<Candidate> erasing = all.stream()
+                .map(each -> each.with(new Consent(namesIn(in), List.of())))
+                .toList();
+        return erasing.stream()
+                .map(each -> each.with(new Consent(each.consent().erased(), namesIn(in))))
+                .toList();
     }
 
-    /** Tries of one release that erase different fields each have their own fence and verdict. */
-    public static @Nullable Candidate find(Rows state, Release release, List<String> erased) {
+    private static List<String> namesIn(Decoder in) {
+        return in.remaining() == 0 ? List.of() : in.list(Decoder::string);
+    }
+
+    /** Tries of one release that give up different things each have their own fence and verdict. */
+    public static @Nullable Candidate find(Rows state, Release release, Consent consent) {
         return of(state).stream()
-                .filter(candidate -> candidate.isOf(release, erased))
+                .filter(candidate -> candidate.isOf(release, consent))
                 .findAny()
                 .orElse(null);
     }
@@ -74,7 +79,7 @@ public final class Candidates {
 
     public static void put(WritableRows state, Candidate candidate) {
         List<Candidate> all = new ArrayList<>(of(state));
-        all.removeIf(other -> other.isOf(candidate.release(), candidate.erased()));
+        all.removeIf(other -> other.isOf(candidate.release(), candidate.consent()));
         all.add(candidate);
         store(state, all.subList(Math.max(0, all.size() - MOST), all.size()));
     }
@@ -109,8 +114,9 @@ public final class Candidates {
             out.varint(candidate.fromStamp()).varint(candidate.untilStamp());
             out.varint(candidate.epoch()).bool(candidate.checked());
         });
-        if (all.stream().anyMatch(candidate -> !candidate.erased().isEmpty())) {
-            all.forEach(candidate -> row.list(candidate.erased(), (name, out) -> out.string(name)));
+        if (all.stream().anyMatch(candidate -> !candidate.consent().equals(Consent.NONE))) {
+            all.forEach(candidate -> row.list(candidate.consent().erased(), (name, out) -> out.string(name)));
+            all.forEach(candidate -> row.list(candidate.consent().expiring(), (name, out) -> out.string(name)));
         }
         state.put(key(), row.toBytes());
     }

@@ -6,6 +6,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.Erasure;
 import dev.stillframe.core.codec.FormerFields;
+import dev.stillframe.core.codec.TypeShape;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,11 @@ public final class Erasures {
         }
 
         boolean isOf(StoredType type) {
-            return service.equals(type.service()) && slot.equals(type.slot());
+            return isOf(type.service(), type.slot());
+        }
+
+        boolean isOf(String otherService, String otherSlot) {
+            return service.equals(otherService) && slot.equals(otherSlot);
         }
     }
 
@@ -58,9 +64,13 @@ public final class Erasures {
         return state.get(keyOf(application)) != null;
     }
 
-    /** Those that some names stand for in a program. A name that no version on record has had stands for none. */
-    public static Erasures named(List<String> names, Program program, FormerFields former) {
-        List<Entry> entries = new ArrayList<>();
+    /**
+     * Those that some names stand for in a program, and in the tables and methods that it leaves or finds left behind. A name that no
+     * version on record has had stands for none.
+     */
+    public static Erasures named(List<String> names, Program program, Rows state, @Nullable Program running) {
+        FormerFields former = FieldHistory.lackedBy(program, state, running);
+        List<Entry> entries = inLeft(names, program, state, running, former::erasureFromLeft);
         StoredType.allOf(program).forEach(type -> {
             for (String name : names) {
                 Erasure erasure = former.erasure(type.codec(), name);
@@ -70,6 +80,42 @@ public final class Erasures {
             }
         });
         return new Erasures(0, entries);
+    }
+
+    /** The fields of what is left behind for which the names may stand or not. Those are never erased, so none may hold data. */
+    public static Erasures doubtful(List<String> names, Program program, Rows state, @Nullable Program running) {
+        return new Erasures(
+                0,
+                names.isEmpty()
+                        ? List.of()
+                        : inLeft(
+                                names,
+                                program,
+                                state,
+                                running,
+                                FieldHistory.lackedBy(program, state, running)::doubtfulErasureFromLeft));
+    }
+
+    private static List<Entry> inLeft(
+            List<String> names,
+            Program program,
+            Rows state,
+            @Nullable Program running,
+            BiFunction<List<TypeShape>, String, @Nullable Erasure> erasureOf) {
+        List<Entry> entries = new ArrayList<>();
+        for (String service : PastTypes.services(state, program.name(), running)) {
+            PastTypes.of(state, program.name(), service, running)
+                    .shapesLackedBy(program.service(service))
+                    .forEach((slot, shapes) -> {
+                        for (String name : names) {
+                            Erasure erasure = erasureOf.apply(shapes, name);
+                            if (erasure != null) {
+                                entries.add(new Entry(service, slot, erasure, 0));
+                            }
+                        }
+                    });
+        }
+        return entries;
     }
 
     /** As a deployment that is being activated erases them. */
@@ -96,6 +142,31 @@ public final class Erasures {
 
     public boolean concern(StoredType type) {
         return entries.stream().anyMatch(entry -> entry.isOf(type));
+    }
+
+    /** The tables that are left behind under a release and that they concern, each with its slot. */
+    public Map<Leftovers.Table, String> leftTables(Leftovers leftovers, Placement release) {
+        Map<Leftovers.Table, String> slots = new LinkedHashMap<>();
+        for (Entry entry : entries) {
+            Stream<String> running = release.shards()
+                    .filter(shard -> shard.service().name().equals(entry.service()))
+                    .map(Shard::name);
+            Stream<String> removed = leftovers.services().stream()
+                    .filter(service -> service.name().equals(entry.service()))
+                    .flatMap(service -> service.shards().stream());
+            List<Leftovers.Table> namesakes =
+                    leftovers.tablesNamed(entry.service() + "." + StoredType.nameIn(entry.slot()));
+            if (!namesakes.isEmpty()) {
+                List<Long> prefixes = Stream.concat(running, removed)
+                        .map(shard ->
+                                Shard.prefixOf(shard, release.homes().generationOf(entry.service()), entry.slot()))
+                        .toList();
+                namesakes.stream()
+                        .filter(table -> prefixes.contains(table.prefix()))
+                        .forEach(table -> slots.put(table, entry.slot()));
+            }
+        }
+        return slots;
     }
 
     /** Whether one program has a table or a method that they concern, and another has not. */
@@ -135,17 +206,21 @@ public final class Erasures {
 
     /** A stored value without their fields. That is the same array if it holds none. */
     public byte[] strip(StoredType type, byte[] value) {
+        return strip(type.service(), type.slot(), value);
+    }
+
+    public byte[] strip(String service, String slot, byte[] value) {
         byte[] stripped = value;
         for (Entry entry : entries) {
-            stripped = entry.isOf(type) ? entry.erasure().strip(stripped) : stripped;
+            stripped = entry.isOf(service, slot) ? entry.erasure().strip(stripped) : stripped;
         }
         return stripped;
     }
 
     /** The name of one of their fields that a stored value still holds, if there is one. */
-    public @Nullable String heldIn(StoredType type, byte[] value) {
+    public @Nullable String heldIn(String service, String slot, byte[] value) {
         for (Entry entry : entries) {
-            if (entry.isOf(type) && entry.erasure().strip(value).length < value.length) {
+            if (entry.isOf(service, slot) && entry.erasure().strip(value).length < value.length) {
                 return entry.erasure().name();
             }
         }

@@ -22,12 +22,12 @@ public final class LeftKeys {
 
     /** Notes the constants of tables that a release leaves behind. */
     public static void note(WritableRows state, Placement release, List<Leftovers.Table> left) {
-        forEach(release, left, (table, key) -> {
+        forEach(release, left, (table, prefix) -> {
             List<List<String>> enums = table.key().constants();
             if (!enums.isEmpty()) {
                 Encoder row = new Encoder().u8(FORMAT);
                 row.list(enums, (names, _) -> row.list(names, (name, _) -> row.string(name)));
-                state.put(key, row.toBytes());
+                state.put(keyOf(prefix), row.toBytes());
             }
         });
     }
@@ -47,14 +47,14 @@ public final class LeftKeys {
     }
 
     public static void forget(WritableRows state, Placement release, List<Leftovers.Table> found) {
-        forEach(release, found, (_, key) -> state.delete(key));
+        forEach(release, found, (_, prefix) -> state.delete(keyOf(prefix)));
     }
 
     /** Why a release cannot take over the tables that it has again. */
     public static List<String> obstacles(Rows state, Placement release, List<Leftovers.Table> found) {
         List<String> obstacles = new ArrayList<>();
-        forEach(release, found, (table, key) -> {
-            byte[] row = state.get(key);
+        forEach(release, found, (table, prefix) -> {
+            byte[] row = state.get(keyOf(prefix));
             String step = row == null && !table.key().constants().isEmpty()
                     ? TypeRecovery.missingStepForTable(state, release.release())
                     : null;
@@ -76,12 +76,13 @@ public final class LeftKeys {
         return obstacles;
     }
 
-    private static void forEach(Placement release, List<Leftovers.Table> tables, BiConsumer<TableType, byte[]> action) {
+    /** Gives each of a release's tables that is among some left ones, with its prefix. */
+    static void forEach(Placement release, List<Leftovers.Table> tables, BiConsumer<TableType, Long> action) {
         List<Long> prefixes = tables.stream().map(Leftovers.Table::prefix).toList();
         release.shards()
                 .forEach(shard -> shard.service().tables().stream()
                         .filter(table -> prefixes.contains(shard.prefixOf(table)))
-                        .forEach(table -> action.accept(table, keyOf(shard.prefixOf(table)))));
+                        .forEach(table -> action.accept(table, shard.prefixOf(table))));
     }
 
     private static byte[] keyOf(long prefix) {

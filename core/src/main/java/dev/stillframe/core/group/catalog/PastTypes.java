@@ -6,6 +6,7 @@ import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.Arrays;
@@ -71,6 +72,24 @@ public final class PastTypes {
             history.add(now);
         }
         return history;
+    }
+
+    /** Every service that a version of an application has had, as far as this group knows. Some may be another application's. */
+    static SortedSet<String> services(Rows state, String application, @Nullable Program running) {
+        SortedSet<String> services = new TreeSet<>();
+        byte[] prefix = StateKeys.Space.PAST_RELEASES.key().string("").toBytes();
+        for (Entry row : StateKeys.under(state, prefix, Integer.MAX_VALUE)) {
+            // Other rows lie at the prefix itself, and at the empty name.
+            if (row.key().length > keyOf("").length) {
+                services.add(new Decoder(row.key(), prefix.length, row.key().length - prefix.length).string());
+            }
+        }
+        Offers.of(state, application)
+                .forEach(offer -> services.addAll(offer.types().keySet()));
+        if (running != null) {
+            running.services().forEach(service -> services.add(service.name()));
+        }
+        return services;
     }
 
     /** Null unless it is known to end with the last version that was replaced. */

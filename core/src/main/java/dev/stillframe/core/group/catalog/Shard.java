@@ -35,9 +35,9 @@ public final class Shard {
         this.name = service.isSharded() ? nameOf(service.name(), index) : service.name();
         this.firstGroup = (service.firstSlot() + index) % groups;
         this.group = homes.groupOf(name, firstGroup);
-        String owner = count.generation() == 0 ? name : name + "/" + count.generation();
+
         this.tablePrefixes = service.tables().stream()
-                .mapToLong(table -> StateKeys.tablePrefix(owner, table.identity()))
+                .mapToLong(table -> prefixOf(name, count.generation(), table.identity()))
                 .toArray();
         this.asCaller = new Caller.Inside(service.name());
         this.calls = placement.callsOf(name);
@@ -45,6 +45,11 @@ public final class Shard {
 
     public static String nameOf(String service, int index) {
         return service + "-" + index;
+    }
+
+    /** What the keys of a table with this {@linkplain TableType#identity identity} start with, whether or not any code has it. */
+    public static long prefixOf(String shard, long generation, String table) {
+        return StateKeys.tablePrefix(generation == 0 ? shard : shard + "/" + generation, table);
     }
 
     /** How many shards its service has. */

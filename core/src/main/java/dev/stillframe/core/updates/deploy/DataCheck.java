@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.deploy;
 
 import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Candidates.Candidate;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.ledger.Ledger;
@@ -29,11 +30,11 @@ final class DataCheck {
     private final RowLoans loans;
     private final Rereads rereads;
     private final boolean activating;
-    private final List<String> erased;
+    private final Consent consent;
 
-    DataCheck(Ledger ledger, RowLoans loans, Rereads rereads, boolean activating, List<String> erased) {
+    DataCheck(Ledger ledger, RowLoans loans, Rereads rereads, boolean activating, Consent consent) {
         this.loans = loans;
-        this.erased = erased;
+        this.consent = consent;
         this.ledger = ledger;
         this.rereads = rereads;
         this.activating = activating;
@@ -44,7 +45,7 @@ final class DataCheck {
     List<String> obstacles(BlockBuilder cut, Placement next) {
         Release release = next.release();
         Placement deployed = cut.run().catalog().placementOf(release.application());
-        if (Reread.isNeeded(cut.run().state(), deployed, next, erased)) {
+        if (Reread.isNeeded(cut.run().state(), deployed, next, consent)) {
             return behindFence(cut, deployed, next);
         }
         if (!activating) {
@@ -56,7 +57,7 @@ final class DataCheck {
     private @Nullable List<String> behindFence(BlockBuilder cut, @Nullable Placement deployed, Placement next) {
         Release release = next.release();
         long epoch = cut.run().regime().epoch();
-        Candidate known = Candidates.find(cut.run().state(), release, erased);
+        Candidate known = Candidates.find(cut.run().state(), release, consent);
         if (known == null || !known.isFencedAt(cut.stamp()) || known.epoch() != epoch) {
             // What is written under an earlier loan would pass neither the fence nor the reading.
             if (loans.callIn(cut.run().state(), cut.run().catalog(), release.application())) {
@@ -85,7 +86,7 @@ final class DataCheck {
     private void raise(BlockBuilder cut, Release release, long fromStamp, boolean checked) {
         long epoch = cut.run().regime().epoch();
         Candidates.put(
-                cut.writes(), new Candidate(release, fromStamp, cut.stamp() + FENCE_MICROS, epoch, checked, erased));
+                cut.writes(), new Candidate(release, fromStamp, cut.stamp() + FENCE_MICROS, epoch, checked, consent));
         cut.want();
     }
 }

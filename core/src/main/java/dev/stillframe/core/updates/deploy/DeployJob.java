@@ -5,11 +5,13 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Candidates;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Erasures;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.IndexFills;
 import dev.stillframe.core.group.catalog.Jars;
+import dev.stillframe.core.group.catalog.LeftExpiries;
 import dev.stillframe.core.group.catalog.LeftKeys;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Offers;
@@ -47,7 +49,7 @@ public final class DeployJob implements Job {
     private final DataCheck data;
     private final Ticket ticket;
     private final Release release;
-    private final List<String> erased;
+    private final Consent consent;
     private final boolean activating;
     private byte @Nullable [] jar;
     private final TurnWait turn;
@@ -61,9 +63,9 @@ public final class DeployJob implements Job {
             Rereads rereads,
             Ticket ticket,
             Release release,
-            List<String> erased,
+            Consent consent,
             byte @Nullable [] jar) {
-        this.erased = erased;
+        this.consent = consent;
         this.leading = leading;
         this.rereads = rereads;
         this.ticket = ticket;
@@ -75,7 +77,7 @@ public final class DeployJob implements Job {
                 past -> leading.catalogs().problemsOf(List.of(past)).findAny().isPresent();
         this.recovery = new TypeRecovery(leading.catalogs()::placement, isUnloadable);
 
-        this.data = new DataCheck(leading.ledger(), leading.loans(), rereads, activating, erased);
+        this.data = new DataCheck(leading.ledger(), leading.loans(), rereads, activating, consent);
     }
 
     @Override
@@ -90,7 +92,7 @@ public final class DeployJob implements Job {
                             cut.writes(),
                             running,
                             running,
-                            erased,
+                            consent.erased(),
                             ticket.forward().after());
                 }
                 cut.reply(ticket, new Answer(new byte[0]));
@@ -206,7 +208,7 @@ public final class DeployJob implements Job {
                 .i64(attempt)
                 .bool(Deployment.runsAny(cut.run().state()))
                 .list(
-                        Erasing.knownAmong(erased, cut.run().state(), deployed, placement),
+                        Erasing.knownAmong(consent.erased(), cut.run().state(), deployed, placement),
                         (name, out) -> out.string(name))
                 .list(
                         deployed == null
@@ -293,14 +295,20 @@ public final class DeployJob implements Job {
         Leftovers before = Leftovers.of(state);
         Placement deployed = cut.run().catalog().placementOf(release.application());
         Erasing.activate(
-                cut.writes(), deployed, placement, erased, ticket.forward().after());
+                cut.writes(),
+                deployed,
+                placement,
+                consent.erased(),
+                ticket.forward().after());
         Leftovers after = before.after(deployed, placement, state);
         LeftKeys.forget(cut.writes(), placement, before.tablesFoundBy(placement));
+        before.tablesFoundBy(placement).forEach(table -> LeftExpiries.forget(cut.writes(), table));
         before.services().stream()
                 .filter(removed -> removed.dropped() && placement.program().service(removed.name()) != null)
                 .forEach(returning -> PastTypes.forgetShardKeys(cut.writes(), returning.name()));
         if (deployed != null) {
             LeftKeys.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
+            LeftExpiries.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
             PastTypes.note(cut.writes(), deployed.program());
         }
         if (!after.equals(before)) {

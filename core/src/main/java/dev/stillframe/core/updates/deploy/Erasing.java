@@ -2,7 +2,6 @@ package dev.stillframe.core.updates.deploy;
 
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.group.catalog.Erasures;
-import dev.stillframe.core.group.catalog.FieldHistory;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Sweep;
 import dev.stillframe.core.group.state.Rows;
@@ -62,6 +61,6 @@ public final class Erasing {
 
     private static Erasures named(List<String> names, Rows state, @Nullable Placement deployed, Placement next) {
         Program running = deployed == null ? null : deployed.program();
-        return Erasures.named(names, next.program(), FieldHistory.lackedBy(next.program(), state, running));
+        return Erasures.named(names, next.program(), state, running);
     }
 }

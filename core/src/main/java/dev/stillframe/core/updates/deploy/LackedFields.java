@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.deploy;
 
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.state.Rows;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ public final class LackedFields {
     public static List<String> in(Rows state, Catalog catalog, Limits limits) {
         List<String> found = new ArrayList<>();
         for (Placement running : catalog.placements()) {
-            var reread = new Reread(state, running, running, List.of(), limits);
+            var reread = new Reread(state, running, running, Consent.NONE, limits);
             found.addAll(reread.lackedFields());
         }
         return found;

@@ -8,6 +8,7 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Erasures;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Placement;
@@ -54,29 +55,39 @@ final class Reread {
 
     private Iterator<Runnable> current = Collections.emptyIterator();
 
-    Reread(Rows state, @Nullable Placement deployed, Placement next, List<String> erased, Limits limits) {
+    Reread(Rows state, @Nullable Placement deployed, Placement next, Consent consent, Limits limits) {
         Program running = deployed == null ? null : deployed.program();
         this.state = state;
         this.dropped = Leftovers.of(state).services().stream()
                 .filter(Leftovers.Service::dropped)
                 .map(Leftovers.Service::name)
                 .toList();
-        this.lasting = new StoredDataCheck(state, deployed, next, erased, limits);
+        this.lasting = new StoredDataCheck(state, deployed, next, consent, limits);
         this.queued = lasting.anew();
         Program trusted = isUnchecked(state, next) ? null : running;
         doubtfulTables(trusted, next)
                 .forEach(table ->
                         next.shardsOf(table.service()).forEach(shard -> sources.add(() -> rows(shard, table))));
-        if (next.program().mayRefuseMessagesOf(trusted)) {
+        Erasures doubtful = Erasures.doubtful(consent.erased(), next.program(), state, running);
+        if (!doubtful.isEmpty()) {
+            doubtful.leftTables(Leftovers.of(state).after(deployed, next, state), next)
+                    .forEach((table, slot) -> sources.add(() -> rows(table.prefix())
+                            .map(row -> () -> lasting.tryLeft(table.service(), slot, row.value()))));
+        }
+        if (!doubtful.isEmpty() || next.program().mayRefuseMessagesOf(trusted)) {
             addQueues();
             addTimersAndFailures();
         }
     }
 
     /** Whether one release could fail to read anything that another reads. */
-    static boolean isNeeded(Rows state, @Nullable Placement deployed, Placement next, List<String> erased) {
+    static boolean isNeeded(Rows state, @Nullable Placement deployed, Placement next, Consent consent) {
+        if (!Erasures.doubtful(consent.erased(), next.program(), state, deployed == null ? null : deployed.program())
+                .isEmpty()) {
+            return true;
+        }
         if (deployed != null && deployed.release().equals(next.release())) {
-            return !erased.isEmpty() && isUnchecked(state, next);
+            return !consent.erased().isEmpty() && isUnchecked(state, next);
         }
         Program trusted = deployed == null || isUnchecked(state, next) ? null : deployed.program();
         return doubtfulTables(trusted, next).findAny().isPresent()
@@ -135,12 +146,15 @@ final class Reread {
     }
 
     private Stream<Runnable> rows(Shard shard, TableType table) {
-        byte[] first = new Encoder().i64(shard.prefixOf(table)).toBytes();
+        return rows(shard.prefixOf(table)).map(row -> () -> lasting.tryRow(shard, table, row));
+    }
+
+    private Stream<Entry> rows(long prefix) {
+        byte[] first = new Encoder().i64(prefix).toBytes();
         Function<byte[], List<Entry>> page =
                 from -> state.scan(from, StateKeys.after(first), PAGE_ROWS, PAGE_BYTES, false);
         return Stream.iterate(page.apply(first), rows -> !rows.isEmpty(), rows -> page.apply(keyAfter(rows.getLast())))
-                .flatMap(List::stream)
-                .map(row -> () -> lasting.tryRow(shard, table, row));
+                .flatMap(List::stream);
     }
 
     private static byte[] keyAfter(Entry row) {

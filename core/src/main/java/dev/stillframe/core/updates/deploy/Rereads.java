@@ -1,12 +1,12 @@
 package dev.stillframe.core.updates.deploy;
 
 import dev.stillframe.core.group.catalog.Candidates.Candidate;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +21,13 @@ public final class Rereads {
         final @Nullable Release deployed;
 
         final long fencedAt;
-        final List<String> erased;
+        final Consent consent;
 
         Reread.@Nullable Verdict verdict;
 
         Progress(Release next, @Nullable Release deployed, Candidate fence) {
             this.fencedAt = fence.fromStamp();
-            this.erased = fence.erased();
+            this.consent = fence.consent();
             this.next = next;
             this.deployed = deployed;
         }
@@ -58,7 +58,7 @@ public final class Rereads {
                 && progress.next.equals(next.release())
                 && Objects.equals(progress.deployed, running)
                 && progress.fencedAt == fence.fromStamp()
-                && progress.erased.equals(fence.erased())) {
+                && progress.consent.equals(fence.consent())) {
             byApplication.remove(application);
             return progress.verdict;
         }
@@ -67,7 +67,7 @@ public final class Rereads {
         node.host()
                 .bulkWorker()
                 .submit(
-                        () -> new Reread(snapshot, deployed, next, fence.erased(), node.limits()),
+                        () -> new Reread(snapshot, deployed, next, fence.consent(), node.limits()),
                         reread -> advance(reread, started));
         return null;
     }

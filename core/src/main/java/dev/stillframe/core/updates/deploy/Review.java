@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.deploy;
 
 import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -103,6 +104,7 @@ final class Review {
             }
         }
         for (ServiceType service : next.program().services()) {
+            service.declaredTables().forEach(table -> checkFindsRows(table, leftovers));
             if (Condemned.has(state, service.name())) {
                 obstacles.add(service + ": was dropped, but not in every group; first finish with `stillframe drop "
                         + service.name() + "`");
@@ -119,6 +121,22 @@ final class Review {
                                     + "; give it that place in @Application's list and that number of shards, which --spread multiplies, or another name");
                 }
             }
+        }
+    }
+
+    /** A table with other types lies under another prefix, and would look empty. One that already runs so hides nothing more. */
+    private void checkFindsRows(TableType table, Leftovers leftovers) {
+        List<Leftovers.Table> namesakes = leftovers.tablesNamed(table.toString());
+        ServiceType running = deployed == null
+                ? null
+                : deployed.program().service(table.service().name());
+        if (!namesakes.isEmpty()
+                && (running == null || running.rowsOf(table) == null)
+                && Collections.disjoint(namesakes, leftovers.tablesFoundBy(next))) {
+            obstacles.add(table
+                    + ": has rows from an earlier version with another type of key or value, which this jar would not find."
+                    + " Keep those types, mark an Integer that became a Long with keyWasInt() or valueWasInt(), give the table another name,"
+                    + " or delete the rows with `stillframe drop " + table + "`");
         }
     }
 

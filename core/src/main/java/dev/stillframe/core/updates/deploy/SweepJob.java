@@ -11,6 +11,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Discards;
 import dev.stillframe.core.group.catalog.Erasures;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.Sweep;
@@ -88,17 +89,24 @@ public final class SweepJob implements Job {
                 for (TableType table : shard.service().tables()) {
                     StoredType type = StoredType.of(table);
                     if (erasures.concern(type)) {
-                        parts.put(new Encoder().i64(shard.prefixOf(table)).toBytes(), row -> {
-                            byte[] stripped = erasures.strip(type, row.value());
-                            if (stripped.length < row.value().length) {
-                                state.put(row.key(), stripped);
-                            }
-                        });
+                        parts.put(
+                                new Encoder().i64(shard.prefixOf(table)).toBytes(),
+                                row -> shorten(row, erasures.strip(type, row.value()), state));
                     }
                 }
             }
+            erasures.leftTables(Leftovers.of(state), running)
+                    .forEach((table, slot) -> parts.put(
+                            new Encoder().i64(table.prefix()).toBytes(),
+                            row -> shorten(row, erasures.strip(table.service(), slot, row.value()), state)));
         }
         return parts;
+    }
+
+    private static void shorten(Entry row, byte[] stripped, WritableRows state) {
+        if (stripped.length < row.value().length) {
+            state.put(row.key(), stripped);
+        }
     }
 
     /** A shard that is paused has left for another group, and what is here is being cleared away. */

@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Candidates;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Shard;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class Fences {
     /** {@code code} is null until it is loaded. */
     private record Fence(
-            Release release, List<String> erased, @Nullable Placement code) {}
+            Release release, Consent consent, @Nullable Placement code) {}
 
     private final List<Fence> fences = new ArrayList<>();
     private final Map<Fence, StoredDataCheck> readers = new HashMap<>();
@@ -51,7 +52,8 @@ public final class Fences {
         readers.clear();
         for (Candidates.Candidate candidate : Candidates.of(previous)) {
             if (candidate.isFencedAt(stamp)) {
-                fences.add(new Fence(candidate.release(), candidate.erased(), catalogs.placement(candidate.release())));
+                fences.add(
+                        new Fence(candidate.release(), candidate.consent(), catalogs.placement(candidate.release())));
             }
         }
     }
@@ -94,7 +96,7 @@ public final class Fences {
         return fences.isEmpty()
                 ? List.of()
                 : fences.stream()
-                        .map(fence -> fence.release().version() + fence.erased())
+                        .map(fence -> fence.release().version() + fence.consent())
                         .toList();
     }
 
@@ -124,7 +126,7 @@ public final class Fences {
                                     cut.run().state(),
                                     shard.placement(),
                                     code.with(cut.run().catalog().homes()),
-                                    fence.erased(),
+                                    fence.consent(),
                                     limits))
                     .anew();
             List<String> obstacles = cut.guarded(subject, () -> trial.apply(next));

@@ -32,9 +32,10 @@ public final class FieldCheck {
     private final List<String> erased;
     private final Erasures ended;
 
-    // A fence makes a check for each block, and most need neither of these.
+    // A fence makes a check for each block, and most need none of these.
     private @Nullable FormerFields former;
     private @Nullable Erasures standing;
+    private @Nullable Erasures doubtful;
 
     /** {@code erased} are the names that the deployment gives up. */
     FieldCheck(Rows state, @Nullable Program running, Program next, List<String> erased) {
@@ -47,27 +48,35 @@ public final class FieldCheck {
 
     List<Finding> findingsIn(StoredType type, byte[] value) {
         List<Finding> findings = new ArrayList<>(0);
-        String returning = ended.heldIn(type, value);
+        String returning = ended.heldIn(type.service(), type.slot(), value);
         if (returning != null) {
             findings.add(new Finding(
                     returning,
                     returning
                             + ", which was erased, so this jar would bring back its old value. Wait until `stillframe status`"
-                            + " shows no erasing and no waiting messages. If it shows neither, deploy a jar without the field"
-                            + " again, with --erase " + returning,
+                            + " shows no erasing and no waiting messages. Those to a removed service need a jar that has the service and lacks the field."
+                            + " If it shows neither, deploy a jar without the field again, with --erase " + returning,
                     false));
         }
         if (StoredFields.holdsUnknown(type.codec(), value)) {
             if (former == null || standing == null) {
                 former = FieldHistory.lackedBy(next, state, running);
-                standing =
-                        Erasures.of(state, next.name()).standingUnder(next).plus(Erasures.named(erased, next, former));
+                standing = Erasures.of(state, next.name())
+                        .standingUnder(next)
+                        .plus(Erasures.named(erased, next, state, running));
             }
             for (FormerFields.Lacked field : former.lackedIn(type.codec(), standing.strip(type, value))) {
                 findings.add(new Finding(field.name(), field.name() + reasonOf(field), field.whyKept() == null));
             }
         }
         return findings;
+    }
+
+    /** The name of a {@linkplain Erasures#doubtful doubtful} field that a value holds, if there is one. */
+    @Nullable
+    String doubtfulIn(String service, String slot, byte[] value) {
+        doubtful = doubtful != null ? doubtful : Erasures.doubtful(erased, next, state, running);
+        return doubtful.heldIn(service, slot, value);
     }
 
     /** What to do about some findings, if anything is to be said. */

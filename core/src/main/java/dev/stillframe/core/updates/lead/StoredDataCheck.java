@@ -7,6 +7,7 @@ import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.app.IndexEntry;
 import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.RowExpiry;
 import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
@@ -14,7 +15,9 @@ import dev.stillframe.core.app.StoredType;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.LeftExpiries;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.PastTypes;
@@ -49,6 +52,8 @@ public final class StoredDataCheck {
 
     private final @Nullable Program deployed;
     private final Limits limits;
+    private final Rows state;
+    private final Consent consent;
     private final Homes homes;
     private final Leftovers leftovers;
 
@@ -65,12 +70,13 @@ public final class StoredDataCheck {
     private final Map<String, FieldCheck.Finding> fields = new LinkedHashMap<>();
     private long steps;
 
-    public StoredDataCheck(
-            Rows state, @Nullable Placement deployed, Placement next, List<String> erased, Limits limits) {
+    public StoredDataCheck(Rows state, @Nullable Placement deployed, Placement next, Consent consent, Limits limits) {
         Program running = deployed == null ? null : deployed.program();
         String application = next.release().application();
         Map<String, TypeHistory> histories = new HashMap<>();
-        this.fieldCheck = new FieldCheck(state, running, next.program(), erased);
+        this.fieldCheck = new FieldCheck(state, running, next.program(), consent.erased());
+        this.state = state;
+        this.consent = consent;
         this.homes = next.homes();
         this.leftovers = Leftovers.of(state);
         this.deployed = running;
@@ -95,6 +101,8 @@ public final class StoredDataCheck {
 
     private StoredDataCheck(StoredDataCheck other) {
         this.fieldCheck = other.fieldCheck;
+        this.state = other.state;
+        this.consent = other.consent;
         this.homes = other.homes;
         this.leftovers = other.leftovers;
         this.unrecorded = other.unrecorded;
@@ -150,6 +158,64 @@ public final class StoredDataCheck {
             }
         });
         table.indexes().forEach(index -> tryEntry(shard, index, row));
+        RowExpiry expiry = table.expiry();
+        if (expiry != null) {
+            ServiceType service = deployedAs(shard);
+            TableType old = service == null ? null : service.rowsOf(table);
+            tryLifetime(
+                    shard,
+                    table,
+                    expiry,
+                    old == null ? LeftExpiries.of(state, shard, table) : old.expiry(),
+                    row.value());
+            tryInstant(shard, table, expiry, old, row.value());
+        }
+    }
+
+    /** No row may be due sooner than it was, unless the operator has named its table. */
+    private void tryLifetime(Shard shard, TableType table, RowExpiry expiry, @Nullable RowExpiry old, byte[] value) {
+        long wasDueMicros = old == null ? RowExpiry.NEVER : old.dueMicros(value, 0, value.length);
+        if (expiry.dueMicros(value, 0, value.length) < wasDueMicros
+                && !consent.expiring().contains(table.toString())) {
+            obstacles.computeIfAbsent(
+                    table + ": lifetime",
+                    _ -> table + ": this jar's expiry would delete a row in " + shard.name()
+                            + (wasDueMicros == RowExpiry.NEVER
+                                    ? " that is now kept for ever"
+                                    : " sooner than it is now due")
+                            + ". To keep such rows, build the jar with the expiry that they have now, if any."
+                            + " To let them be deleted for good, deploy it with --expire " + table);
+        }
+    }
+
+    /** Rows expire by their bytes, so the code must see the instant that those hold, or at least what the deployed code sees. */
+    private void tryInstant(Shard shard, TableType table, RowExpiry expiry, @Nullable TableType old, byte[] value) {
+        String what = table + ": instant";
+        if (obstacles.containsKey(what)) {
+            return;
+        }
+        Object shown = shownIn(table, expiry, value);
+        RowExpiry before = old == null ? null : old.expiry();
+        if (Objects.equals(shown, expiry.storedIn(value))
+                || (old != null
+                        && before != null
+                        && before.fieldName().equals(expiry.fieldName())
+                        && Objects.equals(shown, shownIn(old, before, value)))) {
+            return;
+        }
+        obstacles.put(
+                what,
+                table + ": its constructor changes the field " + expiry.fieldName() + " of a row in " + shard.name()
+                        + ", but the row would expire by what is stored. First deploy this version without the table's expiry,"
+                        + " and put each row again in a backfill");
+    }
+
+    /** A row that cannot be read is another obstacle, so it counts here as it is stored. */
+    private @Nullable Object shownIn(TableType table, RowExpiry expiry, byte[] value) {
+        List<@Nullable Object> shown = new ArrayList<>(1);
+        String failure =
+                whyUnreadable(_ -> shown.add(expiry.shownIn(table.value().fromBytes(value))), table.service());
+        return failure == null ? shown.getFirst() : expiry.storedIn(value);
     }
 
     /** An index that both releases have keeps its entries, so both must give a row the same. A row that the deployed one fails on has none yet. */
@@ -260,6 +326,21 @@ public final class StoredDataCheck {
     /** Only whether it would run with other values than were sent. It may still fail to run. */
     private void tryTypesOf(Channel channel, Letter letter) {
         byte[] outcome = letter.reply() instanceof Result.Value(byte[] value) ? value : null;
+        if (!consent.erased().isEmpty()) {
+            tryLeft(
+                    serviceOf(channel.to()),
+                    StoredType.argumentSlot(letter.method(), letter.kind()),
+                    letter.argument());
+            if (outcome != null) {
+                tryLeft(serviceOf(channel.to()), StoredType.outcomeSlot(letter.method()), outcome);
+            }
+            if (letter.callback() != null) {
+                tryLeft(
+                        serviceOf(channel.from()),
+                        StoredType.argumentSlot(letter.callback(), ServiceMethod.Kind.CALLBACK),
+                        letter.context());
+            }
+        }
         ServiceMethod handler =
                 tryTypes(shard(channel.to()), letter.method(), letter.kind(), letter.argument(), outcome);
         ServiceMethod callback =
@@ -270,6 +351,11 @@ public final class StoredDataCheck {
                     callback + ": cannot read what " + handler
                             + " returns, but messages that need that are still waiting");
         }
+    }
+
+    private String serviceOf(String name) {
+        Shard shard = shard(name);
+        return shard == null ? leftovers.serviceNameOf(name) : shard.service().name();
     }
 
     private boolean disagreed(ServiceMethod handler, ServiceMethod callback) {
@@ -309,6 +395,23 @@ public final class StoredDataCheck {
         judgeTypes(shard, what, history -> history.misreading(type));
         if (!obstacles.containsKey(what)) {
             judgeFields(shard, method, "message", type, value);
+        }
+    }
+
+    /** Judges a value if it is in a table, or for a method, that the release lacks. */
+    public void tryLeft(String service, String slot, byte[] value) {
+        String field = fieldCheck.doubtfulIn(service, slot, value);
+        if (field != null) {
+            String owner = service + "." + StoredType.nameIn(slot);
+            obstacles.putIfAbsent(
+                    owner + " " + field,
+                    owner + ": was left behind with data that may be " + field
+                            + ", and no record says whether it is. First deploy a version that has " + owner
+                            + ", or delete what is left of it, with `stillframe "
+                            + (StoredType.isOfTable(slot)
+                                    ? "drop " + owner
+                                    : "timers cancel` or `stillframe messages drop")
+                            + "`");
         }
     }
 

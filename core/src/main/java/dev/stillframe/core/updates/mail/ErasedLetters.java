@@ -2,14 +2,13 @@ package dev.stillframe.core.updates.mail;
 
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.MergedQueues;
-import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.StoredType;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Erasures;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Offers;
-import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.state.Rows;
-import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Result;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,22 +31,27 @@ public final class ErasedLetters {
         return deploying ? letter : strip(to, letter);
     }
 
-    /** A letter for a method that the running code lacks stays as it is, and is judged when that method returns. */
+    /** The running code need not have its method, nor its service. */
     public Letter strip(String to, Letter letter) {
-        Shard shard;
-        ServiceMethod method;
-        try {
-            shard = catalog.shard(MergedQueues.heirOf(catalog, state, to));
-            method = shard.method(letter.method(), letter.kind());
-        } catch (Refusal _) {
-            return letter;
+        String shard = MergedQueues.heirOf(catalog, state, to);
+        String service = catalog.isShard(shard)
+                ? catalog.serviceNameOf(shard)
+                : Leftovers.of(state).serviceNameOf(shard);
+        Letter stripped = letter;
+        for (Placement running : catalog.placements()) {
+            if (catalog.isShard(shard) && running.program().service(service) == null) {
+                continue;
+            }
+            Erasures erasures = byApplication.computeIfAbsent(
+                    running.release().application(), application -> Erasures.of(state, application));
+            stripped = stripped.with(
+                    erasures.strip(
+                            service, StoredType.argumentSlot(letter.method(), letter.kind()), stripped.argument()),
+                    stripped.reply() instanceof Result.Value(byte[] outcome)
+                            ? new Result.Value(
+                                    erasures.strip(service, StoredType.outcomeSlot(letter.method()), outcome))
+                            : stripped.reply());
         }
-        Erasures erasures = byApplication.computeIfAbsent(
-                shard.placement().release().application(), application -> Erasures.of(state, application));
-        return letter.with(
-                erasures.strip(StoredType.argumentOf(method), letter.argument()),
-                letter.reply() instanceof Result.Value(byte[] outcome)
-                        ? new Result.Value(erasures.strip(StoredType.outcomeOf(method), outcome))
-                        : letter.reply());
+        return stripped;
     }
 }

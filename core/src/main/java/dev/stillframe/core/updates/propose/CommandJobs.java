@@ -54,9 +54,9 @@ final class CommandJobs {
             case Command.Call call -> new CallJob(leading, bars, userKeys, ticket, call);
             case Command.Recall recall -> new RecallJob(node, bars, ticket, recall.request(), recall.layout());
             case Command.Install install ->
-                new DeployJob(leading, rereads, ticket, install.release(), install.erased(), install.jar());
+                new DeployJob(leading, rereads, ticket, install.release(), install.consent(), install.jar());
             case Command.Activate activate ->
-                new DeployJob(leading, rereads, ticket, activate.release(), activate.erased(), null);
+                new DeployJob(leading, rereads, ticket, activate.release(), activate.consent(), null);
             case Command.AwaitSweep _ -> Erasing.awaitSweep(ticket, node::now);
             case Command.Equip equip ->
                 new RequestJob(

@@ -78,9 +78,11 @@ final class UntilStopped implements Job {
         return ticket != null
                 && switch (ticket.forward().command()) {
                     case Command.Install install ->
-                        RepeatedDeployment.changesNothing(cut, install.release(), install.erased());
+                        RepeatedDeployment.changesNothing(
+                                cut, install.release(), install.consent().erased());
                     case Command.Activate activate ->
-                        RepeatedDeployment.changesNothing(cut, activate.release(), activate.erased());
+                        RepeatedDeployment.changesNothing(
+                                cut, activate.release(), activate.consent().erased());
                     default -> false;
                 };
     }

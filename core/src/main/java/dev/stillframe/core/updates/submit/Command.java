@@ -5,6 +5,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.state.Entry;
@@ -31,13 +32,13 @@ public sealed interface Command {
     /** Commits a block, so that its stamp is later than every update acknowledged so far. */
     record Barrier() implements Command {}
 
-    /** The first half of a deployment, which is to give up the stored fields that {@code erased} names. */
-    record Install(Release release, byte[] jar, List<String> erased) implements Command {
+    /** The first half of a deployment. */
+    record Install(Release release, byte[] jar, Consent consent) implements Command {
         /** Ends the refusal of a group that is still reading its rows. */
         public static final String UNFINISHED = " with this jar; deploy it again to get the verdict";
 
         public Install(Release release, byte[] jar) {
-            this(release, jar, List.of());
+            this(release, jar, Consent.NONE);
         }
     }
 
@@ -52,9 +53,9 @@ public sealed interface Command {
      *
      * @param anyRuns whether some group said in the first half that it runs an application
      */
-    record Activate(Release release, boolean anyRuns, List<String> erased) implements Command {
+    record Activate(Release release, boolean anyRuns, Consent consent) implements Command {
         public Activate(Release release) {
-            this(release, false, List.of());
+            this(release, false, Consent.NONE);
         }
     }
 
@@ -116,8 +117,8 @@ public sealed interface Command {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
             case 1 -> new Barrier();
             case 30 -> new Stop();
-            case 2 -> new Install(Release.read(in), in.bytes(), in.list(Decoder::string));
-            case 3 -> new Activate(Release.read(in), in.bool(), in.list(Decoder::string));
+            case 2 -> new Install(Release.read(in), in.bytes(), Consent.read(in));
+            case 3 -> new Activate(Release.read(in), in.bool(), Consent.read(in));
             case 22 -> new AwaitSweep();
             case 5 -> new Messages(Triage.read(in));
             case 6 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE));
@@ -156,11 +157,11 @@ public sealed interface Command {
             case Stop _ -> out.u8(30);
             case Install install -> {
                 install.release().write(out.u8(2));
-                out.bytes(install.jar()).list(install.erased(), (name, to) -> to.string(name));
+                install.consent().write(out.bytes(install.jar()));
             }
             case Activate activate -> {
                 activate.release().write(out.u8(3));
-                out.bool(activate.anyRuns()).list(activate.erased(), (name, to) -> to.string(name));
+                activate.consent().write(out.bool(activate.anyRuns()));
             }
             case AwaitSweep _ -> out.u8(22);
             case Equip equip ->

@@ -5,6 +5,7 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.ErasureReport;
 import dev.stillframe.core.group.catalog.Holdings;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -76,16 +77,10 @@ public final class Deployer {
     /**
      * Answers once every group runs the jar.
      *
-     * @param erased the stored fields that the jar lacks, and whose data is to be deleted
      * @param past the versions that this node knows to have run
      */
     public void deploy(
-            byte[] jar,
-            int spread,
-            List<String> erased,
-            Catalogs catalogs,
-            List<String> past,
-            Consumer<Response> done) {
+            byte[] jar, int spread, Consent consent, Catalogs catalogs, List<String> past, Consumer<Response> done) {
         boolean same = spread == Release.SAME_SPREAD;
         if (!same && (spread < 1 || spread > Release.MAX_SPREAD)) {
             done.accept(new Failure(Code.BAD_REQUEST, "the spread must be from 1 to " + Release.MAX_SPREAD));
@@ -98,7 +93,7 @@ public final class Deployer {
         long roomBytes = catalogs.makeRoom();
         node.host()
                 .bulkWorker()
-                .submit(() -> check(jar, same ? 1 : spread, erased, catalogs, past, roomBytes), checked -> {
+                .submit(() -> check(jar, same ? 1 : spread, consent, catalogs, past, roomBytes), checked -> {
                     node.timers().refresh();
                     Release release = checked.release();
                     if (release == null) {
@@ -106,11 +101,10 @@ public final class Deployer {
                         return;
                     }
                     if (same && catalogs.spreadOf(release.application()) > 1) {
-                        deploy(jar, catalogs.spreadOf(release.application()), erased, catalogs, past, done);
+                        deploy(jar, catalogs.spreadOf(release.application()), consent, catalogs, past, done);
                         return;
                     }
-                    var install = new Command.Install(
-                            release, jar, erased.stream().distinct().sorted().toList());
+                    var install = new Command.Install(release, jar, consent);
                     inEveryGroup((groups, then) -> install(groups, install, then), ending(done));
                 });
     }
@@ -163,7 +157,7 @@ public final class Deployer {
             }
             if (failures.isEmpty()) {
                 boolean anyRuns = reserved.stream().anyMatch(Reserved::runsAny);
-                activate(groups, new Command.Activate(release, anyRuns, install.erased()), installed, done);
+                activate(groups, new Command.Activate(release, anyRuns, install.consent()), installed, done);
             } else {
                 List<Integer> willing = groups.stream()
                         .filter(group -> replies.get(group) instanceof Answer)
@@ -180,7 +174,7 @@ public final class Deployer {
                 reserved.stream().flatMap(each -> each.knownFields().stream()).toList();
         List<ErasureReport> reports = reserved.stream().map(Reserved::erasures).toList();
         return Stream.concat(
-                        ErasedNames.neverHad(install.erased(), known).stream(),
+                        ErasedNames.neverHad(install.consent().erased(), known).stream(),
                         ErasedNames.halfErased(install.release(), reports).stream())
                 .toList();
     }
@@ -284,9 +278,10 @@ public final class Deployer {
                 done.accept(new Failure(
                         Code.OUTCOME_UNKNOWN,
                         "only some groups may run the new release, so deploy again"
-                                + (activate.erased().isEmpty() ? ": " : ", with the same --erase: ")
+                                + (activate.consent().erased().isEmpty() ? "" : ", with the same --erase")
+                                + (activate.consent().expiring().isEmpty() ? ": " : ", with the same --expire: ")
                                 + failures.getFirst().message()));
-            } else if (activate.erased().isEmpty()) {
+            } else if (activate.consent().erased().isEmpty()) {
                 done.accept(answer(release, activated, false));
             } else {
                 tell(
@@ -299,14 +294,14 @@ public final class Deployer {
     }
 
     private Checked check(
-            byte[] jar, int spread, List<String> erased, Catalogs catalogs, List<String> past, long roomBytes) {
+            byte[] jar, int spread, Consent consent, Catalogs catalogs, List<String> past, long roomBytes) {
         String hash = Release.versionOf(jar);
         try {
             Program program = past.contains(hash)
                     ? catalogs.loadAccepted(jar, spread)
                     : node.host().loadWithin(jar, spread, roomBytes);
             String problem = program.undeclaredTables().isEmpty()
-                    ? ErasedNames.problemsWith(erased, program)
+                    ? ErasedNames.problemsWith(consent, program)
                     : program.name() + " cannot be deployed: " + program.whyUndeclared();
             return new Checked(
                     problem.isEmpty() ? new Release(program.name(), hash, spread) : null,

@@ -2,9 +2,11 @@ package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.StoredType;
+import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.FormerFields;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.ErasureReport;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.runtime.call.Code;
@@ -16,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Judges the names that a deployment is told to erase. It goes by types and not by data, so that one command does on every
+ * Judges the names that a deployment is told to erase, or to let expire. It goes by types and not by data, so that one command does on every
  * cluster that has run the same jars, and can be repeated.
  */
 final class ErasedNames {
@@ -26,15 +28,25 @@ final class ErasedNames {
     private ErasedNames() {}
 
     /** What the jar alone shows to be wrong. Empty if nothing is. */
-    static String problemsWith(List<String> names, Program program) {
+    static String problemsWith(Consent consent, Program program) {
+        List<String> names = consent.erased();
         if (names.size() > MOST) {
             return "one deployment can erase " + MOST + " fields at most";
         }
         List<Codec> stored = StoredType.allOf(program).map(StoredType::codec).toList();
-        return names.stream()
+        Stream<String> ofFields = names.stream()
                 .flatMap(name -> Stream.ofNullable(FormerFields.whyNotErasable(name, stored))
-                        .map(reason -> cannotErase(name, reason)))
-                .collect(Collectors.joining("\n"));
+                        .map(reason -> cannotErase(name, reason)));
+        List<String> expiring = program.services().stream()
+                .flatMap(service -> service.declaredTables().stream())
+                .filter(table -> table.expiry() != null)
+                .map(TableType::toString)
+                .toList();
+        Stream<String> ofTables = consent.expiring().stream()
+                .filter(name -> !expiring.contains(name))
+                .map(name -> "cannot expire " + shown(name)
+                        + ": name a table that has an expiry in this jar, which are " + expiring);
+        return Stream.concat(ofFields, ofTables).collect(Collectors.joining("\n"));
     }
 
     /** A refusal for each name that is not among those that some group has on record. */
@@ -68,6 +80,10 @@ final class ErasedNames {
     }
 
     private static String cannotErase(String name, String reason) {
-        return "cannot erase " + name.substring(0, Math.min(name.length(), MOST_SHOWN_CHARS)) + ": " + reason;
+        return "cannot erase " + shown(name) + ": " + reason;
+    }
+
+    private static String shown(String name) {
+        return name.substring(0, Math.min(name.length(), MOST_SHOWN_CHARS));
     }
 }

@@ -8,7 +8,6 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.group.catalog.Erasures;
-import dev.stillframe.core.group.catalog.FieldHistory;
 import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Snapshot;
@@ -33,8 +32,7 @@ class KnownFieldsTest {
         assertThat(refusal.message()).contains("a row of bank.all holds Account.credit", "--erase Account.credit");
         assertThat(refusalOf(0)).isNull();
 
-        Erasures.named(List.of("Account.credit"), running, FieldHistory.lackedBy(running, state, running))
-                .store(state, "bank");
+        Erasures.named(List.of("Account.credit"), running, state, running).store(state, "bank");
         assertThat(refusalOf(500)).isNull();
     }
 

@@ -10,6 +10,9 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.TypeShape;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Erasures;
 import dev.stillframe.core.group.catalog.Jars;
@@ -63,14 +66,53 @@ class UnrecordedTypesTest {
         Placement running = bank("int id");
         Placement next = new Placement(new Release("bank", "another", 1), running.program(), 1);
 
-        assertThat(Reread.isNeeded(state, running, next, List.of())).isTrue();
-        assertThat(new Reread(state, running, next, List.of(), Limits.DEFAULTS).lackedFields())
+        assertThat(Reread.isNeeded(state, running, next, Consent.NONE)).isTrue();
+        assertThat(new Reread(state, running, next, Consent.NONE, Limits.DEFAULTS).lackedFields())
                 .singleElement()
                 .asString()
                 .contains("bank.all: a row in bank holds Account.0x");
 
         Erasures.of(state, "bank").store(state, "bank");
-        assertThat(Reread.isNeeded(state, running, next, List.of())).isFalse();
+        assertThat(Reread.isNeeded(state, running, next, Consent.NONE)).isFalse();
+    }
+
+    @Test
+    void anErasureIsRefusedWhileALeftTableOfUnnamedRecordsMayHoldItsField() throws InvalidApplication {
+        Placement running = bank("int id");
+        TableType all = shardOf(bank("int id, int credit")).service().tables().getFirst();
+        String slot = all.identity().replace("all:", "archive:");
+        var shape = new Encoder();
+        TypeShape.of(all.value()).write(shape);
+        int nameBytes = new Encoder()
+                .list(List.of("Account", ""), (name, out) -> out.string(name))
+                .size();
+        state.put(
+                StateKeys.Space.PAST_RELEASES.key().string("").string("bank").toBytes(),
+                new Encoder()
+                        .bool(true)
+                        .string("bank")
+                        .varint(1)
+                        .string(slot)
+                        .varint(1)
+                        .raw(shape.toBytes(), 1, shape.size() - 1 - nameBytes)
+                        .varint(0)
+                        .toBytes());
+        Erasures.of(state, "bank").store(state, "bank");
+        long prefix = StateKeys.tablePrefix("bank", slot);
+        new Leftovers(List.of(new Leftovers.Table("bank", "archive", prefix, false)), List.of()).store(state);
+        Consent erasing = Consent.toErase("Account.credit");
+        assertThat(Reread.isNeeded(state, running, running, erasing)).isTrue();
+
+        for (int credit = 0; credit <= 1; credit++) {
+            state.put(
+                    new Encoder().i64(prefix).u8(1).toBytes(),
+                    rowWith("int", "" + credit).value());
+            var reread = new Reread(state, running, running, erasing, Limits.DEFAULTS);
+            assertThat(reread.advance()).isTrue();
+            assertThat(reread.verdict().obstacles())
+                    .hasSize(credit)
+                    .allMatch(obstacle -> obstacle.contains("stillframe drop bank.archive"));
+        }
     }
 
     @Test
@@ -222,7 +264,7 @@ class UnrecordedTypesTest {
                         0,
                         new Channel.Origin(0, 0, 0));
 
-        var reread = new Reread(state, bare, placementOf(jarOf("int id", "Double")), List.of(), Limits.DEFAULTS);
+        var reread = new Reread(state, bare, placementOf(jarOf("int id", "Double")), Consent.NONE, Limits.DEFAULTS);
 
         assertThat(reread.advance()).isTrue();
         assertThat(reread.verdict().obstacles()).singleElement().asString().contains("no record says which type");
@@ -262,13 +304,13 @@ class UnrecordedTypesTest {
 
     private List<String> obstacles(Entry row, String fields) throws InvalidApplication {
         Placement next = bank(fields);
-        var check = new StoredDataCheck(state, bank("int id"), next, List.of(), Limits.DEFAULTS);
+        var check = new StoredDataCheck(state, bank("int id"), next, Consent.NONE, Limits.DEFAULTS);
         check.tryRow(shardOf(next), shardOf(next).service().tables().getFirst(), row);
         return check.obstacles();
     }
 
     private List<String> obstacles(Placement next, Letter letter) {
-        var check = new StoredDataCheck(state, null, next, List.of(), Limits.DEFAULTS);
+        var check = new StoredDataCheck(state, null, next, Consent.NONE, Limits.DEFAULTS);
         check.tryKept(new Channel("bank", "bank"), letter);
         return check.obstacles();
     }

@@ -1,0 +1,93 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.across.message.Triage;
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.updates.submit.Command;
+import org.junit.jupiter.api.Test;
+
+/** An erasure also reaches the tables, timers and failed messages that rollbacks leave without code. */
+class ErasedLeftoversTest {
+    private static final String CORE = """
+            @Application(name = "shop", services = {Users.class %s}) class Shop {}
+            record User(String name %s) {}
+            @Service(name = "users") class Users {
+                static final Table<Integer, User> USERS = Table.of("users", Integer.class, User.class);
+                %s
+            }
+            """;
+    private static final String WHOLE = CORE.formatted(", Vault.class", ", String passport", """
+            static final Table<Integer, User> ARCHIVE = Table.of("archive", Integer.class, User.class);
+            static final Table<Integer, Pet> PETS = Table.of("pets", Integer.class, Pet.class);
+            @Exposed public static void enrol(Update cx) {
+                var user = new User("ann", "secret");
+                cx.put(ARCHIVE, 0, user);
+                cx.put(PETS, 0, new Pet("rex", "kept"));
+                cx.sendAt(cx.now().plusSeconds(20), Users::welcome, user);
+                cx.send(Users::picky, user);
+                cx.send(Vault::keep, new Box(1, List.of(user)));
+                cx.sendAt(cx.now().plusSeconds(20), Vault::keep, new Box(2, List.of(user)));
+            }
+            public static void welcome(Update cx, User user) { cx.put(USERS, 1, user); }
+            public static void picky(Update cx, User user) { cx.get(USERS, 1).orElseThrow(); cx.put(USERS, 2, user); }
+            @Exposed public static String all(Read cx) {
+                return List.of(cx.get(ARCHIVE, 0).get(), cx.get(USERS, 1).get(), cx.get(USERS, 2).get(), cx.call(Vault::user, 1), cx.call(Vault::user, 2))
+                        .stream().map(user -> user.name() + " " + user.passport()).toList() + " " + cx.get(PETS, 0).get().passport();
+            }
+            """) + """
+            record Pet(String name, String passport) {}
+            record Box(@ShardKey int id, List<User> users) {}
+            @Service(name = "vault", shards = 2) class Vault {
+                static final Table<Integer, Box> BOXES = Table.of("boxes", Integer.class, Box.class).shardedByKey();
+                public static void keep(Update cx, Box box) { cx.put(BOXES, box.id(), box); }
+                public static User user(Read cx, @ShardKey int id) { return cx.get(BOXES, id).get().users().getFirst(); }
+            }
+            """;
+    private static final byte[] OLD = TestJars.compile(CORE.formatted("", "", ""));
+    private static final byte[] BETWEEN = TestJars.compile(CORE.formatted("", ", String passport", ""));
+    private static final byte[] NEW = TestJars.compile(WHOLE);
+
+    private final Stage stage = new Stage(OLD, 2);
+
+    @Test
+    void whatTheErasingRollbackLeavesIsErasedAndALookalikeIsNot() {
+        enrolUnder(NEW);
+        eraseAndReturnTo(NEW);
+    }
+
+    @Test
+    void soIsWhatAnEarlierRollbackHasLeftOfAReshardedService() {
+        stage.cluster.deploy(BETWEEN, 1);
+        enrolUnder(NEW);
+        stage.administer(0, 1, new Command.ReshardService("vault", 4)).body();
+        stage.runFor(3_000);
+        stage.cluster.deploy(BETWEEN, 1);
+        eraseAndReturnTo(NEW);
+    }
+
+    @Test
+    void alsoIfTheRecordHadAnotherNameThen() {
+        byte[] renamed = TestJars.compile(WHOLE.replaceAll("\\bUser\\b", "Customer"));
+        enrolUnder(renamed);
+        eraseAndReturnTo(renamed);
+    }
+
+    private void enrolUnder(byte[] jar) {
+        stage.cluster.deploy(jar, 1);
+        stage.update(0, "users.enrol", "{}").result();
+        stage.runFor(500);
+    }
+
+    private void eraseAndReturnTo(byte[] jar) {
+        stage.cluster.deploy(OLD, 1, "User.passport");
+        stage.cluster.deploy(jar, 1);
+        stage.runFor(21_000);
+        stage.administer(0, 0, new Command.Messages(new Triage(Triage.Verb.RETRY, "")))
+                .body();
+        stage.runFor(500);
+        assertThat(stage.read(0, "users.all", "{}").outcome())
+                .isEqualTo("'[ann null, ann null, ann null, ann null, ann null] kept'");
+        stage.assertUnharmed();
+    }
+}
