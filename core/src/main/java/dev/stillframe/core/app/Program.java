@@ -1,5 +1,6 @@
 package dev.stillframe.core.app;
 
+import dev.stillframe.core.codec.BadValueException;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.Evolution;
@@ -10,7 +11,9 @@ import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,7 +28,8 @@ public final class Program {
     private final List<String> outline;
     private final boolean otherConstantsInVersion1;
     private final Evolution evolution;
-    private final Codecs codecs = new Codecs();
+    private final Codecs codecs;
+    private final Map<Codec, Boolean> altering = new ConcurrentHashMap<>();
     private final SequencedMap<Class<?>, ServiceType> servicesByClass = new LinkedHashMap<>();
 
     private List<ServiceType> services = List.of();
@@ -42,6 +46,7 @@ public final class Program {
         this.bytes = bytes;
         this.heapBytes = heapBytes;
         this.evolution = new Evolution(sandbox::hasOwnConstructor);
+        this.codecs = new Codecs(sandbox);
         this.name = name;
         this.sandbox = sandbox;
     }
@@ -165,7 +170,26 @@ public final class Program {
 
     /** Whether this version's constructors may make other values of stored bytes than another version's do. */
     public boolean mayAlter(Codec reader) {
-        return Evolution.holdsRecord(reader, sandbox::altersArguments) || evolution.givesBytesToAConstructor(reader);
+        return altering.computeIfAbsent(
+                reader,
+                _ -> Evolution.holdsRecord(reader, sandbox::altersArguments)
+                        || evolution.givesBytesToAConstructor(reader));
+    }
+
+    /**
+     * Passes the bytes of a value that is to be rebuilt from them, wherever it is stored or sent. The invariant is that the
+     * rebuilt value has the same bytes. This runs constructors, and throws what they do.
+     *
+     * @throws BadValueException if a constructor would make another value of them
+     */
+    public byte[] requireFaithful(Codec codec, byte[] bytes) {
+        if (mayAlter(codec) && !Arrays.equals(bytes, codec.toBytes(codec.fromBytes(bytes)))) {
+            List<String> suspects = Evolution.recordsIn(
+                    codec,
+                    evolution.givesBytesToAConstructor(codec) ? sandbox::hasOwnConstructor : sandbox::altersArguments);
+            throw BadValueException.changedBy(String.join(" or ", suspects));
+        }
+        return bytes;
     }
 
     /** Whether a constructor assigns to a shard key or to a part of it. {@code component} is the argument's, if any. */

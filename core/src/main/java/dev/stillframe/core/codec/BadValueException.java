@@ -27,6 +27,13 @@ public final class BadValueException extends RuntimeException {
         return new BadValueException("too large to encode", true);
     }
 
+    /** For a value that came out otherwise when it was rebuilt. {@code records} names those that may be to blame. */
+    public static BadValueException changedBy(String records) {
+        return new BadValueException(
+                "the constructor of " + records + " changes a value that it has itself made, so a copy"
+                        + " would differ from its original. Make that change in a static factory method instead");
+    }
+
     static BadValueException notA(Class<?> expected, @Nullable Object found) {
         String actual = found == null ? "null" : ClassNames.of(found.getClass(), Class::getName);
         return new BadValueException("expected " + expected.getSimpleName() + ", found " + actual);

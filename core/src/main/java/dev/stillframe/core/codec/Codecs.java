@@ -6,11 +6,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Derives and caches the codecs of one loaded application. They may be used from any thread. */
 public final class Codecs {
     private final Map<ClosedType, Codec> known = new HashMap<>();
     private final Map<Class<?>, KeyCodec> keys = new ConcurrentHashMap<>();
+    private final @Nullable ServiceCode code;
+
+    /** For the values of plain Java, outside any sandbox. */
+    public Codecs() {
+        this.code = null;
+    }
+
+    public Codecs(ServiceCode code) {
+        this.code = code;
+    }
 
     public Codec of(Type type) throws UnsupportedTypeException {
         return derive(ClosedType.of(type, Map.of(), ""));
@@ -27,7 +38,7 @@ public final class Codecs {
     }
 
     private synchronized Codec derive(ClosedType type) throws UnsupportedTypeException {
-        Derivation derivation = new Derivation(known);
+        Derivation derivation = new Derivation(known, code);
         Codec codec = derivation.of(type, "");
         known.putAll(derivation.finish());
         return codec;

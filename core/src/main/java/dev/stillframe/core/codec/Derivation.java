@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the codecs that one type needs. They are kept apart until all are whole, so that a refusal leaves no trace. */
 final class Derivation {
@@ -19,9 +20,11 @@ final class Derivation {
 
     private final Map<ClosedType, Codec> known;
     private final Map<ClosedType, Codec> made = new HashMap<>();
+    private final @Nullable ServiceCode code;
     private int open;
 
-    Derivation(Map<ClosedType, Codec> known) {
+    Derivation(Map<ClosedType, Codec> known, @Nullable ServiceCode code) {
+        this.code = code;
         this.known = known;
     }
 
@@ -87,7 +90,7 @@ final class Derivation {
             case "java.util.List" -> new ListCodec(of(type.arguments().getFirst(), path));
             case "java.util.Set" -> {
                 ListCodec members = listOf(type.arguments().getFirst(), path);
-                yield new SetCodec(members, KeyCodec.of(members.item, path, 0));
+                yield new SetCodec(members, KeyCodec.of(members.item, path, 0), code);
             }
             case "java.util.Map" ->
                 new MapCodec(
@@ -119,7 +122,8 @@ final class Derivation {
         if (type.raw().getModule().isNamed()) {
             throw unsupported(type, path, "use a record of the application's own");
         }
-        RecordCodec codec = new RecordCodec(type.raw(), type.toString());
+        RecordCodec codec =
+                new RecordCodec(type.raw(), type.toString(), code != null && code.hasOwnConstructor(type.raw()));
         made.put(type, codec);
         List<Component> fields = new ArrayList<>();
         Map<Integer, String> tags = new HashMap<>();

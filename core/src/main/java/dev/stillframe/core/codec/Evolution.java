@@ -102,15 +102,26 @@ public final class Evolution {
         return holds(root, codec -> codec instanceof RecordCodec && test.test(codec.type));
     }
 
+    /** The simple names of all such records, in order. */
+    public static List<String> recordsIn(Codec root, Predicate<Class<?>> test) {
+        return within(root).stream()
+                .filter(codec -> codec instanceof RecordCodec && test.test(codec.type))
+                .map(codec -> codec.type.getSimpleName())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     private static boolean holds(Codec root, Predicate<Codec> test) {
+        return within(root).stream().anyMatch(test);
+    }
+
+    /** A codec, and its parts at every depth. */
+    private static Set<Codec> within(Codec root) {
         Set<Codec> seen = new HashSet<>(List.of(root));
         for (var next = new ArrayDeque<>(seen); !next.isEmpty(); ) {
-            Codec codec = next.removeFirst();
-            if (test.test(codec)) {
-                return true;
-            }
-            codec.parts().stream().filter(seen::add).forEach(next::add);
+            next.removeFirst().parts().stream().filter(seen::add).forEach(next::add);
         }
-        return false;
+        return seen;
     }
 }

@@ -8,7 +8,10 @@ import java.util.Spliterator;
 import java.util.Spliterators;
 import org.jspecify.annotations.Nullable;
 
-/** A set that a {@link SetCodec} has read or isolated. It finds members without running their own code. */
+/**
+ * A set that a {@link SetCodec} has read or isolated. It finds a member by its bytes, and failing that by a hand-written
+ * {@code equals}, as the hash set that it is a copy of would.
+ */
 final class FrozenSet extends AbstractSet<@Nullable Object> {
     final FrozenList members;
     private final KeyCodec key;
@@ -16,7 +19,14 @@ final class FrozenSet extends AbstractSet<@Nullable Object> {
     /** Null until a member is sought, if the order alone shows that the members differ. */
     private volatile @Nullable Map<Object, Integer> positions;
 
-    FrozenSet(FrozenList members, KeyCodec key) {
+    /** Null if members are equal only when their bytes are. */
+    private final @Nullable ServiceCode ownEquals;
+
+    /** Null until a member's bytes are sought in vain. */
+    private volatile @Nullable Map<Object, Integer> positionsByEquals;
+
+    FrozenSet(FrozenList members, KeyCodec key, @Nullable ServiceCode ownEquals) {
+        this.ownEquals = ownEquals;
         this.members = members;
         this.key = key;
         if (!ascends(members, key)) {
@@ -79,6 +89,33 @@ final class FrozenSet extends AbstractSet<@Nullable Object> {
         if (!key.value.type.isInstance(member)) {
             return -1;
         }
+        int position = positionOfBytes(member);
+        return position >= 0 || ownEquals == null || Version1.isReplaying()
+                ? position
+                : positionsBy(ownEquals).getOrDefault(member, -1);
+    }
+
+    /** For a set that a client has sent. One that is stored must stay readable, whatever its members' {@code equals} has become. */
+    FrozenSet requireUnequalMembers() {
+        if (ownEquals != null
+                && !Version1.isReplaying()
+                && positionsBy(ownEquals).size() < size()) {
+            throw new BadValueException("duplicate key");
+        }
+        return this;
+    }
+
+    private Map<Object, Integer> positionsBy(ServiceCode code) {
+        Map<Object, Integer> known = positionsByEquals;
+        if (known == null) {
+            HeapAccount.add(2L * members.size() * HeapAccount.INDEXED_BYTES);
+            known = code.placesOf(members);
+            positionsByEquals = known;
+        }
+        return known;
+    }
+
+    private int positionOfBytes(@Nullable Object member) {
         try {
             return positions().getOrDefault(key.identity(member), -1);
         } catch (BadValueException notAKey) {

@@ -143,7 +143,8 @@ final class MapCodec extends Codec {
             }
         }
         return new FrozenMap(
-                keys.freeze(new FrozenList(keys.members, keyList.toArray())), new FrozenList(values, items.toArray()));
+                keys.freeze(new FrozenList(keys.members, keyList.toArray())).requireUnequalMembers(),
+                new FrozenList(values, items.toArray()));
     }
 
     private void parseEntry(JsonInput in, int depth, List<@Nullable Object> keyList, List<@Nullable Object> items)

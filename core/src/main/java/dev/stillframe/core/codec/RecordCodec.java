@@ -24,6 +24,8 @@ final class RecordCodec extends Codec {
     /** Whether JSON may name the record. A client cannot tell if a method declares it or its sealed interface. */
     private final boolean variant;
 
+    private final boolean hasOwnConstructor;
+
     // Set by define, because a field's type may contain this record.
     private Component[] fields = {};
     private Component[] byTag = {};
@@ -34,9 +36,10 @@ final class RecordCodec extends Codec {
 
     private @Nullable RecordShape shape;
 
-    RecordCodec(Class<?> declared, String title) {
+    RecordCodec(Class<?> declared, String title, boolean hasOwnConstructor) {
         super(declared, "record");
         this.title = title;
+        this.hasOwnConstructor = hasOwnConstructor;
         this.access = AccessGenerator.generate(declared);
         this.variant = Arrays.stream(declared.getInterfaces()).anyMatch(Class::isSealed);
     }
@@ -150,7 +153,23 @@ final class RecordCodec extends Codec {
                 copy[field.index()] = visited;
             }
         }
-        return copy == null ? value : construct(copy, inside);
+        return copy == null ? value : copyOf(value, copy, inside);
+    }
+
+    /** Makes a record again from copies of its fields. Its constructor must leave those as they are, an array's bytes too. */
+    private Object copyOf(Object original, @Nullable Object[] components, int inside) {
+        Object copy = construct(components, inside);
+        if (hasOwnConstructor) {
+            for (Component field : fields) {
+                Codec codec = field.codec();
+                Object kept = access.get(copy, field.index());
+                if ((kept != components[field.index()] || !codec.isShareable())
+                        && !Arrays.equals(codec.toBytes(kept), codec.toBytes(access.get(original, field.index())))) {
+                    throw BadValueException.changedBy(title).inField(field.name());
+                }
+            }
+        }
+        return copy;
     }
 
     private @Nullable Object[] componentsOf(Object value) {

@@ -11,19 +11,26 @@ import java.util.List;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A list of distinct keys. A set that has an order of its own keeps it. Any other is sorted, since the order of its
- * iterator may differ between JVMs.
+ * A list of distinct keys, in the order of the set's iterator. Only outside the sandbox can that differ between JVMs, so
+ * there a set with no order of its own is sorted.
  */
 final class SetCodec extends Codec {
     final ListCodec members;
     private final KeyCodec key;
+    private final boolean sandboxed;
 
-    SetCodec(ListCodec members, KeyCodec key) {
+    /** Null if members are equal only when their bytes are. */
+    private final @Nullable ServiceCode ownEquals;
+
+    SetCodec(ListCodec members, KeyCodec key, @Nullable ServiceCode code) {
         super(Set.class, "Set<" + members.item.kind + ">");
         this.members = members;
         this.key = key;
+        this.sandboxed = code != null;
+        this.ownEquals = code != null && Evolution.holdsRecord(members.item, code::hasOwnEquals) ? code : null;
     }
 
     /** Puts {@code items}, one for each member of the set and in its iterator's order, into the defined order. */
@@ -35,7 +42,7 @@ final class SetCodec extends Codec {
             return frozen.members;
         }
         List<?> given = Arrays.asList(items.toArray());
-        if (set.spliterator().hasCharacteristics(Spliterator.ORDERED)) {
+        if (set.spliterator().hasCharacteristics(Spliterator.ORDERED) || (sandboxed && !Version1.isReplaying())) {
             return given;
         }
         byte[][] keys = set.stream().map(key::toBytes).toArray(byte[][]::new);
@@ -47,7 +54,7 @@ final class SetCodec extends Codec {
     }
 
     FrozenSet freeze(FrozenList list) {
-        return new FrozenSet(list, key);
+        return new FrozenSet(list, key, ownEquals);
     }
 
     @Override
@@ -88,7 +95,7 @@ final class SetCodec extends Codec {
 
     @Override
     Object parseBody(JsonInput in, int depth) throws IOException {
-        return freeze(members.parseBody(in, depth));
+        return freeze(members.parseBody(in, depth)).requireUnequalMembers();
     }
 
     @Override

@@ -43,6 +43,14 @@ final class Records {
                 && dynamic.name.equals(method.name);
     }
 
+    static boolean hasOwnEquals(ClassNode type) {
+        return isRecord(type)
+                && type.methods.stream()
+                        .anyMatch(method -> method.name.equals("equals")
+                                && method.desc.equals("(Ljava/lang/Object;)Z")
+                                && !isGenerated(type, method));
+    }
+
     /** Whether a method is the hand-written accessor of a component marked {@code @ShardKey}. */
     static boolean computesShardKey(ClassNode type, MethodNode method) {
         if (type.recordComponents == null || !method.desc.startsWith("()")) {

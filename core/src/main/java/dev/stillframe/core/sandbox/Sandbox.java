@@ -2,6 +2,8 @@ package dev.stillframe.core.sandbox;
 
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Outcome;
+import dev.stillframe.core.codec.ServiceCode;
+import dev.stillframe.core.sandbox.guest.MeteredMap;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
@@ -9,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Supplier;
@@ -17,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.ClassNode;
 
 /** One jar's classes: checked, rewritten and loaded. */
-public final class Sandbox {
+public final class Sandbox implements ServiceCode {
+    // For hashing the members of one set. They are no limits of the cluster, since all nodes must agree on what a set
+    // finds.
+    private static final long HASHING_STEPS = 50_000_000;
+    private static final long HASHING_BYTES = 64 << 20;
 
     private static final Entry SUPPLIER = new Entry() {
         @Override
@@ -39,6 +46,9 @@ public final class Sandbox {
     /** The records with constructors of their own, and the components that each assigns to. */
     private final Map<String, Set<String>> constructing;
 
+    /** The records with a hand-written {@code equals}. */
+    private final Set<String> comparing;
+
     private final ApiCalls apiCalls;
     private final long codeBytes;
 
@@ -47,9 +57,11 @@ public final class Sandbox {
             Classes reached,
             List<Link> links,
             Map<String, Set<String>> constructing,
+            Set<String> comparing,
             ApiCalls apiCalls)
             throws ReflectiveOperationException {
         this.constructing = constructing;
+        this.comparing = comparing;
         this.apiCalls = apiCalls;
         this.codeBytes = loader.fileBytes() * LOADED_BYTES_PER_BYTE;
         this.loader = loader;
@@ -77,6 +89,10 @@ public final class Sandbox {
                 .filter(Records::hasOwnConstructor)
                 .collect(Collectors.toUnmodifiableMap(
                         type -> Bytecode.javaName(type.name), Records::assignedComponents));
+        Set<String> comparing = reached.all().stream()
+                .filter(Records::hasOwnEquals)
+                .map(type -> Bytecode.javaName(type.name))
+                .collect(Collectors.toUnmodifiableSet());
         ApiCalls apiCalls = ApiCalls.in(reached);
         var rewriter = new Rewriter(reached, problems);
         Map<String, byte[]> rewritten = rewriter.rewrite();
@@ -89,6 +105,7 @@ public final class Sandbox {
                     reached,
                     rewriter.links(),
                     constructing,
+                    comparing,
                     apiCalls);
         } catch (ReflectiveOperationException | LinkageError e) {
             problems.add("the jar", "cannot be loaded: " + e);
@@ -112,7 +129,29 @@ public final class Sandbox {
         return application;
     }
 
-    /** Whether a record's canonical constructor does more than keep its arguments. */
+    @Override
+    public boolean hasOwnEquals(Class<?> record) {
+        return comparing.contains(record.getName());
+    }
+
+    @Override
+    public Map<Object, Integer> placesOf(List<?> members) {
+        Meter.current().proceed();
+        Map<Object, Integer> places = new MeteredMap<>();
+        var apart = new Balance(HASHING_STEPS, HASHING_BYTES);
+        Object made = metered(apart, () -> {
+            for (int i = 0; i < members.size(); i++) {
+                places.putIfAbsent(members.get(i), i);
+            }
+            return places;
+        });
+        if (made == Meter.HALTED) {
+            throw Meter.current().exceed(Objects.requireNonNull(apart.exceeded));
+        }
+        return places;
+    }
+
+    @Override
     public boolean hasOwnConstructor(Class<?> record) {
         return !isServiceCode(record) || constructing.containsKey(record.getName());
     }

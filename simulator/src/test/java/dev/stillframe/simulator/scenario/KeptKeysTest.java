@@ -72,6 +72,6 @@ class KeptKeysTest {
     @Test
     void aKeyThatChangesWhenItsRecordIsRebuiltIsRefused() {
         assertThat(stage.update(0, "shop.unsteady", "{'buyer':'ann','round':0}").message())
-                .contains("another shard key of its own output");
+                .contains("the constructor of Unsteady changes a value that it has itself made");
     }
 }

@@ -213,8 +213,8 @@ final class CallTree {
 
     /** A call into a group that runs another release, as during an upgrade, or has given the shard away. Values cross as bytes. */
     private @Nullable Call translate(Call.@Nullable Asker asker, @Nullable Call caller, Invocation asked) {
-        Question question = Question.of(asked, host.limits);
         try {
+            Question question = Question.toSend(asked, host.limits);
             Invocation placed = decode(
                     question::toString,
                     () -> groups.follow(asked, catalog -> question.bind(catalog, host.limits, host.source.isStrict())));

@@ -218,7 +218,8 @@ public final class Chain {
             Failure thrown = first.notes().failure;
             Result result = thrown != null
                     ? thrown
-                    : new Result.Value(tree.convertResult(first, codec -> codec.toBytes(first.value)));
+                    : new Result.Value(tree.convertResult(
+                            first, codec -> first.shard.program().requireFaithful(codec, codec.toBytes(first.value))));
             return new Conclusion(result, false, heights(), spent, readings(), groups.lost());
         } catch (Refusal e) {
             return new Conclusion(e.failure(), true, heights(), spent, List.of(), List.of());

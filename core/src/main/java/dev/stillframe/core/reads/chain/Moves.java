@@ -19,8 +19,11 @@ final class Moves {
         Question question;
         Trail trail;
         try {
-            question = Question.of(call.invocation(), tree.host.limits);
+            question = Question.toSend(call.invocation(), tree.host.limits);
             trail = tree.paths.trailOf(call);
+        } catch (Refusal e) {
+            chain.refuse(e.failure());
+            return;
         } catch (RuntimeException e) {
             chain.refuse(new Failure(
                     Code.SERVICE_ERROR, "the argument of " + tree.paths.describe(call) + " cannot be encoded"));

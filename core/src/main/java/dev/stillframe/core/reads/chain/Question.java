@@ -54,6 +54,17 @@ public record Question(String shard, String method, byte[] argument, int shards,
                 call.byNumber());
     }
 
+    /** The same for a call that will run on an argument which is rebuilt from this. */
+    static Question toSend(Invocation call, Limits limits) throws Refusal {
+        Question question = of(call, limits);
+        Arguments.convert(
+                call.shard(),
+                limits,
+                Code.SERVICE_ERROR,
+                () -> call.shard().program().requireFaithful(call.method().argument(), question.argument));
+        return question;
+    }
+
     public void write(Encoder out) {
         out.string(shard).string(method).bytes(argument).varint(byNumber ? shards + BY_NUMBER : shards);
     }

@@ -6,6 +6,7 @@ import dev.stillframe.api.Read;
 import dev.stillframe.api.Row;
 import dev.stillframe.api.Table;
 import dev.stillframe.core.app.Allowance;
+import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limit;
@@ -384,7 +385,8 @@ final class ReadRun extends Run implements Read, Call.Asker {
                 return cast(codec.isShareable() ? callee.value : codec.isolate(callee.value));
             }
             Allowance apart = Budget.of(host.limits).allowance();
-            byte[] bytes = callee.shard.program().metered(apart, () -> codec.toBytes(callee.value));
+            Program theirs = callee.shard.program();
+            byte[] bytes = theirs.metered(apart, () -> theirs.requireFaithful(codec, codec.toBytes(callee.value)));
             if (chain.terms.trail().forUpdate()) {
                 StoredFields.requireKnown(own, bytes);
             }

@@ -24,7 +24,6 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.StoredFields;
 import dev.stillframe.core.codec.UnknownNameException;
@@ -187,7 +186,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
         if (target.kind() != kind) {
             throw new IllegalArgumentException(target + " has been cast to another kind of method");
         }
-        byte[] bytes = encode(target.argument(), call.argument());
+        byte[] bytes = encodePassed(target.argument(), call.argument());
         if (rows.countCall() > limits.get(Limit.SUB_READS)) {
             refuse(Budget.over(Limit.SUB_READS, limits, path()));
         } else if (depth() >= limits.get(Limit.CALL_DEPTH)) {
@@ -280,8 +279,8 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
             return;
         }
         Objects.requireNonNull(value, "a row's value is null: use delete");
-        requireReadable(
-                type.key().asValue(), () -> type.key().read(new Decoder(row, Long.BYTES, row.length - Long.BYTES)));
+        Codec keyCodec = type.key().asValue();
+        requireReadable(keyCodec, () -> rebuild(keyCodec, keyCodec.toBytes(key)));
         if (StoredFields.mayHoldRecords(type.value())) {
             requireKnown(type, transaction.peek(row));
         }
@@ -450,7 +449,11 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
             return () -> cast(valueOf(read, result));
         }
         Question question = new Question(
-                callee.name(), read.name(), encode(read.argument(), argument), callee.count(), byNumber && !replayed);
+                callee.name(),
+                read.name(),
+                encodePassed(read.argument(), argument),
+                callee.count(),
+                byNumber && !replayed);
         if (++asked > limits.get(Limit.SUB_READS)) {
             refusal = Budget.over(Limit.SUB_READS, limits, path());
         }
@@ -519,7 +522,9 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
 
     private byte[] encodeResult(@Nullable Object value) {
         boolean sent = task.letter() != null && task.letter().callback() != null;
-        byte[] bytes = sent ? encodeStored(method.result(), value) : encode(method.result(), value);
+        byte[] bytes = sent
+                ? encodeStored(method.result(), value)
+                : caller != null ? encodePassed(method.result(), value) : encode(method.result(), value);
         if (!task.forClient() || refusal != null) {
             return bytes;
         }
@@ -533,8 +538,17 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
 
     private byte[] encodeStored(Codec codec, @Nullable Object value) {
         byte[] bytes = encode(codec, value);
-        requireReadable(codec, () -> codec.fromBytes(bytes));
+        requireReadable(codec, () -> rebuild(codec, bytes));
         return bytes;
+    }
+
+    /** A call's argument or result is read within this update, so only a change of it could go unnoticed. */
+    private byte[] encodePassed(Codec codec, @Nullable Object value) {
+        return shard.program().mayAlter(codec) ? encodeStored(codec, value) : encode(codec, value);
+    }
+
+    private @Nullable Object rebuild(Codec codec, byte[] bytes) {
+        return shard.program().mayAlter(codec) ? shard.program().requireFaithful(codec, bytes) : codec.fromBytes(bytes);
     }
 
     private void requireReadable(Codec codec, Supplier<@Nullable Object> reading) {

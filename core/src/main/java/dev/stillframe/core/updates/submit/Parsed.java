@@ -1,10 +1,10 @@
 package dev.stillframe.core.updates.submit;
 
-import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
@@ -16,7 +16,6 @@ import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import java.util.HexFormat;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a node has made of a client's update, so that its leader need not.
@@ -29,21 +28,13 @@ public record Parsed(String shard, int group, long code, byte[] argument) {
     public static Parsed of(Request request, Catalog catalog, Limits limits, int nearGroup) throws Refusal {
         Invocation bound = Arguments.bind(request, catalog, limits, nearGroup);
         Shard shard = bound.shard();
-        byte[] argument =
-                Arguments.convert(shard, limits, Code.BAD_REQUEST, () -> encode(bound.method(), bound.argument()));
+        Codec codec = bound.method().argument();
+        byte[] argument = Arguments.convert(
+                shard,
+                limits,
+                Code.BAD_REQUEST,
+                () -> shard.program().requireFaithful(codec, codec.toBytes(bound.argument())));
         return new Parsed(shard.name(), shard.group(), codeOf(shard), argument);
-    }
-
-    /** The update runs on a rebuilt argument, whose shard key decides where its receipt and its rows go in a resharding. */
-    private static byte[] encode(ServiceMethod method, @Nullable Object argument) {
-        byte[] bytes = method.argument().toBytes(argument);
-        if (method.computesShardKey()
-                && !method.shardKeyHash(argument)
-                        .equals(method.shardKeyHash(method.argument().fromBytes(bytes)))) {
-            throw new IllegalArgumentException("the constructor of the argument of " + method.name()
-                    + " makes another shard key of its own output");
-        }
-        return bytes;
     }
 
     /** The same, unless the argument takes more of the heap than that once it is decoded. */
