@@ -19,7 +19,7 @@ record Certificates(PublicKeys keys, Proof proof, long frame) {
 
     void check(Evidence evidence) throws InvalidProof {
         Topology topology = keys.topology();
-        boolean oldFormat = proof.format() < Proof.FORMAT;
+        boolean oldFormat = proof.format() < Proof.FORMAT_WITH_EPOCHS;
         long stamp = evidence.shown() instanceof Excerpt excerpt
                 ? excerpt.headers().getLast().stamp()
                 : frame;

@@ -48,16 +48,16 @@ import org.jspecify.annotations.Nullable;
 final class Rerun implements Source {
     private final Settings settings;
     private final Map<Integer, ProvenGroup> groups;
-    private final boolean strict;
+    private final int format;
     private final Map<Deployment, Catalog> catalogs = new LinkedHashMap<>();
     private final Set<String> missingJars = new TreeSet<>();
     private Catalog opening = Catalog.EMPTY;
     private @Nullable String gap;
 
     /** {@code settings} are those of the node that answered, without its secrets. */
-    Rerun(Settings settings, Map<Integer, ProvenGroup> groups, Releases releases, boolean strict) throws InvalidProof {
+    Rerun(Settings settings, Map<Integer, ProvenGroup> groups, Releases releases, int format) throws InvalidProof {
         this.settings = settings;
-        this.strict = strict;
+        this.format = format;
         this.groups = groups;
         for (Map.Entry<Integer, ProvenGroup> group : groups.entrySet()) {
             Deployment deployment = deploymentOf(group.getKey(), group.getValue());
@@ -181,7 +181,12 @@ final class Rerun implements Source {
 
     @Override
     public boolean isStrict() {
-        return strict;
+        return format >= Proof.FORMAT_WITH_EPOCHS;
+    }
+
+    @Override
+    public boolean allowsPartialScans() {
+        return format <= Proof.FORMAT_WITH_EPOCHS;
     }
 
     @Override

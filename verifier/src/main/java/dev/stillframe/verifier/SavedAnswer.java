@@ -101,10 +101,10 @@ record SavedAnswer(
 
     private static Evidence evidence(int format, JsonValue evidence, Topology topology) throws InvalidProof {
         Shown shown = format == Excerpt.FORMAT ? excerpt(evidence) : extract(format, evidence);
-        long epoch = format < Proof.FORMAT
+        long epoch = format < Proof.FORMAT_WITH_EPOCHS
                 ? Evidence.NO_EPOCH
                 : evidence.get("epoch").number();
-        evidence.require(format < Proof.FORMAT || epoch >= 0, "of an epoch from 0 on");
+        evidence.require(format < Proof.FORMAT_WITH_EPOCHS || epoch >= 0, "of an epoch from 0 on");
         List<Signature> certificate = new ArrayList<>();
         for (JsonValue signature : evidence.get("certificate").items()) {
             signature.only("node", "signature");
@@ -120,7 +120,7 @@ record SavedAnswer(
     }
 
     private static Extract extract(int format, JsonValue evidence) throws InvalidProof {
-        if (format < Proof.FORMAT) {
+        if (format < Proof.FORMAT_WITH_EPOCHS) {
             evidence.only("group", "height", "certificate", "rows");
         } else {
             evidence.only("group", "epoch", "height", "certificate", "rows");

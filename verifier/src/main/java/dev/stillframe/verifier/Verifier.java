@@ -80,9 +80,9 @@ public final class Verifier {
     private Verified check(SavedAnswer answer) throws InvalidProof {
         Proof proof = answer.proof();
         Settings node = new Settings(keys.topology(), proof.node(), limits, new byte[0], new byte[0], Long.MAX_VALUE);
+        boolean older = proof.format() < Proof.FORMAT_WITH_EPOCHS;
         // The releases that wrote older formats answered some reads that a node now refuses.
-        boolean older = proof.format() < Proof.FORMAT;
-        Chain chain = new Rerun(node, provenGroups(answer), releases, !older).run(proof.call(), answer.frame());
+        Chain chain = new Rerun(node, provenGroups(answer), releases, proof.format()).run(proof.call(), answer.frame());
         JsonValue result = resultOf(chain);
         if (!result.sameAs(answer.result())) {
             throw new InvalidProof("the result is not what the code computes from the proven rows");

@@ -53,12 +53,18 @@ record Forger(Topology topology, List<byte[]> signingKeys) {
 
     /** The answer in format 2, certified by the replicas that have certified it. */
     byte[] inOlderFormat(ObjectNode honest) throws InvalidProof {
-        return certified(
-                honest,
-                Evidence.NO_EPOCH,
-                evidence -> evidence.certificate().stream()
-                        .mapToInt(Signature::node)
-                        .toArray());
+        return certified(honest, Evidence.NO_EPOCH, Forger::signersOf);
+    }
+
+    /** The same in format 3, for a cluster that is in its first epoch. */
+    byte[] inFormat3(ObjectNode honest) throws InvalidProof {
+        ObjectNode answer = honest.deepCopy();
+        answer.withObject("/proof").put("format", 3);
+        return certified(answer, 0, Forger::signersOf);
+    }
+
+    private static int[] signersOf(Evidence evidence) {
+        return evidence.certificate().stream().mapToInt(Signature::node).toArray();
     }
 
     private byte[] certified(ObjectNode honest, long epoch, Function<Evidence, int[]> signers) throws InvalidProof {

@@ -31,6 +31,7 @@ class RefusedReadsTest {
                 @Exposed public static int home(Read cx, @ShardKey int owner) { return cx.shard(); }
                 @Exposed public static int get(Read cx, Look look) { return cx.get(DAYS, new Dated(7, look.owner())).orElse(0); }
                 @Exposed public static int scan(Read cx, Look look) { return cx.scanPrefix(DAYS, 9, 7).size(); }
+                @Exposed public static int open(Read cx, Look look) { return cx.scan(DAYS, new Dated(7, look.owner()), null, 9).size(); }
                 public static String edition(Read cx, Note note) { return "EDITION"; }
             }
             """;
@@ -65,6 +66,17 @@ class RefusedReadsTest {
                 .put("service", "bills")
                 .put("argument", "{\"via\": " + keyOf(0) + ", \"owner\": " + keyOf(1) + "}");
 
+        assertHoldsOnlyInTheOlderFormat(answer, "0", "wrong shard");
+    }
+
+    @Test
+    void aScanWithAnOpenEndHoldsUpToFormat3() throws InvalidProof {
+        ObjectNode answer = prove("bills-0", "open", "{\"owner\": " + keyOf(0) + "}");
+        answer.withObject("/proof/call")
+                .put("service", "bills")
+                .put("argument", "{\"via\": " + keyOf(0) + ", \"owner\": " + keyOf(0) + "}");
+
+        assertThat(verifier.verify(forger.inFormat3(answer)).result()).isEqualTo("0");
         assertHoldsOnlyInTheOlderFormat(answer, "0", "wrong shard");
     }
 

@@ -2,6 +2,7 @@ package dev.stillframe.core.app;
 
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.KeyCodec;
+import dev.stillframe.core.codec.KeyRange;
 import dev.stillframe.core.codec.UnsupportedTypeException;
 import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
@@ -147,12 +148,13 @@ public final class RowOwner {
                 : "this prefix of " + table + belongsElsewhere(hash.getAsLong(), shard, shards);
     }
 
-    /** Null if a range with these bounds can be meant for one shard key's rows, and those belong in that shard. */
-    public @Nullable String whyNoRangeFrom(Object start, @Nullable Object end, int shard, int shards) {
-        if (field.isEmpty() || (end != null && table.key().spansValuesOf(field, start, end))) {
+    /** The same of all the rows that a range has room for. They must have one shard key, since others share a shard by chance. */
+    public @Nullable String whyNotAllIn(KeyRange range, int shard, int shards) {
+        Object bound = range.boundThatFixes(field, table.key());
+        if (bound == null) {
             return "the rows in this range" + lieEverywhere();
         }
-        String elsewhere = whyNotIn(start, shard, shards);
+        String elsewhere = whyNotIn(bound, shard, shards);
         return elsewhere == null ? null : "at the scan's bound, " + elsewhere;
     }
 

@@ -107,14 +107,12 @@ public abstract class KeyCodec {
         return OptionalLong.empty();
     }
 
-    /** Whether a range between two records surely has room for other values of a field than its first record has. */
-    public boolean spansValuesOf(String field, Object from, Object to) {
-        return false;
-    }
+    /** What a key sorts by. */
+    abstract List<KeyPart> partsOf(Object key);
 
-    /** Whether the second of two unequal keys is surely not just a way to say "the next key after the first". */
-    boolean areApart(Object low, Object high) {
-        return false;
+    /** The same up to the end of one field, or of the whole key if the field's name is empty. */
+    List<KeyPart> partsThrough(String field, Object key) {
+        return partsOf(key);
     }
 
     /** Tells apart types whose keys' bytes mean different things. No upgrade that can read the keys changes it. */

@@ -123,8 +123,14 @@ abstract class NumberKey extends KeyCodec {
         }
 
         @Override
-        boolean areApart(Object low, Object high) {
-            return ((Number) high).longValue() != ((Number) low).longValue() + 1;
+        List<KeyPart> partsOf(Object key) {
+            long greatest = switch (key) {
+                case Byte _ -> Byte.MAX_VALUE;
+                case Short _ -> Short.MAX_VALUE;
+                case Integer _ -> Integer.MAX_VALUE;
+                default -> Long.MAX_VALUE;
+            };
+            return List.of(new KeyPart.Whole(longOf(key), ~greatest, greatest));
         }
     }
 
@@ -141,6 +147,11 @@ abstract class NumberKey extends KeyCodec {
         @Override
         public Object read(Decoder in) {
             return readIndex(in, 2) == 1;
+        }
+
+        @Override
+        List<KeyPart> partsOf(Object key) {
+            return List.of(new KeyPart.Whole((Boolean) key ? 1 : 0, 0, 1));
         }
     }
 
@@ -168,6 +179,12 @@ abstract class NumberKey extends KeyCodec {
         @Override
         public Object read(Decoder in) {
             return constants.constant(readIndex(in, constants.names.all().size()));
+        }
+
+        @Override
+        List<KeyPart> partsOf(Object key) {
+            return List.of(new KeyPart.Whole(
+                    ((Enum<?>) key).ordinal(), 0, constants.names.all().size() - 1));
         }
 
         @Override

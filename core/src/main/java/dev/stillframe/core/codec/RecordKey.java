@@ -2,6 +2,7 @@ package dev.stillframe.core.codec;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -54,7 +55,7 @@ final class RecordKey extends KeyCodec {
 
     @Override
     public OptionalLong shardHashFixedBy(Object[] leading, String field) {
-        int last = field.isEmpty() ? components.length - 1 : names.indexOf(field);
+        int last = placeOf(field);
         if (last < 0 || last >= leading.length) {
             return OptionalLong.empty();
         }
@@ -67,16 +68,21 @@ final class RecordKey extends KeyCodec {
     }
 
     @Override
-    public boolean spansValuesOf(String field, Object from, Object to) {
-        int last = names.indexOf(field);
-        for (int i = 0; i <= last; i++) {
-            Object low = components[i].checked(access.get(from, i));
-            Object high = components[i].checked(access.get(to, i));
-            if (!components[i].identity(low).equals(components[i].identity(high))) {
-                return i < last || components[i].areApart(low, high);
-            }
+    List<KeyPart> partsOf(Object key) {
+        return partsThrough("", key);
+    }
+
+    @Override
+    List<KeyPart> partsThrough(String field, Object key) {
+        List<KeyPart> parts = new ArrayList<>();
+        for (int i = 0; i <= placeOf(field); i++) {
+            parts.addAll(components[i].partsOf(components[i].checked(access.get(key, i))));
         }
-        return false;
+        return parts;
+    }
+
+    private int placeOf(String field) {
+        return field.isEmpty() ? components.length - 1 : names.indexOf(field);
     }
 
     @Override

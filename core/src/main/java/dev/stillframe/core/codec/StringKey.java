@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The characters in {@link Cesu8}, then a zero. The characters 0 and 1 are written as 1 1 and 1 2. */
@@ -96,10 +97,9 @@ final class StringKey extends KeyCodec {
         return (char) (next - 1);
     }
 
-    /** Programs end a string's rows by adding some character to it. */
     @Override
-    boolean areApart(Object low, Object high) {
-        return !((String) high).startsWith((String) low);
+    List<KeyPart> partsOf(Object key) {
+        return List.of(new KeyPart.Text((String) key));
     }
 
     @Override

@@ -2,6 +2,16 @@ package dev.stillframe.core.codec;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.YearMonth;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Tuple}'s numbers, one after another. */
@@ -21,8 +31,30 @@ final class TupleKey extends KeyCodec {
     }
 
     @Override
-    boolean areApart(Object low, Object high) {
-        return tuple.size == 1 && tuple.split(high)[0] != tuple.split(low)[0] + 1;
+    List<KeyPart> partsOf(Object key) {
+        List<?> extremes = extremes();
+        long[] least = tuple.split(extremes.getFirst());
+        long[] greatest = tuple.split(extremes.getLast());
+        long[] numbers = tuple.split(key);
+        // Half of all random UUIDs sort below zero.
+        return IntStream.range(0, numbers.length)
+                .<KeyPart>mapToObj(i -> new KeyPart.Whole(numbers[i], least[i], greatest[i], tuple != Tuple.ID))
+                .toList();
+    }
+
+    /** The first key and the last. Each of their numbers is at its own extreme too. */
+    private List<?> extremes() {
+        return switch (tuple) {
+            case CHAR -> List.of(Character.MIN_VALUE, Character.MAX_VALUE);
+            case ID -> List.of(new UUID(Long.MIN_VALUE, Long.MIN_VALUE), new UUID(Long.MAX_VALUE, Long.MAX_VALUE));
+            case INSTANT -> List.of(Instant.MIN, Instant.MAX);
+            case DATE -> List.of(LocalDate.MIN, LocalDate.MAX);
+            case TIME -> List.of(LocalTime.MIN, LocalTime.MAX);
+            case DATE_TIME -> List.of(LocalDateTime.MIN, LocalDateTime.MAX);
+            case MONTH -> List.of(YearMonth.from(LocalDate.MIN), YearMonth.from(LocalDate.MAX));
+            case DURATION -> List.of(Duration.ofSeconds(Long.MIN_VALUE), ChronoUnit.FOREVER.getDuration());
+            case OFFSET_DATE_TIME, PERIOD -> throw new IllegalStateException(tuple + " cannot be a key");
+        };
     }
 
     @Override

@@ -65,8 +65,8 @@ class WrongShardTest {
                                 yield cx.get(NAMES, owner).orElse(0);
                             }
                             case "own" -> cx.get(OWN, owner).orElse(0);
-                            case "toNextKey" -> cx.scan(BILLS, new Id(owner, 0), new Id(owner + "!", 0), 9).size();
-                            case "backFromNextKey" -> cx.scanBackward(BILLS, new Id(owner, 0), new Id(owner + "!", 0), 9).size();
+                            case "toNextKey" -> cx.scan(BILLS, new Id(owner, 0), new Id(owner + (char) 0, 0), 9).size();
+                            case "backFromNextKey" -> cx.scanBackward(BILLS, new Id(owner, 0), new Id(owner + (char) 0, 0), 9).size();
                             case "openEnd" -> rowsOf(owner, cx.scan(BILLS, new Id(owner, 0), null, 9));
                             case "openStart" -> rowsOf(owner, cx.scanBackward(BILLS, null, new Id(owner, 9), 9));
                             case "shortPrefix" -> cx.scanPrefix(DAYS, 9, 7).size();
@@ -104,9 +104,7 @@ class WrongShardTest {
                 "range",
                 "backward",
                 "toNextKey",
-                "backFromNextKey",
-                "openEnd",
-                "openStart"
+                "backFromNextKey"
             })
     void aLookupFindsItsRowOrFailsWhoeverMakesItAndWhateverIsCaught(String how) {
         List<String> outcomes = reads("bills.look", how);
@@ -145,16 +143,7 @@ class WrongShardTest {
     @Test
     void aRowThatIsMissingInItsOwnShardIsNoFailure() {
         for (String how : List.of(
-                "get",
-                "getField",
-                "prefix",
-                "longPrefix",
-                "range",
-                "backward",
-                "toNextKey",
-                "backFromNextKey",
-                "openEnd",
-                "openStart")) {
+                "get", "getField", "prefix", "longPrefix", "range", "backward", "toNextKey", "backFromNextKey")) {
             assertThat(NAMES)
                     .allSatisfy(name -> assertThat(stage.read(
                                             0,
@@ -167,7 +156,17 @@ class WrongShardTest {
 
     @Test
     void aScanOfRowsThatLieInEveryShardFailsThoughItFindsSome() {
-        for (String how : List.of("shortPrefix", "partOfWholeKey", "rangeOfWholeKeys", "manyOwners", "manyDays")) {
+        for (String how : List.of(
+                "shortPrefix",
+                "partOfWholeKey",
+                "rangeOfWholeKeys",
+                "manyOwners",
+                "manyDays",
+                "openEnd",
+                "openStart",
+                "all",
+                "noPrefix",
+                "upTo")) {
             assertThat(reads("bills.look", how)).containsOnly("service_error");
             assertThat(updates("bills.change", how)).containsOnly("service_error");
         }
@@ -177,10 +176,7 @@ class WrongShardTest {
     }
 
     @Test
-    void aScanWithNoStartSeesItsShardAndSoDoesAnyLookupOfItsOwnTable() {
-        for (String how : List.of("all", "noPrefix", "upTo")) {
-            assertThat(reads("bills.look", how)).isEqualTo(reads("bills.look", "own"));
-        }
+    void anyLookupMaySeeATableThatItsShardKeepsForItself() {
         assertThat(reads("bills.look", "own")).containsOnly("0", "1");
     }
 

@@ -1,8 +1,12 @@
 package dev.stillframe.core.group.run;
 
+import dev.stillframe.api.Row;
 import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.codec.KeyRange;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Range;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -24,17 +28,30 @@ public final class RowPlaces {
     /** For a scan of the keys with these leading components. */
     static @Nullable String whyNotPrefixed(Shard shard, TableType table, Object[] leading) {
         RowOwner owner = table.owner();
-        return owner == null || leading.length == 0 || shard.count() == 1
+        return owner == null || shard.count() == 1
                 ? null
                 : owner.whyNotAllPrefixedIn(leading, shard.index(), shard.count());
     }
 
-    /** For a scan that starts at this key, and ends before the other if that is given. */
-    static @Nullable String whyNotScannedFrom(Shard shard, TableType table, Object start, @Nullable Object end) {
+    /** For a scan of a range with these bounds. One that has reached its limit has looked no further than its last row. */
+    static @Nullable String whyNotScanned(
+            Shard shard,
+            TableType table,
+            Range range,
+            @Nullable Object from,
+            @Nullable Object to,
+            List<? extends Row<?, ?>> found) {
         RowOwner owner = table.owner();
-        return owner == null || shard.count() == 1
-                ? null
-                : owner.whyNoRangeFrom(start, end, shard.index(), shard.count());
+        if (owner == null || shard.count() == 1 || range.isEmpty()) {
+            return null;
+        }
+        String reason = owner.whyNotAllIn(new KeyRange(from, to, false), shard.index(), shard.count());
+        if (reason == null || found.size() < range.limit()) {
+            return reason;
+        }
+        Object last = found.getLast().key();
+        KeyRange seen = range.backward() ? new KeyRange(last, to, false) : new KeyRange(from, last, true);
+        return owner.whyNotAllIn(seen, shard.index(), shard.count());
     }
 
     /** For a {@code put}, or a {@code delete} of a row that is not there, by an update with this shard key. */

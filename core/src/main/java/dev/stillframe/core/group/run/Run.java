@@ -71,6 +71,11 @@ public abstract class Run {
     /** Whether its caller named this shard, as {@code askAll} does, and so expects only the rows that lie here. */
     protected abstract boolean wasCalledByNumber();
 
+    /** Whether it repeats a run of release 0.4.0, in which a range could reach beyond its shard key. */
+    protected boolean mayScanInPart() {
+        return false;
+    }
+
     /** Makes a failure the outcome of the whole request, whatever service code catches. The run must then halt. */
     protected abstract void refuse(Failure failure);
 
@@ -140,7 +145,7 @@ public abstract class Run {
         TableType type = Tables.own(shard, table);
         List<?> rows = scan(type, Tables.prefixed(shard, type, components, limit));
         return cast(
-                isHeldToItsShard(rows)
+                isHeldToItsShard(rows) && (components.length > 0 || !mayScanInPart())
                         ? unless(WrongShard.SCAN, type, RowPlaces.whyNotPrefixed(shard, type, components), rows)
                         : rows);
     }
@@ -222,15 +227,10 @@ public abstract class Run {
 
     private List<?> scanBetween(
             TableType table, @Nullable Object from, @Nullable Object to, int limit, boolean backward) {
-        List<?> rows = scan(table, Tables.range(shard, table, from, to, limit, backward));
-        // The upper bound is not in the range, and is often the next shard key's first. So the lower one says more.
-        Object start = from == null && backward ? to : from;
-        return start != null && isHeldToItsShard(rows)
-                ? unless(
-                        WrongShard.SCAN,
-                        table,
-                        RowPlaces.whyNotScannedFrom(shard, table, start, from == null ? null : to),
-                        rows)
+        Range range = Tables.range(shard, table, from, to, limit, backward);
+        List<? extends Row<?, ?>> rows = scan(table, range);
+        return isHeldToItsShard(rows) && !mayScanInPart()
+                ? unless(WrongShard.SCAN, table, RowPlaces.whyNotScanned(shard, table, range, from, to, rows), rows)
                 : rows;
     }
 

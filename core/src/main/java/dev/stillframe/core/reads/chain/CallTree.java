@@ -6,6 +6,7 @@ import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.group.run.DecodingRoom;
@@ -152,6 +153,15 @@ final class CallTree {
     <T extends @Nullable Object> T convertResult(Call call, Function<Codec, T> work) throws Refusal {
         Codec codec = call.method.result();
         return Arguments.convert(call.shard, host.limits, Code.SERVICE_ERROR, () -> work.apply(codec));
+    }
+
+    /**
+     * A range, cut off where the chain could surely not pay for its rows, so that a scan which is cut short is refused. The
+     * budget may come from a node with a higher limit than this one's. The cut is the same in every pass.
+     */
+    Range affordable(Range range) {
+        long grantedBytes = state.terms.budget().bytes() + state.spent.bytes();
+        return range.affordable(Math.max(grantedBytes, host.limits.get(Limit.ALLOCATION_BYTES)));
     }
 
     /** Writes the result of the chain's first call. */

@@ -5,7 +5,6 @@ import dev.stillframe.api.Row;
 import dev.stillframe.core.app.OverBudget;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
-import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -507,7 +506,7 @@ final class CompiledRun {
 
     List<? extends Row<?, ?>> scan(Shard shard, TableType table, Range range) {
         meter.proceed();
-        Range affordable = range.affordable(host.limits.get(Limit.ALLOCATION_BYTES));
+        Range affordable = tree().affordable(range);
         ScannedRows found = host.scanned;
         found.paidFor(0);
         try {

@@ -246,7 +246,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
     protected List<? extends Row<?, ?>> scan(TableType table, Range range) {
         proceed();
         long maxBytes = Math.min(chain.terms.budget().bytes(), chain.extras.mostRowBytes());
-        Range affordable = range.affordable(host.limits.get(Limit.ALLOCATION_BYTES));
+        Range affordable = tree.affordable(range);
         Lesson lesson = call.notes().lesson;
         if (lesson != null) {
             lesson.scanned(shard, table, range);
@@ -360,6 +360,11 @@ final class ReadRun extends Run implements Read, Call.Asker {
     @Override
     protected boolean wasCalledByNumber() {
         return call.byNumber || !host.source.isStrict();
+    }
+
+    @Override
+    protected boolean mayScanInPart() {
+        return host.source.allowsPartialScans();
     }
 
     @Override

@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param groups one for each of the answer's heights
  */
 public record Proof(int format, byte[] cluster, int node, Call call, List<Evidence> groups) {
-    public static final int FORMAT = 3;
+    /** It has the fields of the one before, and says that every scan of the answer was whole. */
+    public static final int FORMAT = 4;
+
+    /** The first whose signatures name an epoch. */
+    public static final int FORMAT_WITH_EPOCHS = 3;
 
     /** The most that the rows of one proof may take, before base64. */
     public static final int MOST_BYTES = 8 << 20;

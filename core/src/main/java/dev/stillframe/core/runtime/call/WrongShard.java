@@ -10,9 +10,9 @@ public enum WrongShard {
     GET("looks for a row of another shard in", "Call a method whose @ShardKey is that of the row, or use askAll"),
     SCAN(
             "scans rows of other shards in",
-            "Call a method whose @ShardKey is that of the rows, and scan only that key's, or use askAll. To scan"
-                    + " just this shard, give no bounds, or use askShard or sendToShard with a method that has no"
-                    + " shard key"),
+            "Call a method whose @ShardKey is that of the rows, and scan only that key's: write cx.scanPrefix(table, limit,"
+                    + " shardKey), or give both bounds that shard key. To scan across shard keys, use askAll with a method"
+                    + " that has no shard key"),
     WRITE(
             "writes a row that is not its own in",
             "Send the row to an update of its own shard key, or load many with the client's load");
