@@ -16,6 +16,7 @@ import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.StateKeys;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -23,15 +24,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A folder with every group's state at one frame. Its manifest is written last, so half a backup is none.
  *
  * @param digests in the order of the groups' numbers, each one's certified digest at the frame, which covers its whole state
- * @param keysRequired whether its cluster refused calls with no key, or null if the backup is too old to say
+ * @param keysRequired whether its cluster refused calls with no key, or null if the manifest is too old to say. Such a one has no checksum either
  */
 public record Backup(
         Path path,
@@ -42,6 +45,7 @@ public record Backup(
         @Nullable Boolean keysRequired) {
     private static final String MANIFEST = "backup.toml";
     private static final int FORMAT = 2;
+    private static final String CHECKSUM = "checksum";
 
     public static Backup open(Path path) {
         Path file = path.resolve(MANIFEST);
@@ -60,6 +64,11 @@ public record Backup(
                 throw new ClusterException(
                         "it was cut short, since it lacks its [limits] or its last line's end. Copy it again");
             }
+            if (fields.has(CHECKSUM) && !fields.text(CHECKSUM).equals(checksumOf(text))) {
+                throw new ClusterException("it has been damaged or edited, since it fails its checksum. Copy it again."
+                        + " To change a limit, edit the restored cluster's " + ClusterFile.NAME);
+            }
+            boolean keysRequired = fields.flag(Revocations.KEYS_REQUIRED);
             Fields digests = fields.table("digests");
             Topology topology = format == 1 ? ClusterFile.shape(fields) : topology(fields, digests);
             var backup = new Backup(
@@ -70,13 +79,20 @@ public record Backup(
                     topology.groupNumbers().stream()
                             .map(group -> digests.hex(Topology.groupName(group), Sha256.BYTES))
                             .toList(),
-                    fields.has(Revocations.KEYS_REQUIRED) ? fields.flag(Revocations.KEYS_REQUIRED) : null);
+                    keysRequired || fields.has(CHECKSUM) ? keysRequired : null);
             digests.done();
             fields.done();
             return backup;
         } catch (IOException | ClusterException e) {
             throw ClusterException.of(file.toString(), e);
         }
+    }
+
+    private static String checksumOf(String manifest) {
+        String lines = manifest.lines()
+                .filter(line -> !line.startsWith(CHECKSUM + " = "))
+                .collect(Collectors.joining("\n"));
+        return HexFormat.of().formatHex(Sha256.of(lines.getBytes(StandardCharsets.UTF_8)));
     }
 
     /** A group that has no digest was removed. */
@@ -98,7 +114,7 @@ public record Backup(
 
     /** Checks the copies, and only then writes the manifest. Returns how many messages were in flight. */
     public long finish() {
-        long inFlight = check(_ -> {});
+        long inFlight = check(_ -> {}, null);
         try {
             writeManifest();
         } catch (IOException e) {
@@ -108,10 +124,13 @@ public record Backup(
     }
 
     /** Reads and checks every group's state, one at a time. */
-    private long check(Consumer<Header> headers) {
+    private long check(Consumer<Header> headers, @Nullable SavedApplications saved) {
         var audit = new ChannelAudit();
         for (int group : topology.groupNumbers()) {
-            AppliedBlock block = read(group, false);
+            AppliedBlock block = read(group, false, saved == null ? null : key -> saved.addKey(group, key));
+            if (saved != null) {
+                saved.add(block.state());
+            }
             requireEveryHome(block);
             if (FinalBackup.isIn(path) && !FinalStop.isIn(block.state())) {
                 throw new ClusterException(Topology.groupName(group) + " had not stopped at the frame of " + path
@@ -121,8 +140,11 @@ public record Backup(
             headers.accept(block.header());
         }
         try {
+            if (saved != null) {
+                saved.requireFit(topology);
+            }
             return audit.messagesInFlight();
-        } catch (MalformedException e) {
+        } catch (MalformedException | ClusterException e) {
             throw ClusterException.of(path.toString(), e);
         }
     }
@@ -144,21 +166,16 @@ public record Backup(
         }
         FinalBackup.requireOtherPorts(path, plan);
         List<Header> headers = new ArrayList<>();
-        check(headers::add);
+        var saved = new SavedApplications();
+        check(headers::add, keysRequired == null ? saved : null);
+        boolean needsKeys = Objects.requireNonNullElseGet(keysRequired, saved::mayHaveMethodsForUsers);
         var restoration = new Restoration(frame, headers, new SecureRandom());
         Topology restored = Restoration.topologyOf(topology, plan.topology().replicas());
         return NewCluster.write(
                 plan.withLimits(limits).withTopology(restored),
                 folder,
-                neededKeys(),
+                needsKeys,
                 cluster -> seed(cluster, restoration));
-    }
-
-    private boolean neededKeys() {
-        return keysRequired != null
-                ? keysRequired
-                : KeyNeed.hasMethodsForUsers(
-                        read(topology.groupNumbers().getFirst(), false).state());
     }
 
     private void seed(ClusterFolder cluster, Restoration restoration) {
@@ -171,9 +188,13 @@ public record Backup(
 
     /** @param whole whether to keep every row in memory, or only the {@link StateKeys#RESIDENT} ones. All are checked */
     AppliedBlock read(int group, boolean whole) {
+        return read(group, whole, null);
+    }
+
+    private AppliedBlock read(int group, boolean whole, @Nullable Consumer<byte[]> keys) {
         Path file = fileOf(path, group);
         try (var in = new DataFile(file.toString(), FileChannel.open(file))) {
-            return verified(group, whole ? CheckpointFile.read(in) : CheckpointFile.read(in, StateKeys.RESIDENT));
+            return verified(group, whole ? CheckpointFile.read(in) : CheckpointFile.read(in, StateKeys.RESIDENT, keys));
         } catch (IOException | MalformedException e) {
             throw ClusterException.of("cannot use " + file, e);
         }
@@ -197,13 +218,16 @@ public record Backup(
         text.append("format = " + FORMAT + "\nframe = " + frame + "\n");
         text.append("groups = " + topology.groupBound() + "\nreplicas = " + topology.voting() + "\n");
         text.append("founding_groups = " + topology.foundingGroups() + "\nversion = " + Version.CURRENT + "\n");
-        text.append(Revocations.KEYS_REQUIRED + " = " + neededKeys() + "\n");
+        text.append(Revocations.KEYS_REQUIRED + " = " + Objects.requireNonNull(keysRequired) + "\n");
+        int headLength = text.length();
         text.append("\n[digests]\n");
         for (int group : topology.groupNumbers()) {
             text.append(Topology.groupName(group) + " = \"" + HexFormat.of().formatHex(digestOf(group)) + "\"\n");
         }
+        text.append(ClusterFileText.of(limits).stripTrailing());
+        text.insert(headLength, ClusterFileText.quoted(CHECKSUM, checksumOf(text.toString())));
         DataFolder.sync(path);
-        PrivateFile.write(path.resolve(MANIFEST), text + ClusterFileText.of(limits));
+        PrivateFile.write(path.resolve(MANIFEST), text.toString());
         DataFolder.sync(path);
     }
 }

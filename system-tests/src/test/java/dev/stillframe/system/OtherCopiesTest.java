@@ -42,7 +42,7 @@ class OtherCopiesTest {
             Cli.run("backup", backup, "--cluster", folder).output();
             edit(
                     backup.resolve("backup.toml"),
-                    text -> text.replace("\ngroups = 2", "\ngroups = 1").replaceAll("g1 = .*\n", ""));
+                    text -> text.replace("\ngroups = 2", "\ngroups = 1").replaceAll("(g1|checksum) = .*\n", ""));
             assertThat(Cli.run("restore", backup, "--dir", dir.resolve("never")).complaint())
                     .contains("lacks g1", "cell-0");
 

@@ -7,6 +7,8 @@ import dev.stillframe.core.group.state.Chunks;
 import dev.stillframe.core.group.state.ResidentKeys;
 import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.IOException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A checkpoint with its whole state in one file, as a backup has it. Every call blocks. */
 public final class CheckpointFile {
@@ -29,9 +31,10 @@ public final class CheckpointFile {
         return read(file, _ -> new ChunkReader());
     }
 
-    /** The same for a file of any size, of whose state only some rows can then be read. */
-    public static Checkpoint read(DiskFile file, ResidentKeys kept) throws IOException {
-        return read(file, _ -> new ChunkReader(kept));
+    /** The same for a file of any size, of whose state only some rows can then be read. {@code keys} hears of every row. */
+    public static Checkpoint read(DiskFile file, ResidentKeys kept, @Nullable Consumer<byte[]> keys)
+            throws IOException {
+        return read(file, _ -> new ChunkReader(kept, keys));
     }
 
     static Checkpoint read(DiskFile file, Destination destination) throws IOException {

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Rebuilds and hashes a snapshot from its {@link Chunks}, given in order. For one thread at a time. */
@@ -40,6 +41,7 @@ public final class ChunkReader {
     private @Nullable ResidentRows resident;
     private @Nullable OpenLeaf leaf;
     private @Nullable Subtree root;
+    private @Nullable Consumer<byte[]> keys;
     private int leafDepth = -1;
 
     /** A reader that keeps the whole tree in memory. */
@@ -47,13 +49,14 @@ public final class ChunkReader {
         this(new KnownTree(Snapshot.EMPTY), _ -> {});
     }
 
-    /** A reader that keeps only some rows. Its snapshot has the whole tree's hash, but no other row can be read from it. */
-    public ChunkReader(ResidentKeys kept) {
+    /** A reader that keeps only some rows. Its snapshot has the whole tree's hash, but no other row can be read from it. {@code keys} hears of every row. */
+    public ChunkReader(ResidentKeys kept, @Nullable Consumer<byte[]> keys) {
         this(
                 new KnownTree(Snapshot.EMPTY),
                 nodes -> nodes.replaceAll(node -> new Pruned(node.bytes(), new Decoder(node.hash()))));
         cache = new PageCache(() -> Long.MAX_VALUE, kept, () -> false);
         resident = new ResidentRows(Leaf.EMPTY, kept);
+        this.keys = keys;
     }
 
     ChunkReader(KnownTree known, Spill spill) {
@@ -109,7 +112,11 @@ public final class ChunkReader {
             throw new MalformedException("the tree's leaves are at different depths");
         }
         leafDepth = path.size();
-        return new OpenLeaf(Leaf.readRows(in));
+        Leaf.Outline rows = Leaf.readRows(in);
+        for (int i = 0; keys != null && i < rows.lengths().length; i++) {
+            keys.accept(Page.key(rows.page(), i));
+        }
+        return new OpenLeaf(rows);
     }
 
     private OpenLeaf withKnownValues(OpenLeaf open, Decoder in) {
