@@ -21,10 +21,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +60,9 @@ final class ChangeLog {
 
     /** The same for all shards of the services that lend rows, in any group. */
     private Map<Long, Owner> lendable = Map.of();
+
+    /** Those of the last block. A table's log may begin anew while they last. */
+    private final Set<Borrowers.Borrowing> borrowings = new HashSet<>();
 
     /** Null if the jars of the last block's code are gone. */
     private @Nullable Catalog code;
@@ -135,10 +141,11 @@ final class ChangeLog {
         tables = Map.of();
         owners = Map.of();
         bytes = 0;
+        borrowings.clear();
+        borrowings.addAll(Borrowers.all(base.state()));
         last = layOut(base.state().get(deploymentKey), base.stamp()) ? base.header() : null;
         if (last != null) {
             loans.startAt(base);
-            Borrowers.all(base.state()).forEach(borrowing -> lend(borrowing, Long.MAX_VALUE));
         }
         return last != null;
     }
@@ -155,7 +162,7 @@ final class ChangeLog {
                     return false;
                 }
             } else if (Borrowers.isKeyAt(row.buffer(), row.keyOffset())) {
-                lend(Borrowers.Borrowing.of(row.key()), row.isDelete() ? block.stamp() : Long.MAX_VALUE);
+                note(Borrowers.Borrowing.of(row.key()), row.isDelete(), block.stamp());
             } else if (row.keyLength() >= Long.BYTES) {
                 long next = new Decoder(row.buffer(), row.keyOffset(), Long.BYTES).i64();
                 if (next != prefix) {
@@ -213,11 +220,22 @@ final class ChangeLog {
         }
     }
 
-    private void lend(Borrowers.Borrowing borrowing, long until) {
-        Owner owner = lendable.get(borrowing.table());
-        if (owner != null) {
-            owner.log().lendUntil(borrowing.group(), until);
+    private void note(Borrowers.Borrowing borrowing, boolean ended, long stamp) {
+        if (ended) {
+            borrowings.remove(borrowing);
+            logOf(borrowing).ifPresent(log -> log.takeBack(borrowing, stamp));
+        } else {
+            borrowings.add(borrowing);
+            lend(borrowing);
         }
+    }
+
+    private void lend(Borrowers.Borrowing borrowing) {
+        logOf(borrowing).ifPresent(log -> log.lend(borrowing));
+    }
+
+    private Optional<TableLog> logOf(Borrowers.Borrowing borrowing) {
+        return Optional.ofNullable(lendable.get(borrowing.table())).map(Owner::log);
     }
 
     private void keep(TableLog log, long stamp, Encoder rows) {
@@ -246,6 +264,7 @@ final class ChangeLog {
                             .forEach(
                                     table -> kept.put(nameOf(table), layOut(table, release.shardsOf(service), stamp))));
         }
+        borrowings.forEach(this::lend);
         code = next;
         tables = kept;
         bytes = kept.values().stream().mapToLong(TableLog::bytes).sum();

@@ -6,12 +6,16 @@ import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.codec.Schemas;
 import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.group.lent.Borrowers.Borrowing;
 import dev.stillframe.core.runtime.call.Json;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** One table's recent changes in this group, and which of its shards the group held meanwhile. */
 final class TableLog {
@@ -33,7 +37,10 @@ final class TableLog {
     /** By the stamp from which each is true. The first is true at {@link #since}, and is not counted in the bytes. */
     private final TreeMap<Long, Held> holdings = new TreeMap<>();
 
-    /** For each group that has borrowed rows to change them, the stamp until which it had any. */
+    /** The loans to change its rows that are out, by shard and borrower. */
+    private final Set<Borrowing> borrowings = new HashSet<>();
+
+    /** For each group, the last stamp at which one of those has ended. */
     private final Map<Integer, Long> borrowedUntil = new TreeMap<>();
 
     private long since;
@@ -83,14 +90,22 @@ final class TableLog {
         }
     }
 
-    void lendUntil(int group, long stamp) {
-        borrowedUntil.put(group, stamp);
+    void lend(Borrowing borrowing) {
+        borrowings.add(borrowing);
+    }
+
+    void takeBack(Borrowing borrowing, long stamp) {
+        borrowings.remove(borrowing);
+        borrowedUntil.put(borrowing.group(), stamp);
     }
 
     List<Integer> borrowersAfter(long frame) {
-        return borrowedUntil.entrySet().stream()
+        Stream<Integer> former = borrowedUntil.entrySet().stream()
                 .filter(each -> each.getValue() > frame)
-                .map(Map.Entry::getKey)
+                .map(Map.Entry::getKey);
+        return Stream.concat(former, borrowings.stream().map(Borrowing::group))
+                .distinct()
+                .sorted()
                 .toList();
     }
 
