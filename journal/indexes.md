@@ -7,13 +7,13 @@ possible by hand, but every writer had to remember the index, and nothing filled
 
 ## The rule
 
-**In a shard that has no fill row for an index, the entries are exactly those that the running release's function gives for that shard's rows.** A scan reads that row in every shard, and is refused if it finds one.
+**In a shard whose fill row calls an index whole, the entries are exactly those that the running release's function gives for that shard's rows.** A scan reads that row in every shard, and is refused if a fill is under way.
 
 | What could break it | What keeps it |
 |---|---|
 | A `put` or a `delete`, also of a borrowed row or in a backfill | `IndexWrites` changes the entries in the same transaction |
 | Expiry | A worker names the entries. The block deletes them with the row, if the row is unchanged and none of them is lent |
-| A release that adds the index, or brings it back | The block that activates it writes the fill row, wherever there are rows or old entries |
+| A release that adds the index, or brings it back | The block that activates it writes the fill row, in each of the group's shards |
 | A release with another function | It is refused if it gives any stored row another entry. The deployment's fence holds new rows to the same test |
 | A crash during a fill | Each step is an update, which changes the entries and the fill row together |
 | A move or a resharding | Entries and fill rows are rows of the shard. A resharding sorts an entry by its row's key, and the block that switches gives each new shard the hindmost fill row of its old ones |
@@ -21,7 +21,7 @@ possible by hand, but every writer had to remember the index, and nothing filled
 
 A scan is calls of hidden reads of the service, and a fill's step is a hidden update. So both engines, reuse, fetches, proofs, loans, backups and reproduction have no code for indexes.
 
-A new unique key is claimed by finding it absent in all shards, which an atomic update keeps true until its commit. During a fill that look can miss a row with no entry yet. So once all shards
+A new unique key is claimed by finding it absent in all shards, which an atomic update keeps true until its commit. That look could miss a row with no entry yet, so it is refused during a fill. Stored rows may share a key, so once all shards
 are filled, each checks its entries against all the others', and only then is it whole.
 
 ## What was considered

@@ -7,6 +7,8 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.CheckpointFile;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.state.Draft;
+import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Answer;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Every group's state at one frame, copied as {@code stillframe backup} does. A fault may leave it unfinished for good. */
 public final class SimulatedBackup {
@@ -63,6 +66,15 @@ public final class SimulatedBackup {
     /** What the replicas have said that would not pin its frame. */
     public List<Failure> refusals() {
         return List.copyOf(refusals);
+    }
+
+    /** Changes each group's state, to stand for what an older release may have stored. */
+    public void alter(Consumer<WritableRows> change) {
+        states.replaceAll((_, saved) -> {
+            Draft draft = saved.state().edit();
+            change.accept(draft);
+            return AppliedBlock.base(saved.header(), draft.commit());
+        });
     }
 
     /** Checks it, as {@code stillframe restore} does, and starts a new cluster from it. */

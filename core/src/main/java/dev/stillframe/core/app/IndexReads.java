@@ -38,12 +38,12 @@ public final class IndexReads {
      * The argument of {@link #rival}.
      *
      * @param allowed how many entries each key may have in that shard
-     * @param ofAllRows whether every row must have its entry already
+     * @param checksFill false only if the same run has seen that every row has its entry
      */
-    public static byte[] askRival(List<byte[]> keys, int allowed, boolean ofAllRows) {
+    public static byte[] askRival(List<byte[]> keys, int allowed, boolean checksFill) {
         return new Encoder()
                 .varint(allowed)
-                .bool(ofAllRows)
+                .bool(checksFill)
                 .list(keys, (key, out) -> out.bytes(key))
                 .toBytes();
     }
@@ -66,7 +66,7 @@ public final class IndexReads {
         var in = new Decoder((byte[]) argument);
         List<Row<byte[], Integer>> found =
                 scan(cx, in.bytes(), in.optionalBytes(), in.below(Integer.MAX_VALUE), in.bool());
-        if (index.fillIn(cx) != null) {
+        if (!index.fillIn(cx).stage().servesScans()) {
             return null;
         }
         var out = new Encoder(32 * found.size() + 1);
@@ -86,22 +86,17 @@ public final class IndexReads {
     int rival(Context cx, Object argument) {
         var in = new Decoder((byte[]) argument);
         int allowed = in.below(Integer.MAX_VALUE);
-        if (in.bool() && isBefore(cx, IndexFill.Stage.CHECKING)) {
+        if (in.bool() && !index.fillIn(cx).stage().hasAllKeys()) {
             return NOT_FILLED;
         }
         List<byte[]> keys = in.list(Decoder::bytes);
         for (int place = 0; place < keys.size(); place++) {
             byte[] key = keys.get(place);
             if (scan(cx, key, after(key), allowed + 1, false).size() > allowed) {
-                return isBefore(cx, IndexFill.Stage.FILLING) ? NOT_FILLED : place;
+                return place;
             }
         }
         return NO_RIVAL;
-    }
-
-    private boolean isBefore(Context cx, IndexFill.Stage stage) {
-        IndexFill fill = index.fillIn(cx);
-        return fill != null && fill.stage().compareTo(stage) < 0;
     }
 
     @SuppressWarnings("unchecked")

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * An index that a service declares. It is two hidden tables and four hidden methods of that service, so to all that stores, copies,
  * lends, proves or calls, it is nothing new.
  *
- * <p>The invariant: in a shard that has no {@link IndexFill} of it, the entries are exactly those that the running release's function
+ * <p>The invariant: in a shard whose {@link IndexFill} calls it whole, the entries are exactly those that the running release's function
  * gives for that shard's rows. Updates keep it so, and a release whose function differs on a stored row is not deployed.
  */
 public final class IndexType {
@@ -181,12 +181,18 @@ public final class IndexType {
 
     /** The same of a row that is stored. One that the function fails on is older than the index and has no entry, and can still be replaced. */
     public @Nullable IndexEntry entryOfStored(byte[] row, byte[] value) {
+        return entryOfStored(row, value, () -> {});
+    }
+
+    /** The same, which tells of a failure. */
+    public @Nullable IndexEntry entryOfStored(byte[] row, byte[] value, Runnable failed) {
         Meter meter = Meter.current();
         int frames = meter.frames;
         try {
             return entryOf(row, value);
         } catch (Throwable thrown) {
             var _ = Meter.caught(thrown, frames, 0);
+            failed.run();
             return null;
         }
     }
@@ -202,10 +208,8 @@ public final class IndexType {
         return new Encoder().i64(prefix).raw(FILL_KEY).toBytes();
     }
 
-    public @Nullable IndexFill readFill(byte @Nullable [] value) {
-        return value == null
-                ? null
-                : IndexFill.of((byte[]) Objects.requireNonNull(fills.value().fromBytes(value)));
+    public IndexFill readFill(byte @Nullable [] value) {
+        return IndexFill.of(value == null ? null : (byte[]) fills.value().fromBytes(value));
     }
 
     public byte[] valueOf(IndexFill fill) {
@@ -213,9 +217,8 @@ public final class IndexType {
     }
 
     /** That of the shard in which a call runs. */
-    @Nullable
     IndexFill fillIn(Context cx) {
-        return IndexReads.get(cx, fills, FILL_KEY) instanceof byte[] bytes ? IndexFill.of(bytes) : null;
+        return IndexFill.of((byte[]) IndexReads.get(cx, fills, FILL_KEY));
     }
 
     /** Names a row by its key in the state. Like the next two, this runs service code. */

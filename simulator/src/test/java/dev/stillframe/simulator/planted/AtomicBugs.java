@@ -81,7 +81,7 @@ final class AtomicBugs {
             scripted(
                     "a lent row expires",
                     "updates/mail/Expirer",
-                    "free.contains(key) &&",
+                    "!cut.gate().isLent(key) &&",
                     "",
                     "AtomicUpdateTest",
                     "aLentRowDoesNotExpire"),

@@ -16,8 +16,8 @@ final class GroupBugs {
             new ScriptedBug(
                     new PlantedBug(
                             "Stop: a stopped group runs updates",
-                            "updates/lead/BlockBuilder.java",
-                            "stopped = FinalStop.isIn(run.state());",
+                            "updates/lead/WriteGate.java",
+                            "stopped = isStopped();",
                             "stopped = false;"),
                     "FinalStopTest",
                     "updatesAreRefusedAcrossRestartsAndRetriesGetTheirReplies"),

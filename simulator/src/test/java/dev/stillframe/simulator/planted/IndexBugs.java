@@ -14,7 +14,7 @@ final class IndexBugs {
                     "change.before() != null",
                     "change.after() == null && change.before() != null"),
             seeded("an expired row leaves its entries", "updates/mail/Expirer", "deletedEntries.addAll(entries);", ""),
-            seeded("an unfilled index is read", "app/IndexReads", "index.fillIn(cx) != null", "false"),
+            seeded("an unfilled index is read", "app/IndexReads", "!index.fillIn(cx).stage().servesScans()", "false"),
             seeded("a fill ends after its first step", WRITES, "rows.size() == limit ||", ""),
             seeded(
                     "a shard whose entries run out is not asked again",
@@ -22,11 +22,7 @@ final class IndexBugs {
                     "expected > 0",
                     "expected >= 0"),
             seeded("a key is claimed without a look", WRITES, "after != null && index.isUnique()", "false"),
-            seeded(
-                    "a fill looks for no duplicates",
-                    WRITES,
-                    "fill.stage() == Stage.FILLING && index.isUnique()",
-                    "false"),
+            seeded("a fill looks for no duplicates", "app/IndexFill", "unique ? CHECKING : WHOLE", "WHOLE"),
             scripted(
                     "a changed function is deployed",
                     "updates/lead/StoredDataCheck",
@@ -42,8 +38,8 @@ final class IndexBugs {
             scripted(
                     "an index that returns keeps its old entries",
                     "group/catalog/IndexFills",
-                    "beginning(Stage.CLEARING)",
-                    "beginning(Stage.FILLING)",
+                    "Stage.CLEARING",
+                    "Stage.FILLING",
                     "anIndexThatReturnsHasNothingOfItsLastTime"),
             scripted(
                     "a resharding leaves the entries behind",
@@ -65,9 +61,9 @@ final class IndexBugs {
                     "aFillGoesOnThroughAMerge"),
             scripted(
                     "a merge goes on from the foremost fill",
-                    "group/catalog/IndexFills",
-                    "fill.isBehind(other)",
-                    "other.isBehind(fill)",
+                    "app/IndexFill",
+                    "? this : other",
+                    "? other : this",
                     "aFillGoesOnThroughAMerge"),
             scripted(
                     "a group that has lost updates trusts its indexes",
@@ -81,6 +77,14 @@ final class IndexBugs {
                     "borrowing.group() == group",
                     "false",
                     "aLenderMendsItsEntriesWhenItsBorrowerLosesItsMajority"),
+            new ScriptedBug(
+                    bug(
+                            "an index of cluster version 4 is trusted",
+                            "app/IndexFill",
+                            "beginning(Stage.AUDITING_ENTRIES)",
+                            "beginning(Stage.WHOLE)"),
+                    "IndexAuditTest",
+                    "aLostEntryComesBack"),
             scripted(
                     "a plain update may claim a key",
                     WRITES,

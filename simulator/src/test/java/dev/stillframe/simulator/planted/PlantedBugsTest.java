@@ -340,14 +340,14 @@ class PlantedBugsTest {
                     ""),
             new PlantedBug(
                     "A frozen shard takes updates",
-                    "updates/propose/CallJob.java",
-                    "if (cut.isPaused(request.service()))",
-                    "if (request.service().isEmpty())"),
+                    "updates/lead/WriteGate.java",
+                    "if (isPaused(shard) ||",
+                    "if (shard.isEmpty() ||"),
             new PlantedBug(
                     "A group handles messages for a shard that has left",
                     "updates/mail/InboxJob.java",
-                    "if (elsewhere || Move.isPaused(",
-                    "if (elsewhere && node.group() < 0 || node.group() < 0 && Move.isPaused("),
+                    "if (elsewhere || !cut.gate()",
+                    "if (elsewhere && node.group() < 0 || node.group() < 0 && !cut.gate()"),
             new PlantedBug(
                     "A move leaves out the queues and keys that changed during its copy",
                     "across/move/Copy.java",

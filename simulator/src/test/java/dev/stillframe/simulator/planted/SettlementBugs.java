@@ -45,8 +45,8 @@ final class SettlementBugs {
             bug(
                     "a paused shard takes a bar",
                     "propose/RecallJob",
-                    "cut.isPaused(shard)",
-                    "false",
+                    "cut.gate().admits(Writer.BOOKKEEPING, shard)",
+                    "true",
                     "aShardThatMovesMeanwhileTakesItsBarsAlong"),
             bug(
                     "bars keep the room full",

@@ -128,9 +128,9 @@ final class UpdateBugs {
             new ScriptedBug(
                     new PlantedBug(
                             "A resharding lets updates in while it is frozen",
-                            "updates/propose/CallJob.java",
-                            "reshard.holds(request.service())",
-                            "reshard.holds(\"\")"),
+                            "updates/lead/WriteGate.java",
+                            "Reshard under = reshard();",
+                            "Reshard under = null;"),
                     "ReshardTest",
                     "aSplitAndAMergeFailNoKeyedCallAndEveryFrameSeesEachRowOnce"),
             new ScriptedBug(

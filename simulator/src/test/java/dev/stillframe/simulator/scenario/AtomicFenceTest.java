@@ -59,6 +59,34 @@ class AtomicFenceTest {
         assertThat(deployed.getFirst().toString()).contains("too cheap");
     }
 
+    /** The request waits while the lender calls a loan in, and is served in the block that raises the fence. */
+    @Test
+    void norCanItWithALoanOfTheFencesOwnBlock() {
+        Stage.Reply first = stage.startUpdate(0, "front.set", 200, null);
+        stage.cluster.timeline().runUntil(() -> stage.count(Counter.ATOMIC_UPDATES) > 0, 1_000_000);
+        LinkFault noReturn = LinkFault.cutOneWay(
+                Set.of(stage.cluster.awaitLeader(0).node()),
+                Set.of(stage.cluster.awaitLeader(1).node()));
+        stage.cluster.network().add(noReturn);
+        stage.await(first).body();
+        LinkFault noFence = LinkFault.cutOneWay(Set.of(6), stage.cluster.nodes(node -> node < 3));
+        stage.cluster.network().add(noFence);
+        stage.cluster.submitDeployment(6, STRICT, 1, deployed::add);
+        stage.runFor(100);
+        stage.cluster.network().heal();
+        stage.cluster.network().add(noFence);
+
+        Stage.Reply cheap = stage.startUpdate(0, "front.set", 5, null);
+        stage.runFor(1_500);
+        stage.cluster.network().heal();
+
+        stage.cluster.await("the deployment to end", () -> !deployed.isEmpty());
+        assertThat(deployed.getFirst()).isInstanceOf(Answer.class);
+        assertThat(stage.await(cheap).code()).isNotEqualTo("ok");
+        assertThat(stage.read(6, "back.get", 0, Consistency.FRESH, false).outcome())
+                .isEqualTo("200");
+    }
+
     @Test
     void aBorrowerThatHasNoFenceYetCannotWriteBehindItsLenders() {
         stage.cluster.network().add(LinkFault.lag(Set.of(6), stage.cluster.nodes(node -> node < 3), 90_000));

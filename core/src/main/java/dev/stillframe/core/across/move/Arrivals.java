@@ -32,9 +32,7 @@ final class Arrivals {
     }
 
     void report(Move move) {
-        if (move.phase() == Move.Phase.ARRIVING
-                && move.peer() < node.topology().groupBound()
-                && !node.topology().hasGroup(move.peer())) {
+        if (move.phase() == Move.Phase.ARRIVING && node.topology().hasRemoved(move.peer())) {
             // It began with a late copy of an offer.
             steps.from(move, 0, edit -> move.in(Move.Phase.PURGING).store(edit.state()));
         }

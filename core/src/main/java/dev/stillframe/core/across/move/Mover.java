@@ -134,7 +134,10 @@ public final class Mover {
         if (move == null && follows) {
             throw staysHere(name, Objects.requireNonNullElse(departures.whyGivenUp(name), "the move was undone"));
         }
-        if (move == null && Move.mustWait(state, stamp)) {
+        // Entries that stayed behind would count again if the index and the shard returned.
+        boolean deletesIndex = !catalog.isApart()
+                && Leftovers.of(state).hasIndexOf(shard.service().name());
+        if (move == null && (deletesIndex || Move.mustWait(state, stamp))) {
             return new MoveProgress(MoveProgress.Stage.WAITING, home, 0, 0);
         }
         if (move == null) {

@@ -107,7 +107,7 @@ final class Ownership {
     }
 
     private boolean isGone(int group) {
-        return group < topology.groupBound() && !topology.hasGroup(group);
+        return topology.hasRemoved(group);
     }
 
     private List<Ties> claimants() {

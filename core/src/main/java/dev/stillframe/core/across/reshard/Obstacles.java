@@ -67,7 +67,7 @@ final class Obstacles {
             }
         }
         for (Leftovers.Table table : Leftovers.of(state).tables()) {
-            if (table.service().equals(plan.service())) {
+            if (!table.isOfIndex() && table.service().equals(plan.service())) {
                 return "the removed table " + table
                         + " has rows: first deploy a version that has it, or `stillframe drop " + table + "`";
             }

@@ -116,7 +116,7 @@ final class Sorter {
         return new Sorted(puts, keys, null);
     }
 
-    /** In the block that switches to the new shards. Fills go on until then, so their rows are not sorted with the others. */
+    /** In the block that switches to the new shards. Fills are merged, so their rows are not sorted with the others. */
     void bequeathFills(WritableRows state) {
         for (Shard shard : own) {
             plan.heirsOf(shard.index()).forEach(heir -> IndexFills.bequeath(state, shard, next.get(heir)));

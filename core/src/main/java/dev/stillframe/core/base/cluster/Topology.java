@@ -185,6 +185,11 @@ public final class Topology {
         return group >= 0 && group < groupBound() && nodesByGroup[group][0] != NO_NODE;
     }
 
+    /** A group that has been added since this roster was made is unknown to it, and is not removed. */
+    public boolean hasRemoved(int group) {
+        return group < groupBound() && !hasGroup(group);
+    }
+
     /** The nodes in each group. */
     public int replicas() {
         return replicas;

@@ -123,6 +123,12 @@ public record Leftovers(List<Table> tables, List<Service> services) {
                 .toList();
     }
 
+    /** Whether the entries of a service's removed index have yet to be deleted. */
+    public boolean hasIndexOf(String service) {
+        return tables.stream()
+                .anyMatch(table -> table.isOfIndex() && table.service().equals(service));
+    }
+
     /** The removed service that had a shard, if there is one. */
     public @Nullable Service serviceOf(String shard) {
         return services.stream()

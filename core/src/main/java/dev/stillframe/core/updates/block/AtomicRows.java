@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.block;
 
+import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
@@ -13,6 +14,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Result;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,9 @@ public final class AtomicRows implements Rows {
 
     /** By the prefixes of their tables, those of the shards that lie in other groups. */
     private final Map<Long, Shard> away = new HashMap<>();
+
+    /** The unique indexes in which it has found every row entered. Looking again for each new key would count against its limits. */
+    final Set<IndexType> filledIndexes = new HashSet<>(0);
 
     private ServiceMethod running;
     private long readBytes;

@@ -91,10 +91,12 @@ final class IndexWrites {
     /** One of some entries whose key another has too, in any shard. {@code stored} says that they are in this shard already. */
     private @Nullable IndexEntry firstWithRival(IndexType index, List<IndexEntry> entries, boolean stored) {
         List<byte[]> keys = entries.stream().map(IndexEntry::indexKey).toList();
+        AtomicRows atomic = transaction.atomicRows();
+        boolean checksFill = atomic == null || !atomic.filledIndexes.contains(index);
         List<@Nullable Object> answers = calls.each(
                 index.rivalRead(),
                 calls.shards(),
-                other -> IndexReads.askRival(keys, stored && other == shard.index() ? 1 : 0, stored));
+                other -> IndexReads.askRival(keys, stored && other == shard.index() ? 1 : 0, checksFill));
         for (Object answer : answers) {
             if (answer instanceof Integer place && place >= 0) {
                 return entries.get(place);
@@ -103,6 +105,9 @@ final class IndexWrites {
         if (answers.contains(IndexReads.NOT_FILLED)) {
             throw calls.refuseAsUnfilled(index);
         }
+        if (atomic != null) {
+            atomic.filledIndexes.add(index);
+        }
         return null;
     }
 
@@ -110,38 +115,42 @@ final class IndexWrites {
     void fill(IndexType index, int limit) {
         byte[] key = IndexType.fillKey(shard.prefixOf(index.fills()));
         IndexFill fill = index.readFill(transaction.get(key));
-        if (fill == null) {
-            return;
-        }
-        Encoder from =
-                new Encoder().i64(shard.prefixOf(fill.stage() == Stage.FILLING ? index.table() : index.entries()));
-        byte[] to = StateKeys.after(from.toBytes());
-        List<Entry> rows = transaction.scan(new Range(from.raw(fill.next()).toBytes(), to, limit, false), STEP_BYTES);
-        boolean more = rows.size() == limit || Range.bytesOf(rows) > STEP_BYTES;
-        switch (fill.stage()) {
-            case CLEARING -> {
-                int compared = deleteStrays(index, rows);
-                more |= compared < rows.size();
-                rows = rows.subList(0, compared);
-            }
-            case FILLING -> rows.forEach(row -> put(index, entryOf(index, row)));
-            case CHECKING -> requireUnique(index, rows);
-        }
-        if (more) {
-            byte[] last = rows.getLast().key();
-            byte[] next = Arrays.copyOfRange(last, Long.BYTES, last.length + 1);
-            transaction.put(key, index.valueOf(new IndexFill(fill.stage(), next, fill.rows() + rows.size())));
-        } else if (fill.stage() == Stage.CLEARING) {
-            transaction.put(key, index.valueOf(IndexFill.beginning(Stage.FILLING)));
-        } else if (fill.stage() == Stage.FILLING && index.isUnique()) {
-            transaction.put(key, index.valueOf(IndexFill.beginning(Stage.CHECKING)));
-        } else {
-            transaction.delete(key);
+        if (fill.stage() != Stage.WHOLE) {
+            transaction.put(key, index.valueOf(step(index, fill, limit)));
         }
     }
 
+    private IndexFill step(IndexType index, IndexFill fill, int limit) {
+        Stage stage = fill.stage();
+        Encoder from = new Encoder().i64(shard.prefixOf(stage.walksTable() ? index.table() : index.entries()));
+        byte[] to = StateKeys.after(from.toBytes());
+        List<Entry> rows = transaction.scan(new Range(from.raw(fill.next()).toBytes(), to, limit, false), STEP_BYTES);
+        boolean more = rows.size() == limit || Range.bytesOf(rows) > STEP_BYTES;
+        List<byte[]> strays = new ArrayList<>();
+        if (stage == Stage.CLEARING || stage == Stage.AUDITING_ENTRIES) {
+            int compared = findStrays(index, rows, strays);
+            more |= compared < rows.size();
+            rows = rows.subList(0, compared);
+        }
+        boolean differs = false;
+        switch (stage) {
+            case CLEARING -> strays.forEach(transaction::delete);
+            case FILLING, SKIPPING, RETRYING -> stage = enter(index, rows, stage);
+            case CHECKING -> requireUnique(index, rows);
+            case AUDITING_ENTRIES ->
+                differs = !strays.isEmpty() || (index.isUnique() && firstShared(index, rows) != null);
+            case AUDITING_ROWS -> differs = anyLacksItsEntry(index, rows);
+            case WHOLE -> throw new IllegalStateException(index + " is whole already");
+        }
+        if (differs || !more) {
+            return IndexFill.beginning(differs ? Stage.CLEARING : stage.following(index.isUnique()));
+        }
+        byte[] last = rows.getLast().key();
+        return new IndexFill(stage, Arrays.copyOfRange(last, Long.BYTES, last.length + 1), fill.rows() + rows.size());
+    }
+
     /** Returns how many of the entries it has compared with their rows, which may be large. */
-    private int deleteStrays(IndexType index, List<Entry> entries) {
+    private int findStrays(IndexType index, List<Entry> entries, List<byte[]> strays) {
         int compared = 0;
         for (long bytes = 0; compared < entries.size() && bytes <= STEP_BYTES; compared++) {
             Entry stored = entries.get(compared);
@@ -150,10 +159,34 @@ final class IndexWrites {
             byte[] value = transaction.get(row);
             bytes += value == null ? 0 : value.length;
             if (value == null || !entry.equals(index.entryOfStored(row, value))) {
-                transaction.delete(stored.key());
+                strays.add(stored.key());
             }
         }
         return compared;
+    }
+
+    /** It looks at all of them, so that those whose entries lie on disk are loaded together. */
+    private boolean anyLacksItsEntry(IndexType index, List<Entry> rows) {
+        boolean lacks = false;
+        for (Entry row : rows) {
+            IndexEntry entry = index.entryOfStored(row.key(), row.value());
+            lacks |= entry != null && transaction.get(entry.under(shard.prefixOf(index.entries()))) == null;
+        }
+        return lacks;
+    }
+
+    /** Returns the stage in which the fill goes on. */
+    private Stage enter(IndexType index, List<Entry> rows, Stage stage) {
+        boolean maySkip = index.isUnique() && stage != Stage.RETRYING;
+        List<Entry> skipped = new ArrayList<>();
+        for (Entry row : rows) {
+            put(
+                    index,
+                    maySkip
+                            ? index.entryOfStored(row.key(), row.value(), () -> skipped.add(row))
+                            : entryOf(index, row));
+        }
+        return skipped.isEmpty() ? stage : Stage.SKIPPING;
     }
 
     private @Nullable IndexEntry entryOf(IndexType index, Entry row) {
@@ -165,11 +198,17 @@ final class IndexWrites {
         }
     }
 
+    private @Nullable IndexEntry firstShared(IndexType index, List<Entry> stored) {
+        return firstWithRival(
+                index,
+                stored.stream()
+                        .map(row -> index.readEntry(row.key(), row.value()))
+                        .toList(),
+                true);
+    }
+
     private void requireUnique(IndexType index, List<Entry> rows) {
-        List<IndexEntry> entries = rows.stream()
-                .map(row -> index.readEntry(row.key(), row.value()))
-                .toList();
-        IndexEntry shared = firstWithRival(index, entries, true);
+        IndexEntry shared = firstShared(index, rows);
         if (shared != null) {
             throw new Rejected(index.describeRowOf(shared) + " shares " + index.describeKey(shared)
                     + " with another. Change or delete one of them");

@@ -281,7 +281,7 @@ public final class DeployJob implements Job {
         Topology topology = leading.node().topology();
         Homes homes = placement.homes();
         for (Shard shard : placement.shards().toList()) {
-            if (!topology.hasGroup(shard.group())) {
+            if (topology.hasRemoved(shard.group())) {
                 long epoch = homes.epochOf(shard.name());
                 homes = homes.with(
                         shard.name(), new Homes.Home(topology.groupNumbers().getFirst(), epoch));
@@ -314,7 +314,7 @@ public final class DeployJob implements Job {
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));
         }
-        IndexFills.beginAdded(cut.writes(), deployed, placement);
+        IndexFills.beginAdded(cut.writes(), deployed, placement, leading.node().group());
         Candidates.activated(cut.writes(), release);
         if (deployed != null) {
             RivalReleases.replaced(

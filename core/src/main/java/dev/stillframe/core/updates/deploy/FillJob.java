@@ -16,7 +16,7 @@ import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.lead.UpdateAttempt;
-import org.jspecify.annotations.Nullable;
+import dev.stillframe.core.updates.lead.WriteGate.Writer;
 
 /** One step of an {@link IndexFill}. It is an update like a client's, so it is reproduced, waits for lent and cold rows, and needs room. */
 final class FillJob implements Job {
@@ -24,8 +24,7 @@ final class FillJob implements Job {
 
     /** Hears on the replica's thread how the step has ended. */
     interface Listener {
-        /** {@code fill} is null if the index is now whole in that shard. */
-        void stepped(@Nullable IndexFill fill);
+        void stepped(IndexFill fill);
 
         void failed(Failure failure);
     }
@@ -81,7 +80,7 @@ final class FillJob implements Job {
     }
 
     private boolean advance(BlockBuilder cut) throws Refusal {
-        if (!cut.run().catalog().runs(shard) || cut.isPaused(shard.name()) || cut.isStopped()) {
+        if (!cut.run().catalog().runs(shard) || !cut.gate().admits(Writer.NEW_WORK, shard.name())) {
             throw new Refusal(Code.UNAVAILABLE, "the shard is paused");
         }
         if (deadlineAt <= leading.node().now()) {

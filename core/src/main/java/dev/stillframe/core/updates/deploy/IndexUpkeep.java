@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One term's work on the indexes that deployments have added or removed. It takes one step at a time, so clients' updates have the rest of
+ * One term's work on the indexes that are to be filled, checked or deleted. It takes one step at a time, so clients' updates have the rest of
  * each block. All that it knows is in the state, where the next leader, or the group that a shard moves to, finds it.
  */
 public final class IndexUpkeep {
@@ -60,8 +60,8 @@ public final class IndexUpkeep {
         }
 
         @Override
-        public void stepped(@Nullable IndexFill now) {
-            if (now == null) {
+        public void stepped(IndexFill now) {
+            if (now.stage() == Stage.WHOLE) {
                 // Work that was found since may be of a fill that has begun anew.
                 unfinished.remove(this);
             } else {
@@ -150,7 +150,7 @@ public final class IndexUpkeep {
             for (IndexType index :
                     shard.group() == node.group() ? shard.service().indexes() : List.<IndexType>of()) {
                 IndexFill fill = IndexFills.find(state, shard, index);
-                if (fill != null) {
+                if (fill.stage() != Stage.WHOLE) {
                     byte[] rows =
                             new Encoder().i64(shard.prefixOf(index.table())).toBytes();
                     found.add(new Work(shard, index, fill, state.estimateRows(rows, StateKeys.after(rows))));
@@ -181,7 +181,7 @@ public final class IndexUpkeep {
         return false;
     }
 
-    /** How many indexes are not whole, once for each of this group's shards. */
+    /** How many indexes are being filled or checked, once for each of this group's shards. */
     public long count() {
         return unfinished.size();
     }
@@ -202,10 +202,13 @@ public final class IndexUpkeep {
                 Math.max(done, last.stream().mapToLong(work -> work.tableRows).sum());
         String progress = switch (stage) {
             case CLEARING -> "compared " + done + " earlier entries with their rows";
-            case FILLING -> "entered " + done + " of about " + rows + " rows";
+            case FILLING, SKIPPING, RETRYING -> "entered " + done + " of about " + rows + " rows";
             case CHECKING -> "checked " + done + " of about " + rows + " keys for duplicates";
+            case AUDITING_ENTRIES -> "compared " + done + " entries with their rows";
+            case AUDITING_ROWS, WHOLE -> "compared " + done + " of about " + rows + " rows with their entries";
         };
-        return "it is filling the index " + index + ", and has " + progress + " in " + last.size()
+        return (stage.servesScans() ? "it is checking the index " : "it is filling the index ") + index + ", and has "
+                + progress + " in " + last.size()
                 + (last.size() == 1 ? " shard" : " shards")
                 + last.stream()
                         .map(work -> work.trouble)

@@ -22,12 +22,16 @@ import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.WriteGate.Writer;
+import dev.stillframe.core.updates.loan.Waiter;
 import dev.stillframe.core.updates.mail.ErasedLetters;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -40,9 +44,14 @@ public final class SweepJob implements Job {
     private static final int BYTES_PER_BLOCK = 256 << 10;
 
     private final int group;
+    private final Waiter waiter;
 
-    public SweepJob(int group) {
+    /** The rows of its last page that it could not rewrite yet, in order. It goes on from the first. */
+    private final List<byte[]> putOff = new ArrayList<>();
+
+    public SweepJob(int group, Waiter waiter) {
         this.group = group;
+        this.waiter = waiter;
     }
 
     public static Stream<String> warnings(Rows state) {
@@ -58,13 +67,23 @@ public final class SweepJob implements Job {
         if (next == null) {
             return true;
         }
+        if (putOff.stream().anyMatch(cut.gate()::isLent)) {
+            waiter.awaitReturnOf(putOff, cut.stamp());
+            return false;
+        }
+        putOff.clear();
+        waiter.leave();
         cut.want();
-        for (Map.Entry<byte[], Consumer<Entry>> part :
-                parts(state, cut.run().catalog()).entrySet()) {
+        for (Map.Entry<byte[], Consumer<Entry>> part : parts(cut).entrySet()) {
             byte[] from = Arrays.compareUnsigned(next, part.getKey()) > 0 ? next : part.getKey();
             List<Entry> page =
                     new Range(from, StateKeys.after(part.getKey()), ROWS_PER_BLOCK, false).scan(state, BYTES_PER_BLOCK);
             page.forEach(part.getValue());
+            if (!putOff.isEmpty()) {
+                Sweep.advance(state, putOff.getFirst());
+                waiter.awaitReturnOf(putOff, cut.stamp());
+                return false;
+            }
             if (!page.isEmpty()) {
                 Sweep.advance(state, Range.of(page.getLast().key()).to());
                 return false;
@@ -76,7 +95,9 @@ public final class SweepJob implements Job {
     }
 
     /** What to do with each row under a prefix, in the order of the keys. */
-    private NavigableMap<byte[], Consumer<Entry>> parts(WritableRows state, Catalog catalog) {
+    private NavigableMap<byte[], Consumer<Entry>> parts(BlockBuilder cut) {
+        WritableRows state = cut.writes();
+        Catalog catalog = cut.run().catalog();
         NavigableMap<byte[], Consumer<Entry>> parts = new TreeMap<>(Arrays::compareUnsigned);
         var letters = new ErasedLetters(state, catalog);
         parts.put(
@@ -91,21 +112,34 @@ public final class SweepJob implements Job {
                     if (erasures.concern(type)) {
                         parts.put(
                                 new Encoder().i64(shard.prefixOf(table)).toBytes(),
-                                row -> shorten(row, erasures.strip(type, row.value()), state));
+                                row -> shorten(
+                                        row,
+                                        erasures.strip(type, row.value()),
+                                        (key, value) -> rewrite(cut, shard, key, value)));
                     }
                 }
             }
+            // A table that was left behind is no shard's, so it is neither lent nor frozen.
             erasures.leftTables(Leftovers.of(state), running)
                     .forEach((table, slot) -> parts.put(
                             new Encoder().i64(table.prefix()).toBytes(),
-                            row -> shorten(row, erasures.strip(table.service(), slot, row.value()), state)));
+                            row -> shorten(row, erasures.strip(table.service(), slot, row.value()), state::put)));
         }
         return parts;
     }
 
-    private static void shorten(Entry row, byte[] stripped, WritableRows state) {
+    private static void shorten(Entry row, byte[] stripped, BiConsumer<byte[], byte[]> put) {
         if (stripped.length < row.value().length) {
-            state.put(row.key(), stripped);
+            put.accept(row.key(), stripped);
+        }
+    }
+
+    /** What is stored of a lent row may be older than its borrower's value, and followers would take it for a later one. */
+    private void rewrite(BlockBuilder cut, Shard shard, byte[] row, byte[] value) {
+        if (cut.gate().admits(Writer.BOOKKEEPING, shard.name()) && !cut.gate().isLent(row)) {
+            cut.rewrite(Writer.BOOKKEEPING, shard, row, value);
+        } else {
+            putOff.add(row);
         }
     }
 

@@ -1,15 +1,14 @@
 package dev.stillframe.core.updates.lead;
 
-import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
-import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.LostTime;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Regime;
@@ -38,14 +37,13 @@ import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.block.ReceiptTable;
 import dev.stillframe.core.updates.block.Tip;
 import dev.stillframe.core.updates.block.Transaction;
+import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import dev.stillframe.core.updates.reproduce.Proposal;
 import dev.stillframe.core.updates.submit.Settled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +85,7 @@ public final class BlockBuilder {
     private final List<Runnable> afterRun = new ArrayList<>();
     private final List<Runnable> whenLogged = new ArrayList<>();
     private final List<Runnable> whenDiscarded = new ArrayList<>();
-    private final Map<String, Boolean> paused = new HashMap<>();
+    private final WriteGate gate;
     private Guard guard = new Guard();
     private long fullAt;
     private long steps;
@@ -100,9 +98,6 @@ public final class BlockBuilder {
     private boolean wanted;
     private boolean closed;
     private boolean turnsWaived;
-    private boolean reshardKnown;
-    private @Nullable Boolean stopped;
-    private @Nullable Reshard reshard;
     private @Nullable List<ReceiptTable> shelves;
     private boolean ended;
     private @Nullable Product product;
@@ -131,6 +126,7 @@ public final class BlockBuilder {
                 leading.courier().run(),
                 List.of());
         this.run = new BlockRun(node.settings(), previous, leading.term(), opening, catalog);
+        this.gate = new WriteGate(run);
         this.keyRoom = new KeyRoom(node.settings(), run, previous.tree());
         if (run.regime().version() != Version.CURRENT) {
             // Any other state has been converted before its group has a leader that takes work.
@@ -184,6 +180,7 @@ public final class BlockBuilder {
     /** Begins, or goes on with, the part that runs on the service worker. A leader that is {@code behind} needs fuller blocks. */
     public void runUnder(Guard given, boolean behind) {
         guard = given;
+        gate.endChores();
         fullAt = node.host().monotonicMicros() + (behind ? 2 : 1) * FULL_MICROS;
     }
 
@@ -249,27 +246,23 @@ public final class BlockBuilder {
                 + (double) steps / FULL_STEPS;
     }
 
-    /** The resharding under way, if any. It is for updates, which come after all that can change it. */
+    /** The resharding under way, if any. */
     @Nullable
     public Reshard reshard() {
-        if (!reshardKnown) {
-            reshardKnown = true;
-            reshard = Reshard.of(run.state());
-        }
-        return reshard;
+        return gate.reshard();
     }
 
-    /** Whether the group has stopped for a final backup. Like {@link #reshard}, it is for updates. */
-    public boolean isStopped() {
-        if (stopped == null) {
-            stopped = FinalStop.isIn(run.state());
-        }
-        return stopped;
+    public WriteGate gate() {
+        return gate;
     }
 
-    /** Whether a shard is paused for its move. Like {@link #reshard}, it is for updates. */
-    public boolean isPaused(String shard) {
-        return paused.computeIfAbsent(shard, _ -> Move.isPaused(run.state(), shard));
+    /** For a chore: sets or deletes a service's row, which the {@link #gate} must allow. */
+    public void rewrite(Writer writer, Shard shard, byte[] row, byte @Nullable [] value) {
+        gate.require(writer, shard.name());
+        if (gate.isLent(row)) {
+            throw new IllegalStateException("a row of " + shard.name() + " is written while it is lent");
+        }
+        writes().set(row, value);
     }
 
     /** Whether an update must wait, since it sends to a service that is being resharded. */
@@ -305,9 +298,7 @@ public final class BlockBuilder {
 
     /** Adds an update, given its last run, or null if it failed without one. */
     public Effect add(Item.Update item, @Nullable Execution execution) {
-        if (isStopped()) {
-            throw new IllegalStateException("a group that has stopped for good has run " + item.subject());
-        }
+        requireAdmitted(item, execution);
         updates++;
         want();
         if (execution != null && item.inputs().failure() == null) {
@@ -338,6 +329,25 @@ public final class BlockBuilder {
         whenLogged(() -> node.counters().updated(shard));
         effect.sent().forEach(sent -> whenLogged(() -> leading.courier().posted(sent.channel(), sent.sequence())));
         return effect;
+    }
+
+    private void requireAdmitted(Item.Update item, @Nullable Execution execution) {
+        gate.require(Writer.WORK_UNDER_WAY, item.subject().shard());
+        if (execution == null) {
+            return;
+        }
+        Transaction transaction = execution.transaction();
+        AtomicRows atomic = transaction.atomicRows();
+        if ((atomic != null && !admitsCallees(atomic))
+                || leading.loans().bind(transaction, item.inputs().failure() == null)) {
+            throw new IllegalStateException(item.subject() + " has used a frozen shard or a lent row");
+        }
+    }
+
+    /** Whether the gate admits an atomic update to all of this group's shards in which it ran. */
+    boolean admitsCallees(AtomicRows rows) {
+        return rows.shards().stream()
+                .allMatch(shard -> shard.group() != node.group() || gate.admits(Writer.WORK_UNDER_WAY, shard.name()));
     }
 
     /** Sends a letter on the platform's own behalf. */

@@ -46,11 +46,11 @@ public final class Fences {
         this.limits = limits;
     }
 
-    /** On the replica's thread, before each cut. A fence goes up with the block after the one that stores it. */
-    public void renew(Rows previous, long stamp) {
+    /** On the replica's thread, after a cut's chores. A fence binds the updates and the loans of the very block that stores it. */
+    public void renew(Rows state, long stamp) {
         fences.clear();
         readers.clear();
-        for (Candidates.Candidate candidate : Candidates.of(previous)) {
+        for (Candidates.Candidate candidate : Candidates.of(state)) {
             if (candidate.isFencedAt(stamp)) {
                 fences.add(
                         new Fence(candidate.release(), candidate.consent(), catalogs.placement(candidate.release())));

@@ -1,7 +1,6 @@
 package dev.stillframe.core.updates.lead;
 
 import dev.stillframe.core.across.move.Mover;
-import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
@@ -10,6 +9,7 @@ import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import dev.stillframe.core.updates.loan.LoanBlock;
 import dev.stillframe.core.updates.loan.LoanNote;
 import dev.stillframe.core.updates.loan.RowLoans;
@@ -44,11 +44,6 @@ public final class LoanCut implements LoanBlock {
             }
             loans.end(block);
         }
-    }
-
-    static boolean isFrozen(BlockBuilder cut, Shard shard) {
-        Reshard reshard = cut.reshard();
-        return cut.isStopped() || cut.isPaused(shard.name()) || (reshard != null && reshard.freezes(shard.name()));
     }
 
     @Override
@@ -86,7 +81,7 @@ public final class LoanCut implements LoanBlock {
 
     @Override
     public boolean isFrozen(Shard shard) {
-        return isFrozen(cut, shard);
+        return !cut.gate().admits(Writer.WORK_UNDER_WAY, shard.name());
     }
 
     @Override

@@ -62,13 +62,11 @@ final class LoanWait {
         }
         Transaction transaction = execution.transaction();
         Failure thrown = execution.result() instanceof Failure failure && !last.hasMissed() ? failure : null;
-        int group = cut.run().origin().group();
         boolean spoilsClaims = thrown == null
                 && (!last.hasMissed() || transaction.hasMadeIds())
                 && !waiter.hasStrayed()
                 && yielding.mustWait(cut, execution, null);
-        if (spoilsClaims
-                || rows.shards().stream().anyMatch(shard -> shard.group() == group && LoanCut.isFrozen(cut, shard))) {
+        if (spoilsClaims || !cut.admitsCallees(rows)) {
             waiter.leave();
             return null;
         }

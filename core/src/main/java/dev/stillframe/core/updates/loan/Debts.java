@@ -81,7 +81,7 @@ final class Debts {
         long bytes = 0;
         for (var all = debts.entrySet().iterator(); all.hasNext() && bytes < Correspondence.BLOCK_BYTES; ) {
             Map.Entry<Name, Debt> next = all.next();
-            if (!node.topology().hasGroup(next.getKey().lender())) {
+            if (node.topology().hasRemoved(next.getKey().lender())) {
                 // It took every row back before it gave up its shards.
                 block.state().delete(next.getValue().key);
                 all.remove();

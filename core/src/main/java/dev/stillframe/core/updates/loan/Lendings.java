@@ -128,8 +128,7 @@ final class Lendings {
         SortedSet<Integer> silent = new TreeSet<>();
         for (Lending lending : List.copyOf(byName.values())) {
             Loan loan = lending.loan;
-            if (loan.borrower() < node.topology().groupBound()
-                    && !node.topology().hasGroup(loan.borrower())) {
+            if (node.topology().hasRemoved(loan.borrower())) {
                 remove(block, lending);
                 continue;
             }

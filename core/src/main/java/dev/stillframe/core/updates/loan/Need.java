@@ -3,7 +3,12 @@ package dev.stillframe.core.updates.loan;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.updates.block.AtomicRows;
+import dev.stillframe.core.updates.block.Transaction;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that an update reads, or one that it writes. */
@@ -31,6 +36,26 @@ final class Need {
         this.range = range;
         this.whole = range;
         this.exclusive = exclusive;
+    }
+
+    /** What a run has used of its own group's rows: those that it wrote, if it {@code writes}, and then its reads in their order. */
+    static List<Need> ownOf(Transaction transaction, List<Range> alsoRead, boolean writes) {
+        AtomicRows rows = transaction.atomicRows();
+        List<Need> own = new ArrayList<>();
+        for (byte[] key : writes ? transaction.writtenKeys() : Set.<byte[]>of()) {
+            if (rows == null || rows.isOwn(key)) {
+                own.add(new Need(null, Range.of(key), true));
+            }
+        }
+        for (List<Range> reads : List.of(transaction.reads(), alsoRead)) {
+            for (Range read : reads) {
+                boolean written = writes && Spans.isOneKey(read) && transaction.writesIn(read);
+                if (!written && (rows == null || rows.isOwn(read.from()))) {
+                    own.add(new Need(null, read, false));
+                }
+            }
+        }
+        return own;
     }
 
     boolean isOfSameKeysAs(Need other) {

@@ -102,6 +102,12 @@ public final class RowLoans {
         return lendings.count() > 0 || !kept.isEmpty();
     }
 
+    /** Whether a loan forbids what a run has read of this group's rows or, if it {@code writes}, has written. */
+    public boolean bind(Transaction transaction, boolean writes) {
+        return lendings.count() > 0
+                && Need.ownOf(transaction, List.of(), writes).stream().anyMatch(this::isLent);
+    }
+
     /** Whether other groups have lately had a use for this one's rows. */
     public boolean isSought() {
         return node.now() < soughtUntil;

@@ -7,7 +7,6 @@ import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.AtomicRows;
 import dev.stillframe.core.updates.block.Transaction;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -124,23 +123,10 @@ public final class Waiter {
      */
     public boolean admit(
             long stamp, Transaction transaction, List<Range> alsoRead, boolean writes, @Nullable LoanRun run) {
-        AtomicRows rows = transaction.atomicRows();
-        List<Need> own = new ArrayList<>();
+        List<Need> own = Need.ownOf(transaction, alsoRead, writes);
         boolean waits = run != null && run.hasMissed();
         for (byte[] key : writes ? transaction.writtenKeys() : Set.<byte[]>of()) {
-            Range row = Range.of(key);
-            waits |= loans.isKeptFor(row, age);
-            if (rows == null || rows.isOwn(key)) {
-                own.add(new Need(null, row, true));
-            }
-        }
-        for (List<Range> reads : List.of(transaction.reads(), alsoRead)) {
-            for (Range read : reads) {
-                boolean written = writes && Spans.isOneKey(read) && transaction.writesIn(read);
-                if (!written && (rows == null || rows.isOwn(read.from()))) {
-                    own.add(new Need(null, read, false));
-                }
-            }
+            waits |= loans.isKeptFor(Range.of(key), age);
         }
         if (!waits && own.stream().noneMatch(loans::isLent)) {
             leave();
@@ -163,6 +149,14 @@ public final class Waiter {
                     reads.stream().map(read -> new Need(null, read, false)).toList(),
                     stamp);
         }
+    }
+
+    /** For a chore: calls in some of this group's rows, and keeps them from younger updates. Ask in every block. */
+    public void awaitReturnOf(List<byte[]> rows, long stamp) {
+        loans.enter(
+                this,
+                rows.stream().map(row -> new Need(null, Range.of(row), true)).toList(),
+                stamp);
     }
 
     /** Needs nothing, until its next run. */

@@ -145,8 +145,7 @@ public final class DroppedMail {
                 empty = false;
                 int group = cut.run().catalog().groupOf(channel.to(), backlog.group());
                 // A group that this one has yet to hear of lies beyond the bound.
-                boolean removed =
-                        group < node.topology().groupBound() && !node.topology().hasGroup(group);
+                boolean removed = node.topology().hasRemoved(group);
                 if (removed && !cut.isFull() && !Move.isPaused(state, channel.from())) {
                     failUnsent(cut, channel, backlog);
                 }

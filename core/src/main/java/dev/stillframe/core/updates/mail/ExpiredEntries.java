@@ -8,17 +8,15 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Shard;
-import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.updates.lead.BlockBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** The entries that must go with some expired rows. Only service code can name them, so a worker does that before the block. */
 final class ExpiredEntries {
@@ -28,13 +26,9 @@ final class ExpiredEntries {
     @SuppressWarnings("ArrayRecordComponent")
     private record Found(byte[] value, List<byte[]> entries) {}
 
-    private final List<Long> tables;
     private final Map<byte[], Found> byRow = new TreeMap<>(Arrays::compareUnsigned);
 
     ExpiredEntries(Shard shard, TableType table, Rows state, List<byte[]> rows, Limits limits) {
-        this.tables = table.indexes().stream()
-                .map(index -> shard.prefixOf(index.entries()))
-                .toList();
         long leftSteps = MOST_BUDGETS * limits.get(Limit.STEPS);
         for (int i = 0; i < rows.size() && leftSteps > 0; i++) {
             byte[] row = rows.get(i);
@@ -62,13 +56,11 @@ final class ExpiredEntries {
     }
 
     /** By row, the entries of those that are still as they were, and none of whose entries is lent. */
-    Map<byte[], List<byte[]>> deletableIn(Rows state) {
-        NavigableSet<byte[]> free = new TreeSet<>(Arrays::compareUnsigned);
-        byRow.values().forEach(found -> free.addAll(found.entries()));
-        Expirer.removeLent(free, Loan.on(state, tables));
+    Map<byte[], List<byte[]>> deletableIn(BlockBuilder cut) {
         Map<byte[], List<byte[]>> deletable = new TreeMap<>(Arrays::compareUnsigned);
         byRow.forEach((row, found) -> {
-            if (Arrays.equals(found.value(), state.get(row)) && free.containsAll(found.entries())) {
+            if (Arrays.equals(found.value(), cut.run().state().get(row))
+                    && found.entries().stream().noneMatch(cut.gate()::isLent)) {
                 deletable.put(row, found.entries());
             }
         });

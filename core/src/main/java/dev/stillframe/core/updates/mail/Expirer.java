@@ -1,7 +1,5 @@
 package dev.stillframe.core.updates.mail;
 
-import dev.stillframe.core.across.move.Move;
-import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.app.RowExpiry;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -10,7 +8,6 @@ import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
-import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.metrics.Counter;
@@ -18,13 +15,13 @@ import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -108,14 +105,7 @@ final class Expirer {
                 .bulkWorker()
                 .submit(
                         () -> new ExpiredEntries(table.shard, table.type, state, keys, node.limits()),
-                        entries -> starter.accept(cut -> delete(
-                                cut, table, keys, entries.deletableIn(cut.run().state())::get)));
-    }
-
-    static void removeLent(NavigableSet<byte[]> keys, List<Loan> loans) {
-        for (Loan loan : loans) {
-            keys.subSet(loan.span().from(), loan.span().to()).clear();
-        }
+                        entries -> starter.accept(cut -> delete(cut, table, keys, entries.deletableIn(cut)::get)));
     }
 
     /** {@code entriesOf} gives what a row has in indexes, or null if that keeps it for now. */
@@ -126,23 +116,17 @@ final class Expirer {
             List<byte[]> keys,
             Function<byte[], @Nullable List<byte[]>> entriesOf) {
         Rows state = cut.run().state();
-        Reshard reshard = Reshard.of(state);
         boolean writable = cut.run().catalog() == catalog
                 && tables.containsValue(table)
-                && !Move.isPaused(state, table.shard.name())
-                && (reshard == null || !reshard.holds(table.shard.name()));
+                && cut.gate().admits(Writer.NEW_WORK, table.shard.name());
         Set<byte[]> deleted = new TreeSet<>(Arrays::compareUnsigned);
         Set<byte[]> deletedEntries = new TreeSet<>(Arrays::compareUnsigned);
-        // Those that are lent are tried again later.
-        NavigableSet<byte[]> free = new TreeSet<>(Arrays::compareUnsigned);
-        free.addAll(keys);
-        removeLent(free, Loan.on(state, List.of(StateKeys.tableOf(keys.getFirst()))));
         for (byte[] key : keys) {
             byte[] value = state.get(key);
             long dueMicros = value == null ? RowExpiry.NEVER : table.expiry.dueMicros(value, 0, value.length);
             List<byte[]> entries = entriesOf.apply(key);
-            if (entries != null && free.contains(key) && writable && dueMicros <= cut.timerMicros()) {
-                cut.writes().delete(key);
+            if (entries != null && !cut.gate().isLent(key) && writable && dueMicros <= cut.timerMicros()) {
+                cut.rewrite(Writer.NEW_WORK, table.shard, key, null);
                 deleted.add(key);
                 deletedEntries.addAll(entries);
             } else {
@@ -150,7 +134,7 @@ final class Expirer {
                 table.note(key, Math.max(dueMicros, cut.timerMicros()));
             }
         }
-        deletedEntries.forEach(cut.writes()::delete);
+        deletedEntries.forEach(entry -> cut.rewrite(Writer.NEW_WORK, table.shard, entry, null));
         leading.recentWrites().addDeleted(deletedEntries, cut.stamp());
         leading.recentWrites().addDeleted(deleted, cut.stamp());
         cut.want();

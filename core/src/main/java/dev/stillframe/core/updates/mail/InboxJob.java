@@ -11,7 +11,6 @@ import dev.stillframe.core.across.message.MessageName;
 import dev.stillframe.core.across.message.NameSet;
 import dev.stillframe.core.across.message.Stalled;
 import dev.stillframe.core.across.message.WaitingQueue;
-import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.MemoryPool;
@@ -37,6 +36,7 @@ import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.lead.Overdraft;
 import dev.stillframe.core.updates.lead.Rounds;
 import dev.stillframe.core.updates.lead.UpdateAttempt;
+import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -221,7 +221,7 @@ final class InboxJob implements Job {
         attemptedAt = node.now();
         paused = false;
         if (elsewhere
-                || Move.isPaused(cut.run().state(), channel.to())
+                || !cut.gate().admits(Writer.WORK_UNDER_WAY, channel.to())
                 || (reshard != null && reshard.stops(channel))) {
             paused = true;
             trial = null;

@@ -3,13 +3,13 @@ package dev.stillframe.core.updates.mail;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.across.message.Message;
-import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import java.util.List;
 
 /** Sends on the timers that 0.2.0 sent to shards which had been merged away, where they would wait for ever. */
@@ -36,7 +36,7 @@ record StrandedJob(Node node) implements Job {
             return true;
         }
         Channel channel = stranded.stream()
-                .filter(each -> !Move.isPaused(state, each.from()))
+                .filter(each -> cut.gate().admits(Writer.NEW_WORK, each.from()))
                 .findFirst()
                 .orElse(null);
         if (channel == null) {
@@ -46,7 +46,7 @@ record StrandedJob(Node node) implements Job {
         Reshard reshard = cut.reshard();
         for (Message message : channel.page(state, backlog.pruned(), backlog.sent())) {
             Addressee to = Addressee.of(cut, node.limits(), channel.to(), backlog.group(), message.letter());
-            if (to == null || (reshard != null && (reshard.holds(to.shard()) || reshard.holds(channel.from())))) {
+            if (to == null || (reshard != null && reshard.holds(to.shard()))) {
                 break;
             }
             channel.takeBack(cut.writes(), message.sequence());

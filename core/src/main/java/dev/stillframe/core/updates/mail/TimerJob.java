@@ -4,7 +4,6 @@ import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.message.TimerSorting;
-import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
@@ -12,6 +11,7 @@ import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
+import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -73,10 +73,9 @@ public final class TimerJob implements Job {
         // A block may be full before the last shard has had its turn.
         Collections.rotate(shards, turns++);
         TimerSorting sorting = TimerSorting.of(state);
-        Reshard reshard = cut.reshard();
         var due = new Timer.Place(cut.timerMicros(), Long.MAX_VALUE);
         for (String shard : shards) {
-            if (!cut.isFull() && !cut.run().catalog().isApart() && (reshard == null || !reshard.holds(shard))) {
+            if (!cut.isFull() && !cut.run().catalog().isApart() && cut.gate().admits(Writer.NEW_WORK, shard)) {
                 Timer.Place until = sorting != null && sorting.covers(shard) ? due.orEarlier(sorting.next()) : due;
                 if (!backlogs.computeIfAbsent(shard, _ -> new DueTimers(node, shard))
                         .send(cut, until)) {

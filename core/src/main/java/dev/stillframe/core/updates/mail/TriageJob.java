@@ -5,7 +5,6 @@ import dev.stillframe.core.across.message.FailedMessage;
 import dev.stillframe.core.across.message.FailedMessages;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.move.Move;
-import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -15,6 +14,7 @@ import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.Ticket;
+import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +82,7 @@ final class TriageJob implements Job {
     /** A retry is a new message from the shard to itself, whose letter still names the first sender. */
     private void settle(BlockBuilder cut, FailedMessage failed) {
         String shard = failed.message().channel().to();
-        Reshard reshard = Reshard.of(cut.run().state());
-        if (Move.isPaused(cut.run().state(), shard) || (reshard != null && reshard.holds(shard))) {
+        if (!cut.gate().admits(Writer.NEW_WORK, shard)) {
             passedOver |= !Move.isPartial(cut.run().state(), shard);
             return;
         }

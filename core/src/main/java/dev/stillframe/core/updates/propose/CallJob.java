@@ -1,7 +1,6 @@
 package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.across.backup.FinalStop;
-import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.cluster.Limit;
@@ -29,6 +28,7 @@ import dev.stillframe.core.updates.lead.Rerouting;
 import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.lead.UpdateAttempt;
 import dev.stillframe.core.updates.lead.UserKeyBytes;
+import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Parsed;
 import java.util.List;
@@ -210,12 +210,8 @@ final class CallJob implements Job {
         if (shed != null && (!request.settles() || waitedLong)) {
             throw new Refusal(shed);
         }
-        if (cut.isPaused(request.service())) {
-            refuseIfStopped(cut);
-            return false;
-        }
-        Reshard reshard = cut.reshard();
-        if (reshard != null && reshard.holds(request.service())) {
+        // A group that has stopped still looks for its first reply in other shards, and refuses only to run it.
+        if (!cut.gate().admits(Writer.BOOKKEEPING, request.service())) {
             refuseIfStopped(cut);
             return false;
         }
@@ -278,7 +274,7 @@ final class CallJob implements Job {
     }
 
     private void refuseIfStopped(BlockBuilder cut) throws Refusal {
-        if (cut.isStopped()) {
+        if (cut.gate().isStopped()) {
             throw new Refusal(FinalStop.refusalOf(node.group()));
         }
     }

@@ -381,7 +381,7 @@ public final class Proposer {
         }
         if (!sweeping && Sweep.isUnderWay(tip.state())) {
             sweeping = true;
-            add(new SweepJob(node.group()));
+            add(new SweepJob(node.group(), leading.loans().newWaiter()));
         }
         long tick = tick();
         boolean sealDue =
@@ -579,7 +579,7 @@ public final class Proposer {
             endWithoutUpdates(cut, finish, () -> conclude(cut, due));
             return;
         }
-        leading.fences().renew(tip.state(), cut.stamp());
+        leading.fences().renew(cut.run().state(), cut.stamp());
         leading.rerouting().renew(cut.run().state(), cut.run().moment());
         leading.claimants().forEach(trial -> trial.carryClaim(cut));
         leading.claimants().clear();

@@ -1,6 +1,5 @@
 package dev.stillframe.core.updates.propose;
 
-import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
@@ -17,6 +16,7 @@ import dev.stillframe.core.updates.block.ReceiptTable;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.Ticket;
+import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import dev.stillframe.core.updates.submit.Recall;
 import java.util.List;
 import java.util.Objects;
@@ -95,8 +95,7 @@ record RecallJob(
     private boolean bar(BlockBuilder cut) throws Refusal {
         Catalog catalog = cut.run().catalog();
         List<String> shards = shardsHere(catalog);
-        Reshard reshard = cut.reshard();
-        if (shards.stream().anyMatch(shard -> cut.isPaused(shard) || (reshard != null && reshard.holds(shard)))) {
+        if (!shards.stream().allMatch(shard -> cut.gate().admits(Writer.BOOKKEEPING, shard))) {
             return false;
         }
         boolean deployed = catalog.service(Recall.serviceOf(catalog, request)) != null;
