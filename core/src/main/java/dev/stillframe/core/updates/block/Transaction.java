@@ -2,7 +2,7 @@ package dev.stillframe.core.updates.block;
 
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
-import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.ledger.Overlay;
 import dev.stillframe.core.group.ledger.Range;
@@ -284,20 +284,20 @@ public final class Transaction implements WritableRows {
         postings.add(posting);
     }
 
-    long nextId(int group, Topology topology) {
-        long fresh = Ids.nextCount(ids, group, topology);
-        return issue(atomic == null ? fresh : atomic.nextIdCount(fresh), group, topology);
+    long nextId(Settings own) {
+        long fresh = Ids.nextCount(ids, own);
+        return issue(atomic == null ? fresh : atomic.nextIdCount(fresh), own);
     }
 
     /** It is never one that an earlier run has set aside, since a shard's new timers are found by their higher ids. */
-    long nextTimerId(int group, Topology topology) {
-        return issue(Ids.nextCount(ids, group, topology), group, topology);
+    long nextTimerId(Settings own) {
+        return issue(Ids.nextCount(ids, own), own);
     }
 
-    private long issue(long count, int group, Topology topology) {
+    private long issue(long count, Settings own) {
         madeIds = true;
         ids = Math.max(ids, count);
-        return Ids.of(count, group, topology);
+        return Ids.of(count, own);
     }
 
     long ids() {

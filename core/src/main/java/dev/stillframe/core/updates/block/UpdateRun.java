@@ -23,7 +23,6 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
-import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.StoredFields;
 import dev.stillframe.core.codec.UnknownNameException;
@@ -70,7 +69,6 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
     private final ReadBack readBack;
     private final Answers answers;
     private final long time;
-    private final Topology topology;
     private final Limits limits;
 
     /** Whether it is replayed from a log of commands, and so must pass, and cost, all that it did then. */
@@ -105,7 +103,6 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
         this.readBack = new ReadBack(shard.program(), Budget.of(limits).allowance());
         this.answers = answers;
         this.time = time;
-        this.topology = settings.topology();
         this.limits = limits;
         this.mostBuiltBytes = HeapShare.RUNNING_UPDATE.of(settings.heapBytes());
         // A replay's limit on values is so high that its own heap has no say.
@@ -392,7 +389,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
         ServiceMethod target = ServiceMethod.of(handler);
         Shard to = Callees.byKey(shard, target, argument);
         proceed();
-        long id = transaction.nextTimerId(shard.group(), topology);
+        long id = transaction.nextTimerId(settings);
         Letter letter = letterOf(target, argument, null, new byte[0]);
         new Timer(
                         new Channel(shard.name(), to.name()),
@@ -421,7 +418,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
     @Override
     public long newId() {
         proceed();
-        return transaction.nextId(shard.group(), topology);
+        return transaction.nextId(settings);
     }
 
     @Override
