@@ -7,11 +7,15 @@ import dev.stillframe.cluster.Installation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** One finished run of the {@code stillframe} command. */
 record Cli(int status, String out, String err) {
+    private static final Duration LONGEST_RUN = Duration.ofMinutes(5);
+
     static Process start(Object... arguments) {
         ProcessBuilder command = Installation.current()
                 .command(Arrays.stream(arguments).map(String::valueOf).toList());
@@ -23,8 +27,16 @@ record Cli(int status, String out, String err) {
         }
     }
 
-    static Cli run(Object... arguments) {
+    /** Kills it after that long, since no timeout of a test can interrupt the reading of its output. */
+    static Process startForAtMost(Duration longest, Object... arguments) {
         Process process = start(arguments);
+        CompletableFuture.delayedExecutor(longest.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(process.toHandle()::destroyForcibly);
+        return process;
+    }
+
+    static Cli run(Object... arguments) {
+        Process process = startForAtMost(LONGEST_RUN, arguments);
         var err = CompletableFuture.supplyAsync(() -> text(process.getErrorStream()));
         String out = text(process.getInputStream());
         return new Cli(process.onExit().join().exitValue(), out, err.join());

@@ -17,7 +17,7 @@ final class Starts {
 
     /** What a node says as it refuses to start. One that starts is ended, and fails the test. */
     static String refusalOf(Path node) {
-        Process process = Cli.start("node", node);
+        Process process = Cli.startForAtMost(TestCluster.PATIENCE, "node", node);
         try {
             String said = process.errorReader(UTF_8)
                     .lines()
