@@ -112,12 +112,13 @@ public final class DataFolder implements Disk, Closeable {
         return folder;
     }
 
-    static void sync(Path folder) throws IOException {
-        try (FileChannel channel = FileChannel.open(folder, READ)) {
+    static void sync(Path fileOrFolder) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
             channel.force(true);
         }
     }
 
+    /** Without its own lock and draft, which are nobody's data. */
     @Override
     public List<String> list() throws IOException {
         var names = new ArrayList<String>();
@@ -125,7 +126,7 @@ public final class DataFolder implements Disk, Closeable {
             for (Path file : files) {
                 String name = file.getFileName().toString();
                 BasicFileAttributes found = attributesOf(name);
-                if (found != null && found.isRegularFile() && !name.equals(LOCK)) {
+                if (found != null && found.isRegularFile() && !name.equals(LOCK) && !name.equals(DRAFT)) {
                     names.add(name);
                 }
             }

@@ -110,6 +110,9 @@ public record Identity(
     public static void raiseVersion(DataFolder data) throws IOException {
         for (String mark : marksIn(data)) {
             Identity old = read(data, mark);
+            if (old.version == Version.CURRENT) {
+                continue;
+            }
             new Identity(
                             old.cluster,
                             old.node,

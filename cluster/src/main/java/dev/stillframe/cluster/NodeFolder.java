@@ -12,8 +12,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -104,11 +107,45 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
     /** A copy that is made of this folder later is a blank replica, which cannot pass for its group at the beginning. */
     void noteBegun() {
         try {
-            if (Files.isWritable(data())) {
-                Files.deleteIfExists(data().resolve(Vote.FIRST_FILE));
+            if (Files.isWritable(data()) && Files.deleteIfExists(data().resolve(Vote.FIRST_FILE))) {
+                DataFolder.sync(data());
             }
         } catch (IOException e) {
             throw ClusterException.of("cannot change " + data(), e);
+        }
+    }
+
+    /**
+     * Makes what a start relies on outlast a loss of power, since whoever copied it here may not have: the cluster file, the keys, the
+     * identity and the roster, and each folder on the way to them. The replica syncs its log and its state as it opens them.
+     */
+    public void sync() throws IOException {
+        var relied = new ArrayList<>(List.of(clusterFile(), data()));
+        try (Stream<Path> keys = Files.list(path);
+                Stream<Path> stored = Files.list(data())) {
+            Stream.concat(keys, stored.filter(file -> file.toString().endsWith(".toml")))
+                    .filter(Files::isRegularFile)
+                    .forEach(relied::add);
+        }
+        var synced = new HashSet<Path>();
+        for (Path each : relied) {
+            for (Path way : List.of(
+                    each.toAbsolutePath(), each.toFile().getCanonicalFile().toPath())) {
+                for (Path step = way; step != null && synced.add(step); step = step.getParent()) {
+                    syncIfAble(step);
+                }
+            }
+        }
+    }
+
+    /** What lies outside the data may be closed to this user, or be part of a read-only image, which has no syncs. */
+    private void syncIfAble(Path fileOrFolder) throws IOException {
+        try {
+            DataFolder.sync(fileOrFolder);
+        } catch (IOException e) {
+            if (fileOrFolder.startsWith(data().toAbsolutePath())) {
+                throw e;
+            }
         }
     }
 

@@ -123,6 +123,7 @@ final class NodeLoop {
         tls = new Tls.Latest(nodeKeys.tls());
         DataFolder data = DataFolder.lock(folder.data());
         Identity.check(folder, data);
+        folder.sync();
         rosterFile = new RosterFile(folder, data);
         var conversion = new Conversion(folder, data);
         if (conversion.isDue()) {

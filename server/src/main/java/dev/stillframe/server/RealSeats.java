@@ -78,6 +78,7 @@ final class RealSeats implements NodeHost {
         DataFolder data = DataFolder.lock(folder.data());
         try {
             Identity.check(folder, data);
+            folder.sync();
             if (Identity.versionOf(data) == 0) {
                 if (!data.list().isEmpty()) {
                     throw new ClusterException(folder.data() + " has lost its " + Identity.NAME
@@ -86,7 +87,7 @@ final class RealSeats implements NodeHost {
                 Identity.adopt(folder, data, false);
             }
             return data;
-        } catch (ClusterException e) {
+        } catch (IOException | ClusterException e) {
             data.close();
             throw e;
         }

@@ -97,6 +97,7 @@ final class UpgradePause implements Inbox {
             serveUntil(() -> routes.wasToldToGoOn() || reachesAPeer());
         }
         try {
+            conversion.vouch();
             rosterFile.load();
         } catch (IOException | ClusterException e) {
             Halt.because(e);

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No node gives up its old files until all have prepared their new ones, and a kill at any step loses nothing. */
 class ConversionTest {
@@ -95,6 +96,39 @@ class ConversionTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"prepared", "converted"})
+    void aLeftoverFolderReplacesNothingOfANodeThatHasServed(String name) throws IOException {
+        ClusterFolder folder = Recording.THIRD_RELEASE.copyTo(dir.resolve("cluster"));
+        try (TestCluster cluster = TestCluster.upgrade(folder)) {
+            cluster.nodes.kill(0);
+            Path left = Files.createDirectory(folder.node(0).data().resolve(name));
+            Files.writeString(left.resolve("log-000000000999"), "cut short");
+
+            cluster.nodes.start(0);
+
+            assertHoldsEverything(cluster, Recording.THIRD_RELEASE);
+        }
+    }
+
+    /** Its checkpoint has the name that `restore` gives. */
+    @Test
+    void theOldFolderCopiedOverAConvertedDiskChangesNothing() throws IOException {
+        ClusterFolder folder = Recording.THIRD_RELEASE.copyTo(dir.resolve("cluster"));
+        Path data = folder.node(0).data();
+        Path restored = Files.createDirectory(dir.resolve("restored"));
+        Path checkpoint = Files.move(filesOf(data, "checkpoint-").getLast(), data.resolve("checkpoint-000000000001"));
+        Files.copy(checkpoint, restored.resolve(checkpoint.getFileName()));
+        try (TestCluster cluster = TestCluster.upgrade(folder)) {
+            cluster.nodes.kill(0);
+            Starts.copyOver(restored, data);
+
+            cluster.nodes.start(0);
+
+            assertHoldsEverything(cluster, Recording.THIRD_RELEASE);
+        }
+    }
+
     /** The data of 0.1.0 has the most steps, since it also gets its identity. */
     @ParameterizedTest
     @EnumSource
@@ -122,10 +156,12 @@ class ConversionTest {
         try (TestCluster cluster = TestCluster.of(folder)) {
             startAndAwaitPrepared(cluster, 0);
             startAndAwaitPrepared(cluster, 1);
-            assertThat(Cli.run("upgrade", "--declare-later", "--cluster", folder.path())
+            assertThat(Cli.run("upgrade", "--declare-later", "--wait-s", 60, "--cluster", folder.path())
                             .output())
                     .contains("now at version 4");
-            assertThat(Cli.run("upgrade", "--cluster", folder.path()).output()).contains("already");
+            assertThat(Cli.run("upgrade", "--wait-s", 60, "--cluster", folder.path())
+                            .output())
+                    .contains("already");
             cluster.nodes.kill(1);
 
             try (TestCluster host = TestCluster.of(ClusterFolder.open(late))) {
@@ -147,7 +183,8 @@ class ConversionTest {
             startAndAwaitPrepared(cluster, 0);
             startAndAwaitPrepared(cluster, 1);
 
-            assertThat(Cli.run("upgrade", "--cluster", folder.path()).complaint())
+            assertThat(Cli.run("upgrade", "--wait-s", 60, "--cluster", folder.path())
+                            .complaint())
                     .contains("every disk of g1 is empty");
             assertThat(filesOf(folder.node(1).data(), "")).isEmpty();
         }
@@ -159,6 +196,7 @@ class ConversionTest {
         List<Path> old = filesOf(data, "").stream()
                 .filter(file -> !file.toString().endsWith(".toml"))
                 .toList();
+        Files.createFile(data.resolve("converting"));
         for (Path file : switch (kill) {
             case AFTER_GOING_ON -> List.<Path>of();
             case AMID_DELETING -> old.subList(0, old.size() / 2);

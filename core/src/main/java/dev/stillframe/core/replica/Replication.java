@@ -88,6 +88,9 @@ final class Replication implements Raft.Events {
         this.roundTrips = new RoundTrips(node);
         this.replies = new Replies(node, leaders, -1);
         this.raft = Raft.open(node.settings(), node.host(), Applier.positionOf(base), this);
+        if (!raft.isBlankOnDisk()) {
+            checkpoints.deleteSuperseded();
+        }
         this.applier = new Applier(node, ledger, catalogs, checkpoints, raft, jobs, room, this::rebuilt);
         this.conversion = new Conversion(node, ledger, raft, applier::append);
         node.timers().refresh();

@@ -19,18 +19,23 @@ import java.nio.file.Path;
  *
  * <ol>
  *   <li>{@link #prepare} writes the new files in {@code data/prepared}, and leaves the old ones as they are.
- *   <li>The node <em>goes on</em>, by one atomic write: a roster of this version, which every earlier release refuses.
+ *   <li>The node {@linkplain #vouch vouches} for those files, and <em>goes on</em> by one atomic write: a roster of this version,
+ *       which every earlier release refuses.
  *   <li>{@link #finish}, at the next start, puts the new files in the place of the old.
  * </ol>
  *
  * <p>A node goes on only with files that the same process has prepared, and it has held the folder's lock since. So no earlier
- * release can have run in between, and prepared files are never stale.
+ * release can have run in between, and the files that it vouches for are never stale. A folder for which no node has vouched replaces
+ * nothing, whoever left it there.
  */
 public record Conversion(NodeFolder folder, DataFolder data) {
     private static final String PREPARED = "prepared";
 
     /** The same folder, once the old files are gone. */
     private static final String CONVERTED = "converted";
+
+    /** An empty file, which says that the prepared files supersede the old. No replica runs while it exists. */
+    private static final String VOUCHER = "converting";
 
     /** An empty disk beside an old cluster file waits too, since the cluster may yet go back to the old release. */
     public boolean isDue() throws IOException {
@@ -56,14 +61,13 @@ public record Conversion(NodeFolder folder, DataFolder data) {
      * @param carriesOver false if the old files are of no use, so that the replica is to begin blank
      */
     public Preparation prepare(Settings settings, boolean carriesOver) throws IOException {
+        deleteVoucher();
         discard(PREPARED);
         discard(CONVERTED);
+        if (!carriesOver || !settings.hasGroup() || FileFormats.oldFiles(data).isEmpty()) {
+            return Preparation.EMPTY;
+        }
         try (DataFolder fresh = DataFolder.lock(path(PREPARED))) {
-            if (!carriesOver
-                    || !settings.hasGroup()
-                    || FileFormats.oldFiles(data).isEmpty()) {
-                return Preparation.EMPTY;
-            }
             FileFormats.convert(data, fresh);
             return Inspection.of(folder, data, fresh, settings);
         } catch (IOException | MalformedException | ClusterException e) {
@@ -72,16 +76,34 @@ public record Conversion(NodeFolder folder, DataFolder data) {
         }
     }
 
+    /** For the process that has prepared, just before it goes on. */
+    public void vouch() throws IOException {
+        if (Files.isDirectory(path(PREPARED))) {
+            data.writeText(VOUCHER, "");
+        }
+    }
+
     /** Does what is left of the last step, if anything. Each part can be repeated. */
     public void finish() throws IOException {
-        if (!hasGoneOn()) {
-            return;
-        }
-        if (Files.isDirectory(path(PREPARED))) {
-            if (Identity.versionOf(data) == 0) {
-                Adoption.mark(folder, data, !FileFormats.oldFiles(data).isEmpty());
+        if (hasGoneOn()) {
+            if (data.list().contains(VOUCHER)) {
+                replaceOldFiles();
             }
             Identity.raiseVersion(data);
+        }
+        deleteVoucher();
+    }
+
+    private void deleteVoucher() throws IOException {
+        data.delete(VOUCHER);
+        data.syncFolder();
+    }
+
+    private void replaceOldFiles() throws IOException {
+        if (Files.isDirectory(path(PREPARED))) {
+            if (Identity.versionOf(data) == 0) {
+                Adoption.mark(folder, data, true);
+            }
             for (String name : FileFormats.oldFiles(data)) {
                 data.delete(name);
             }

@@ -46,6 +46,7 @@ public final class FileFormats {
         for (String name : checkpoints.reversed()) {
             try (DiskFile whole = old.open(name)) {
                 var _ = StateFiles.seed(fresh, whole, UnaryOperator.identity());
+                StateFiles.vacateSeededName(fresh);
                 return;
             } catch (MalformedException e) {
                 LOG.warn("Passing over {}, which is damaged: {}", name, e.getMessage());

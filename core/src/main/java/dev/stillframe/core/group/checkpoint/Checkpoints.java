@@ -101,11 +101,19 @@ public final class Checkpoints {
             LOG.warn("The checkpoint is damaged: {}", e.getMessage());
             foundDamaged = hasPeers();
             if (!foundDamaged) {
-                files.pages.forget();
+                files.forget();
                 setLast(null);
             }
             return last;
         }
+    }
+
+    /**
+     * Deletes the files that {@link #recover} did without. Only a log that goes on from what it found can show that they are not needed, so
+     * this comes after the log is opened, and not at all if the replica is blank. Blocks.
+     */
+    public void deleteSuperseded() throws IOException {
+        files.deleteSuperseded();
     }
 
     /** Whether the replica must repair the state that it recovered from a peer's, before it uses any of it. */
@@ -197,6 +205,11 @@ public final class Checkpoints {
         if (compacting) {
             save(Objects.requireNonNull(last), false, this::compactMore);
         }
+    }
+
+    /** For the worker. */
+    StateFiles files() {
+        return files;
     }
 
     /** What a peer need not send. */

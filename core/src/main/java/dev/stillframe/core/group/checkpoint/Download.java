@@ -4,7 +4,6 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.state.ChunkReader;
 import dev.stillframe.core.group.state.DamagedPage;
-import dev.stillframe.core.group.state.PageFiles;
 import dev.stillframe.core.group.state.Snapshot;
 import java.io.IOException;
 import java.util.function.IntConsumer;
@@ -30,7 +29,7 @@ final class Download {
 
     final int source;
     private final Manifest manifest;
-    private final PageFiles pages;
+    private final StateFiles files;
     private final Snapshot known;
     private final long startMicros;
     private final Message.@Nullable Chunk[] early = new Message.Chunk[Transfer.WINDOW];
@@ -45,8 +44,8 @@ final class Download {
     private @Nullable ChunkReader reader;
     private @Nullable Damaged damage;
 
-    Download(int source, Manifest manifest, PageFiles pages, Snapshot known, long startMicros) {
-        this.pages = pages;
+    Download(int source, Manifest manifest, StateFiles files, Snapshot known, long startMicros) {
+        this.files = files;
         this.known = known;
         this.startMicros = startMicros;
         this.source = source;
@@ -110,7 +109,7 @@ final class Download {
             return damage;
         }
         if (reader == null) {
-            reader = pages.beginCopy(known, manifest.height());
+            reader = files.beginCopy(known, manifest.height());
         }
         try {
             reader.read(new Decoder(chunk.bytes()));

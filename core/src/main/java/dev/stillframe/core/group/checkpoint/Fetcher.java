@@ -99,7 +99,7 @@ final class Fetcher {
     void offered(int replica, Message.Offer offer) {
         boolean current = fetching && offer.attempt() == attempt;
         if (current && download == null && offer.manifest().height() >= atLeastHeight) {
-            download = new Download(replica, offer.manifest(), checkpoints.pages(), known, host.monotonicMicros());
+            download = new Download(replica, offer.manifest(), checkpoints.files(), known, host.monotonicMicros());
             progress(download);
         } else if (!current || download == null || download.source != replica) {
             send(replica, new Message.Close(offer.attempt()));

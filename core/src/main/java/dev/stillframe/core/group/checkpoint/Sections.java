@@ -66,16 +66,29 @@ final class Sections {
      * @throws IOException if the file is intact, but its version is not within those bounds
      */
     Manifest readStart(int leastVersion, int mostVersion) throws IOException {
-        Decoder preamble = next();
-        if (!preamble.string().equals(FORMAT)) {
-            throw new MalformedException("the file is not a checkpoint");
-        }
-        long version = preamble.varint();
+        long version = readVersion();
         if (version < leastVersion || version > mostVersion) {
             throw new IOException("the checkpoint has format version " + version + ", but this release reads only "
                     + mostVersion + " there: run the release that wrote it, or a later one");
         }
         return Manifest.read(next());
+    }
+
+    /** Whether a file begins, intact, as one of the version {@link #WHOLE} does. */
+    static boolean isWhole(DiskFile file) throws IOException {
+        try {
+            return new Sections(file).readVersion() == WHOLE;
+        } catch (MalformedException _) {
+            return false;
+        }
+    }
+
+    private long readVersion() throws IOException {
+        Decoder preamble = next();
+        if (!preamble.string().equals(FORMAT)) {
+            throw new MalformedException("the file is not a checkpoint");
+        }
+        return preamble.varint();
     }
 
     /** The contents of the next section, which are good until the next call. */

@@ -4,6 +4,7 @@ import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.state.ChunkReader;
 import dev.stillframe.core.group.state.PageCache;
 import dev.stillframe.core.group.state.PageFiles;
 import dev.stillframe.core.group.state.PageWriter;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A save goes in this order, and each step is durable before the next: the new pages, the new checkpoint, the deletion of the
  * older checkpoints, and that of the page files which only they needed. Every call blocks.
+ *
+ * <p>The folder that a replica began with may be copied over its disk again at any time. So no file of another state keeps a name that
+ * {@link #seed} gives.
  */
 public final class StateFiles implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(StateFiles.class);
@@ -36,10 +40,19 @@ public final class StateFiles implements Closeable {
     private static final Pattern FINISHED = Pattern.compile(PREFIX + "[0-9]{12}");
 
     private static final long SEEDED_FILE_BYTES = 4 << 20;
+    private static final long SEEDED_CHECKPOINT = 1;
+
+    /** That many hold terabytes. */
+    private static final long MOST_SEEDED_PAGE_FILES = 10_000;
 
     final PageFiles pages;
 
     private final Disk disk;
+
+    /** Whether the last checkpoint is damaged. It stays until another is saved, and so do its pages. */
+    private boolean damaged;
+
+    private long firstNumber = SEEDED_CHECKPOINT;
 
     StateFiles(Disk disk, PageCache cache, long leastFileBytes) {
         this.disk = disk;
@@ -97,35 +110,77 @@ public final class StateFiles implements Closeable {
         return disk.list().stream().filter(FINISHED.asMatchPredicate()).toList();
     }
 
+    /** Whether the last checkpoint is one file with the whole state, as they were up to release 0.3.0. It changes nothing. */
+    public static boolean lastIsWhole(Disk disk) throws IOException {
+        List<String> names = checkpointNames(disk);
+        if (names.isEmpty()) {
+            return false;
+        }
+        try (DiskFile file = disk.open(names.getLast())) {
+            return Sections.isWhole(file);
+        }
+    }
+
+    /** Renames a checkpoint that a second copy of the replica's first folder would replace. */
+    public static void vacateSeededName(Disk disk) throws IOException {
+        if (checkpointNames(disk).equals(List.of(nameOf(SEEDED_CHECKPOINT)))) {
+            disk.rename(nameOf(SEEDED_CHECKPOINT), nameOf(SEEDED_CHECKPOINT + 1));
+            disk.syncFolder();
+        }
+    }
+
     /**
-     * The last checkpoint that is intact and has all its page files, with none of its state in memory. Older ones are deleted. A
-     * damaged one stays until another is saved, and so do its pages.
+     * The last checkpoint that is intact and has all its page files, with none of its state in memory. It changes nothing, since the
+     * start may yet be refused. It syncs those files, since whoever copied them here may not have.
      */
     @Nullable
     Checkpoint open() throws IOException {
-        List<String> names = checkpointNames(disk);
-        for (String name : names.reversed()) {
-            try (DiskFile file = disk.open(name)) {
-                Sections sections = new Sections(file);
+        for (String name : checkpointNames(disk).reversed()) {
+            try (DiskFile found = disk.open(name)) {
+                if (Sections.isWhole(found)) {
+                    throw new MalformedException("it is from before this disk was converted");
+                }
+                Sections sections = new Sections(found);
                 Manifest manifest = sections.readStart(Sections.PAGED, Sections.PAGED);
                 Decoder places = sections.next();
                 sections.requireEnd();
-                boolean isLast = name.equals(names.getLast());
                 pages.open(places);
-                deleteBefore(name);
-                if (isLast) {
-                    pages.deleteStrays();
-                }
+                found.sync();
+                disk.syncFolder();
                 return new Checkpoint(manifest.height(), manifest.header(), pages.savedTree());
             } catch (MalformedException e) {
                 LOG.warn("Passing over {}, which is damaged: {}", name, e.getMessage());
+                damaged = true;
             }
         }
-        disk.delete(UNFINISHED);
-        if (names.isEmpty()) {
+        return null;
+    }
+
+    /** Undoes {@link #open}, for a checkpoint that has proved damaged. */
+    void forget() {
+        pages.forget();
+        damaged = true;
+    }
+
+    /** Deletes all that {@link #open} did without. */
+    void deleteSuperseded() throws IOException {
+        if (!damaged) {
+            List<String> names = checkpointNames(disk);
+            deleteBefore(names.isEmpty() ? "" : names.getLast());
+            pages.deleteStrays();
+            pages.truncateTails();
+            vacateSeededName(disk);
+        }
+    }
+
+    /** Begins to take a peer's state, and makes room by deleting what interrupted copies have left. */
+    ChunkReader beginCopy(Snapshot known, long height) throws IOException {
+        pages.reserveNumbersThrough(MOST_SEEDED_PAGE_FILES);
+        firstNumber = SEEDED_CHECKPOINT + 1;
+        if (!damaged) {
             pages.deleteStrays();
         }
-        return null;
+        return pages.beginCopy(known, height);
     }
 
     PageWriter beginSave(Checkpoint checkpoint, boolean scrub) throws IOException {
@@ -159,11 +214,16 @@ public final class StateFiles implements Closeable {
             file.sync();
         }
         List<String> older = checkpointNames(disk);
-        long number = older.isEmpty() ? 1 : Long.parseLong(older.getLast().substring(PREFIX.length())) + 1;
-        String name = PREFIX + String.format(Locale.ROOT, "%012d", number);
+        String name = nameOf(
+                older.isEmpty() ? firstNumber : Long.parseLong(older.getLast().substring(PREFIX.length())) + 1);
         disk.rename(UNFINISHED, name);
         deleteBefore(name);
+        damaged = false;
         pages.saved(writer);
+    }
+
+    private static String nameOf(long number) {
+        return PREFIX + String.format(Locale.ROOT, "%012d", number);
     }
 
     private void deleteBefore(String kept) throws IOException {

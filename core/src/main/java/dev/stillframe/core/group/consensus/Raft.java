@@ -165,6 +165,11 @@ public final class Raft {
         return member.standing() == Standing.JOINED && !member.log.isBlankOnDisk();
     }
 
+    /** Whether its disk may lack something that it once had. */
+    public boolean isBlankOnDisk() {
+        return member.log.isBlankOnDisk();
+    }
+
     /** Whether it leads, is not handing over, and has room in its uncommitted tail. */
     public boolean acceptsProposals() {
         return election.role() instanceof Leadership leadership && leadership.acceptsProposals();

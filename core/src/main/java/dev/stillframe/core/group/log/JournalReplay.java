@@ -15,6 +15,7 @@ final class JournalReplay {
     static void run(Disk own, Collection<? extends Disk> replicas) throws IOException {
         own.syncFolder();
         List<Contents> found = Recovery.readSegments(own);
+        Recovery.deleteUnused(own, found);
         for (Disk replica : replicas) {
             replica.syncFolder();
             Optional<JournalMark> mark = JournalMark.read(replica);

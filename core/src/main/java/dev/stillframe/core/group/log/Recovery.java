@@ -45,6 +45,7 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
                                     ? " Nothing is left to go on from"
                                     : " To go on from that height and lose the rest, delete data/vote, start it, and use `stillframe force-election`"));
         }
+        deleteUnused(disk, found);
         if (!whole || stored.isEmpty()) {
             if (stored.isPresent() || !found.isEmpty()) {
                 LoggerFactory.getLogger(Recovery.class)
@@ -66,16 +67,25 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
         return new Recovery(vote, entries, segments);
     }
 
+    /** All but a last one that was never used. It changes nothing. */
     static List<Contents> readSegments(Disk disk) throws IOException {
         List<Contents> found = new ArrayList<>();
         for (long number : Segment.list(disk)) {
             found.add(Segment.read(disk, number));
         }
         if (found.size() > 1 && isUnused(found.getLast(), found.get(found.size() - 2))) {
-            disk.delete(Segment.name(found.removeLast().number()));
-            disk.syncFolder();
+            found.removeLast();
         }
         return found;
+    }
+
+    /** Deletes the segment that {@link #readSegments} has left out, if any. */
+    static void deleteUnused(Disk disk, List<Contents> found) throws IOException {
+        List<Long> all = Segment.list(disk);
+        if (all.size() > found.size()) {
+            disk.delete(Segment.name(all.getLast()));
+            disk.syncFolder();
+        }
     }
 
     /** Whether a crash came between creating a segment and pointing to it. */

@@ -81,7 +81,7 @@ public final class PageFiles {
     }
 
     /**
-     * Opens the files of a checkpoint, and reads no page.
+     * Opens and syncs the files of a checkpoint. It reads no page, and changes nothing.
      *
      * @param in what {@link #describe} wrote
      * @throws MalformedException if one is missing or cut short
@@ -96,9 +96,7 @@ public final class PageFiles {
             if (file == null || file.size() < size) {
                 throw new MalformedException(PageFile.nameOf(number) + " is missing or cut short");
             }
-            if (file.size() > size) {
-                file.truncate(size);
-            }
+            file.sync();
             listed[i] = new PageFile(number, file, size, cache);
         }
         setFiles(listed);
@@ -107,7 +105,7 @@ public final class PageFiles {
         liveBytes = Objects.requireNonNull(savedRoot().place()).storedBytes();
     }
 
-    /** Undoes {@link #open}, for a checkpoint that has proved damaged. Its files stay until another is saved. */
+    /** Undoes {@link #open}, for a checkpoint that has proved damaged. */
     public void forget() {
         setFiles(new PageFile[0]);
         reference = null;
@@ -210,6 +208,22 @@ public final class PageFiles {
             if (!own.contains(name)) {
                 disk.delete(name);
             }
+        }
+    }
+
+    /** Cuts off what a crash has left behind the last checkpoint's part of each file. */
+    public void truncateTails() throws IOException {
+        for (PageFile each : files) {
+            if (each.file.size() > each.size()) {
+                each.file.truncate(each.size());
+            }
+        }
+    }
+
+    /** If it has no files yet, the first will have a higher number than this. */
+    public void reserveNumbersThrough(long number) throws IOException {
+        if (files.length == 0) {
+            lastNumber = Math.max(lastNumber(), number);
         }
     }
 

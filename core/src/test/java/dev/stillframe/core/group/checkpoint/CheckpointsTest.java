@@ -57,6 +57,7 @@ class CheckpointsTest {
     void aCrashAtAnyStepLeavesTheOldCheckpointOrTheNew() throws IOException {
         Checkpoint old = checkpoint(9, 0);
         save(old);
+        checkpoints.deleteSuperseded();
         List<String> oldFiles = disk.list();
         boolean durable = false;
         for (int steps = 0; !durable; steps++) {
@@ -66,7 +67,9 @@ class CheckpointsTest {
                 durable = saveWithin(steps, copy, next);
                 copy.crash(random);
 
-                Checkpoint recovered = new ManualHost(copy, 1).checkpoints().recover();
+                Checkpoints restarted = new ManualHost(copy, 1).checkpoints();
+                Checkpoint recovered = restarted.recover();
+                restarted.deleteSuperseded();
                 assertSame(recovered, durable || recovered.height() == next.height() ? next : old);
                 assertThat(StateFiles.checkpointNames(copy)).hasSize(1);
                 assertThat(copy.list()).doesNotContain("checkpoint-unfinished");

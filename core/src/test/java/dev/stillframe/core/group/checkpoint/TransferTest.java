@@ -10,6 +10,7 @@ import dev.stillframe.core.group.state.RandomRows;
 import dev.stillframe.core.group.state.SharedPast;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.host.MemoryDisk;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -133,6 +134,20 @@ class TransferTest {
     }
 
     @Test
+    void aStateThatArrivedOutlastsASecondCopyOfTheFolderThatTheReplicaBeganWith() throws IOException {
+        var first = new MemoryDisk();
+        StateFiles.seed(first, new Checkpoint(1, new byte[0], STATE));
+        peers.get(1).serve(10);
+
+        fetch(10, -1);
+        receiver.checkpoints.install(receiver.received, _ -> {});
+        receiver.host.runJobs();
+
+        assertThat(StateFiles.checkpointNames(receiver.host.disk())).hasSize(1);
+        assertThat(receiver.host.disk().list()).doesNotContainAnyElementsOf(first.list());
+    }
+
+    @Test
     void keepsAskingUntilSomeoneCanServe() {
         receiver.transfer.fetch(10, -1);
         runUntil(() -> nowMicros > 3_000_000);
@@ -242,6 +257,7 @@ class TransferTest {
     private final class Peer implements Transfer.Events {
         final int index;
         final ManualHost host;
+        final Checkpoints checkpoints;
         final Transfer transfer;
         Checkpoint offer;
         Checkpoint received;
@@ -252,7 +268,8 @@ class TransferTest {
         Peer(int index) {
             this.index = index;
             host = new ManualHost(new MemoryDisk(), index);
-            transfer = new Transfer(ManualHost.settings(REPLICAS, index), host, host.checkpoints(), this);
+            checkpoints = host.checkpoints();
+            transfer = new Transfer(ManualHost.settings(REPLICAS, index), host, checkpoints, this);
         }
 
         Checkpoint serve(long height) {

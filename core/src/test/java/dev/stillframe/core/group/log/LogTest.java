@@ -143,6 +143,19 @@ class LogTest {
     }
 
     @Test
+    void aRefusedStartKeepsAnEmptySegmentThatASoundCopyWouldLeadTo() throws IOException {
+        alone = true;
+        write(3);
+        cutBefore("entry 2");
+        Segment.create(disk, Segment.list(disk).getLast() + 1, 1).close();
+        List<String> before = disk.list();
+
+        assertThatThrownBy(this::open).hasMessageContaining("no peer to copy from");
+
+        assertThat(disk.list()).isEqualTo(before);
+    }
+
+    @Test
     void aLogThatFollowsAFirstCheckpointIsDamagedWithoutIt() throws IOException {
         disk = new MemoryDisk();
         Log.format(disk, 7, 0);

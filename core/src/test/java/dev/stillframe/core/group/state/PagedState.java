@@ -44,6 +44,7 @@ final class PagedState extends ManualHost {
         settings = new Settings(new Topology(1, 3), replica, limits, new byte[32], new byte[32], 1 << 30);
         checkpoints = new Checkpoints(settings, this, RESIDENT, rows -> rows.get(DISCARDED) == null ? 0 : 1);
         Checkpoint saved = checkpoints.recover();
+        checkpoints.deleteSuperseded();
         state = saved == null ? checkpoints.cache().emptyState() : saved.state();
         height = saved == null ? 0 : saved.height();
     }
