@@ -26,11 +26,15 @@ final class GroupCommand {
         NewcomerOptions newcomers = new NewcomerOptions();
 
         @Mixin
+        SameHostOption sameHost = new SameHostOption();
+
+        @Mixin
         GrowthOptions options = new GrowthOptions();
 
         @Override
         public void run() {
-            options.apply(growth -> "Added " + GrowthOptions.names(growth.addGroups(count, newcomers.where())) + ".");
+            options.apply(
+                    growth -> "Added " + GrowthOptions.names(growth.addGroups(count, newcomers.where(sameHost))) + ".");
         }
     }
 

@@ -30,12 +30,15 @@ final class LayoutCommand implements Runnable {
     NewcomerOptions newcomers = new NewcomerOptions();
 
     @Mixin
+    SameHostOption sameHost = new SameHostOption();
+
+    @Mixin
     GrowthOptions options = new GrowthOptions();
 
     @Override
     public void run() {
         options.apply(growth -> {
-            growth.changeLayout(layout, nodes, newcomers.where());
+            growth.changeLayout(layout, nodes, newcomers.where(sameHost));
             ClusterConfig config = growth.config();
             return config.processes().stream()
                     .map(node -> "\n  " + node.id() + " " + config.url(node))

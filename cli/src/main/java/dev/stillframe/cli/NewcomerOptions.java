@@ -27,4 +27,8 @@ final class NewcomerOptions {
     Newcomers where() {
         return new Newcomers(hosts, port);
     }
+
+    Newcomers where(SameHostOption sameHost) {
+        return new Newcomers(hosts, port, sameHost.allowed);
+    }
 }

@@ -30,11 +30,14 @@ final class ReplaceCommand implements Runnable {
     boolean force;
 
     @Mixin
+    SameHostOption sameHost = new SameHostOption();
+
+    @Mixin
     ClusterOption cluster = new ClusterOption();
 
     @Override
     public void run() {
-        Replacement.Done done = new Replacement(node, host, port, force).apply(cluster.open());
+        Replacement.Done done = new Replacement(node, host, port, force, sameHost.allowed).apply(cluster.open());
         done.untold().forEach(untold -> System.out.println("Will hear of it from a peer, " + untold));
         NodeFolder folder = done.folder();
         System.out.printf(

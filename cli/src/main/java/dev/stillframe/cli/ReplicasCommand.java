@@ -21,12 +21,15 @@ final class ReplicasCommand implements Runnable {
     NewcomerOptions newcomers = new NewcomerOptions();
 
     @Mixin
+    SameHostOption sameHost = new SameHostOption();
+
+    @Mixin
     GrowthOptions options = new GrowthOptions();
 
     @Override
     public void run() {
         options.apply(growth -> {
-            growth.resize(replicas, newcomers.where());
+            growth.resize(replicas, newcomers.where(sameHost));
             return "Every group has " + replicas + (replicas == 1 ? " replica." : " replicas.");
         });
     }

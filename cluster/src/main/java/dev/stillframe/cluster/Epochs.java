@@ -143,12 +143,16 @@ final class Epochs implements AutoCloseable {
                 .toList();
         var signingKeys = new HashMap<Integer, byte[]>();
         next.processes().stream().filter(moving::contains).forEach(node -> signingKeys.put(node, Keys.newKey()));
+        Roster roster = where.seat(config(), next, signingKeys);
+        if (!where.allowSameHost()) {
+            HostSpread.of(roster).requireNoHarmSince(HostSpread.of(config().roster()), Newcomers.MORE_HOSTS);
+        }
         // An undoing keeps the starting point of what it undoes. A replica that has moved cannot go back to one.
         Changes noted = notes.from(moved.isEmpty() ? Objects.requireNonNullElse(notes.from(), before) : null);
         List<byte[]> newKeys =
                 signingKeys.values().stream().map(Keys::publicKeyOf).toList();
         noted = noted.with(FormerSigners.begun(config(), next, newKeys, admin, watch));
-        ClusterConfig changed = config().with(where.seat(config(), next, signingKeys))
+        ClusterConfig changed = config().with(roster)
                 .with(noted.moving(
                         Stream.concat(moving.stream(), stillJoining.stream().map(Member::node))
                                 .distinct()

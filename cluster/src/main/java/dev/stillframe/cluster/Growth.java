@@ -76,7 +76,7 @@ public final class Growth implements AutoCloseable {
                     count,
                     1,
                     Topology.MOST_GROUPS - topology().groupBound());
-            return where.equals(Newcomers.BESIDE_THE_REST)
+            return where.areBesideTheRest()
                     ? NextEpoch.addGroups(topology(), count)
                     : NextEpoch.addGroupsOnNewNodes(topology(), count);
         });
@@ -180,6 +180,9 @@ public final class Growth implements AutoCloseable {
         epochs.requireCurrent(command);
         requireFinished(config().changes().unfinished().startsWith(RESIZE), command);
         GrowthLimit.require(config(), wanted);
+        if (!where.allowSameHost()) {
+            ChangePlan.of(config(), where).requireSafeResize(wanted);
+        }
         awaitNextVoters();
         resume(command);
         if (wanted / 2 + 1 < topology().majority()) {

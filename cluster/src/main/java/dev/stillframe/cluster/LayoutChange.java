@@ -3,9 +3,9 @@ package dev.stillframe.cluster;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Topology;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +46,23 @@ record LayoutChange(Epochs epochs, Watch watch, int sets, Newcomers where) {
     void run() {
         for (List<Integer> left = misplaced(); !left.isEmpty(); left = misplaced()) {
             requireOneToSpare();
-            // If some are down, as after an interruption, it is their turn.
-            move(Collections.min(left, Comparator.comparing(this::areReady)));
+            move(nextOf(left));
         }
         epochs.finish(epochs.finished());
+    }
+
+    private int nextOf(List<Integer> left) {
+        // If some are down, as after an interruption, it is their turn.
+        List<Integer> inTurn = Stream.concat(left.stream().filter(replica -> !areReady(replica)), left.stream())
+                .distinct()
+                .toList();
+        Optional<Integer> safe = ChangePlan.of(epochs.config(), where).firstToMove(inTurn, sets);
+        if (safe.isEmpty() && !where.allowSameHost()) {
+            throw HostSpread.refusal(
+                    "on these hosts, some round would give one host more of a group's replicas than any has now",
+                    Newcomers.MORE_HOSTS + ", or `restore` a final backup with --layout");
+        }
+        return safe.orElse(inTurn.getFirst());
     }
 
     private List<Integer> misplaced() {

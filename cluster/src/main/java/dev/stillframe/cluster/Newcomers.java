@@ -1,16 +1,12 @@
 package dev.stillframe.cluster;
 
-import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +15,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hosts each optionally followed by {@code @site}. With none, the hosts that replicas run on now
  * @param firstPort each node takes the next two free ports from here, or from after the cluster's last
+ * @param allowSameHost the operator's consent to break the rule of {@link HostSpread}
  */
-public record Newcomers(List<String> hosts, @Nullable Integer firstPort) {
+public record Newcomers(List<String> hosts, @Nullable Integer firstPort, boolean allowSameHost) {
     public static final Newcomers BESIDE_THE_REST = new Newcomers(List.of(), null);
+
+    static final String MORE_HOSTS = "Name more hosts with --hosts";
+
+    public Newcomers(List<String> hosts, @Nullable Integer firstPort) {
+        this(hosts, firstPort, false);
+    }
+
+    /** Whether the operator has named neither hosts nor ports. */
+    boolean areBesideTheRest() {
+        return hosts.isEmpty() && firstPort == null;
+    }
 
     /** The roster of the next topology, with a signing key for each new process. */
     Roster seat(ClusterConfig config, Topology next, Map<Integer, byte[]> signingKeys) {
-        List<Address> addresses = addresses(config);
+        HostSpread spread = HostSpread.of(config.roster()).after(next, addresses(config));
         var everyMember = new ArrayList<>(config.everyMember());
         var seated = new ArrayList<>(config.processes());
         int port = firstPort != null
@@ -37,7 +45,7 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort) {
                         + 1;
         var newcomers = new HashMap<Integer, Member>();
         for (int node : signingKeys.keySet().stream().sorted().toList()) {
-            Address address = choose(addresses, node, next, seated);
+            Address address = spread.addressOf(node);
             port = freePort(port, address, seated);
             boolean known = node < everyMember.size();
             var member = new Member(
@@ -64,29 +72,10 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort) {
 
     /** The same hosts, whatever nodes come and go. */
     Newcomers fixedFor(ClusterConfig config) {
-        return new Newcomers(addresses(config).stream().map(Address::toString).toList(), firstPort);
+        return new Newcomers(addresses(config).stream().map(Address::toString).toList(), firstPort, allowSameHost);
     }
 
-    /**
-     * The host with the fewest of a node's siblings, and then of all nodes. While the layout changes, nodes of the old one count only
-     * after those, since they are about to leave.
-     */
-    private static Address choose(List<Address> addresses, int node, Topology next, List<Member> seated) {
-        List<Integer> groups = next.groupsOn(node);
-        Set<Integer> processes = Set.copyOf(next.processes());
-        Predicate<Member> present = other -> processes.contains(other.node());
-        Predicate<Member> alike =
-                present.and(other -> next.groupsOn(other.node()).equals(groups));
-        Predicate<Member> overlaps = present.and(other -> !Collections.disjoint(next.groupsOn(other.node()), groups));
-        NodeSets sets = new NodeSets(next);
-        return Collections.min(
-                addresses,
-                fewest(seated, alike)
-                        .thenComparing(fewest(seated, present.and(other -> sets.areOfOneLayout(node, other.node()))))
-                        .thenComparing(fewest(seated, overlaps)));
-    }
-
-    private List<Address> addresses(ClusterConfig config) {
+    List<Address> addresses(ClusterConfig config) {
         List<Address> given = hosts.stream().map(Address::parse).toList();
         if (!config.tls() && !given.stream().map(Address::host).allMatch(Member::isLoopback)) {
             throw new ClusterException("this cluster has no TLS, so all of its nodes must be on loopback."
@@ -117,11 +106,5 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort) {
 
     private static Stream<Integer> portsOf(Member member) {
         return Stream.of(member.httpPort(), member.linkPort());
-    }
-
-    private static Comparator<Address> fewest(List<Member> seated, Predicate<Member> counted) {
-        return Comparator.comparingLong(address -> seated.stream()
-                .filter(counted.and(member -> member.host().equals(address.host())))
-                .count());
     }
 }

@@ -18,8 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param host a name or an address, optionally followed by {@code @site}
  * @param port the new node's HTTP port, which its link port follows, or null to keep both
  * @param force the operator's word that the old machine will never run again, in place of the fence
+ * @param allowSameHost the operator's consent to break the rule of {@link HostSpread}
  */
-public record Replacement(String id, String host, @Nullable Integer port, boolean force) {
+public record Replacement(String id, String host, @Nullable Integer port, boolean force, boolean allowSameHost) {
+    public Replacement(String id, String host, @Nullable Integer port, boolean force) {
+        this(id, host, port, force, false);
+    }
 
     /** The new node's folder, and each node that could not be told, with the reason. */
     public record Done(NodeFolder folder, List<String> untold) {}
@@ -75,14 +79,18 @@ public record Replacement(String id, String host, @Nullable Integer port, boolea
             byte[] signingKey = Keys.newKey();
             var members = new ArrayList<>(cluster.config().everyMember());
             members.set(old.node(), successorOf(old, address, signingKey));
+            var replaced = new Roster(topology, members);
+            if (!allowSameHost) {
+                HostSpread.of(replaced)
+                        .requireNoHarmSince(HostSpread.of(cluster.config().roster()), "Name another host");
+            }
             Changes notes = cluster.config().changes();
             Signers begun = notes.signers()
                     .withKeysBegun(
                             List.of(Keys.publicKeyOf(signingKey)),
                             FormerSigners.successorsStart(cluster.config(), nodes));
             ClusterFolder changed = ClusterFileText.rewrite(
-                    cluster,
-                    cluster.config().with(new Roster(topology, members)).with(notes.with(begun)));
+                    cluster, cluster.config().with(replaced).with(notes.with(begun)));
             Roster roster = changed.config().roster().under(running);
             List<Member> deciding = voter
                     ? siblings

@@ -151,7 +151,7 @@ class SharedNodesTest {
         assertThatThrownBy(() -> ClusterFile.parse(text)).hasMessageContaining("`stillframe layout`");
     }
 
-    private ClusterConfig onHosts(int groups, int replicas, int hosts, int sharedNodes) {
+    static ClusterConfig onHosts(int groups, int replicas, int hosts, int sharedNodes) {
         var plan = new ClusterPlan(new Topology(groups, replicas), 7000, hosts(hosts), true, Limits.DEFAULTS)
                 .withSharedNodes(sharedNodes);
         Roster roster = plan.roster(
@@ -159,7 +159,7 @@ class SharedNodesTest {
         return new ClusterConfig(roster.topology(), true, Limits.DEFAULTS, roster.everyMember(), List.of());
     }
 
-    private static List<String> hosts(int count) {
+    static List<String> hosts(int count) {
         return IntStream.range(0, count).mapToObj(host -> "db" + host).toList();
     }
 
@@ -167,7 +167,7 @@ class SharedNodesTest {
         return after(config, next, Newcomers.BESIDE_THE_REST);
     }
 
-    private static ClusterConfig after(ClusterConfig config, Topology next, Newcomers where) {
+    static ClusterConfig after(ClusterConfig config, Topology next, Newcomers where) {
         Map<Integer, byte[]> keys = next.processes().stream()
                 .filter(node -> !config.topology().processes().contains(node))
                 .collect(Collectors.toMap(node -> node, _ -> Keys.newKey()));
