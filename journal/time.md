@@ -35,7 +35,7 @@ at most every 10 ms, and goes only up to a time that a majority's have shown. Wh
 vouched for is passed over, or it would stop all timers ([bug 301](bugs/bug-301-one-clock-and-one-down.md)). A group of one goes by its own wall clock, plus what that was last seen to be behind.
 
 A group of one has no majority to ask, and its clock alone would move its timers. It asks the next four groups, and goes by those that it
-has heard if it has to start without them. While it hears no majority, it goes by the slower of its monotonic and wall clocks: by the
+has heard if it has to start without them. Its timers and expiry then count no downtime ([bug 1361](bugs/bug-1361-fast-clock-at-start-expires-rows.md)). While it hears no majority, it goes by the slower of its monotonic and wall clocks: by the
 first alone, it ran 1.5 s ahead in 3 seeds of 21,600. A wall clock that is 2 s or more behind has jumped, and is not followed.
 
 ## The cost

@@ -112,6 +112,10 @@ final class ClockPoll {
         if (isSoleVoter() && time.isKnown()) {
             keepToOwnWallClock();
         }
+        if (!time.isConfirmed()) {
+            // The log may not have been replayed when the term began.
+            time.doubt(lastVouchedMicros());
+        }
         boolean lacking = !time.isKnown()
                 || (!isSoleVoter() && round.size() < node.topology().majority());
         if ((lacking || askAt == roundAt) && node.timers().isDue(askAt)) {
@@ -120,7 +124,7 @@ final class ClockPoll {
             panel().stream().filter(peer -> !round.containsKey(peer)).forEach(this::ask);
         }
         if (time.isAwaited() && node.timers().isDue(rereadAt)) {
-            rereadAt = node.now() + REREAD_MICROS;
+            rereadAt = node.now() + (time.isConfirmed() ? REREAD_MICROS : RETRY_MICROS);
             node.timers().wakeAt(rereadAt);
             readOwnClock();
             panel().stream().filter(peer -> peer != node.self()).forEach(this::ask);
@@ -170,6 +174,12 @@ final class ClockPoll {
         if (time.isKnown() && doubtMicros > TOLERANCE_MICROS) {
             warnings.add("no majority of wall clocks agrees, so cx.now() and timers may be off by up to "
                     + doubtMicros / 1_000_000 + " s: start the nodes that are down, or set the clocks right");
+        }
+        if (time.isKnown() && !time.isConfirmed() && time.now() - time.surelyCome() > TOLERANCE_MICROS) {
+            warnings.add(
+                    "no majority of wall clocks has confirmed this node's since it started, so timers and expiry may be "
+                            + (time.now() - time.surelyCome()) / 1_000_000
+                            + " s late: start the other groups' nodes, or set the clocks right");
         }
         return warnings;
     }
@@ -272,6 +282,9 @@ final class ClockPoll {
         boolean agreed = apartMicros <= TOLERANCE_MICROS;
         if (agreed || !patient) {
             boolean guessing = !time.isKnown();
+            if (isSoleVoter() && (guessing || !time.isConfirmed())) {
+                weighSoleVotersTime(guessing, majority > panel.size() / 2, agreed, earliest);
+            }
             time.set(Math.clamp(guessing ? firstGuess(agreed) : time.now(), earliest, latest));
             if (agreed) {
                 behind.removeAll(round.keySet());
@@ -290,6 +303,21 @@ final class ClockPoll {
             doubtMicros = apartMicros;
         }
         vouch(majority);
+    }
+
+    /**
+     * A sole voter may begin with fewer clocks than a majority of its panel, and they may be the wrong ones. So until such a majority
+     * agrees, it counts no more of its downtime than a majority's clocks have shown.
+     */
+    private void weighSoleVotersTime(boolean first, boolean byMajority, boolean agreed, long earliestMicros) {
+        if (first) {
+            time.doubt(lastVouchedMicros());
+        }
+        if (byMajority && agreed) {
+            time.confirm();
+        } else if (byMajority) {
+            time.doubt(earliestMicros);
+        }
     }
 
     /** Where no majority agrees, the earliest clock may be the wrong one, and must not stop the timers. */
@@ -337,7 +365,11 @@ final class ClockPoll {
     private long firstGuess(boolean agreed) {
         Skew skew = skew();
         time.skewIs(skew.micros());
-        return skew.timeAt(Math.max(ledger.tip().stamp(), agreed ? node.clock().now() : 0));
+        return agreed ? skew.timeAt(Math.max(ledger.tip().stamp(), node.clock().now())) : lastVouchedMicros();
+    }
+
+    private long lastVouchedMicros() {
+        return skew().vouchedTimeAt(ledger.tip().stamp());
     }
 
     private long errorOf(Lead lead) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What wrong wall clocks do to {@code cx.now()} and to timers. */
@@ -256,6 +257,57 @@ class WallClockTest {
 
         assertRightTime();
         assertThat(stage.read(0, "near.rang", 3_600_000).outcome()).isEqualTo("false");
+    }
+
+    /** A second start must not trust the time in the blocks of the first. */
+    @ParameterizedTest
+    @CsvSource({"2, 1", "3, 1", "5, 2"})
+    void groupsOfOneThatStartAloneWithFastClocksFireNoTimerEarly(int groups, int fast) {
+        begin(new Topology(groups, 1), 1);
+        stage.update(0, "near.set", 3_600_000);
+        int near = stage.cluster.machine(0).replica().status().services().get("near");
+        for (int start = 0; start < 2; start++) {
+            machines().forEach(Machine::kill);
+            for (int i = 0; i < fast; i++) {
+                stage.cluster.machine((near + i) % groups).clocks().misset(2 * HOUR_MICROS);
+                stage.cluster.machine((near + i) % groups).start();
+            }
+            stage.runFor(5_000);
+            assertThat(stage.update(near, "near.touch", 0).code()).isEqualTo("ok");
+            assertThat(stage.read(near, "near.rang", 3_600_000).outcome()).isEqualTo("false");
+            assertThat(stage.warnings()).anyMatch(text -> text.contains("timers and expiry may be"));
+        }
+
+        for (Machine machine : machines()) {
+            machine.start();
+            stage.runFor(3_000);
+        }
+        stage.cluster.awaitReady();
+        assertThat(stage.read(near, "near.rang", 3_600_000).outcome()).isEqualTo("false");
+        machines().forEach(machine -> machine.clocks().misset(0));
+        stage.runFor(2_500);
+        assertRightTime();
+        assertTimersAreOnTime();
+    }
+
+    @Test
+    void theTimersOfAGroupOfOneThatStartsAloneAreLateByItsDowntimeUntilOthersAnswer() {
+        begin(new Topology(3, 1), 1);
+        int near = stage.cluster.machine(0).replica().status().services().get("near");
+        stage.update(near, "near.set", 3_000);
+        stage.update(near, "near.set", 30_000);
+        machines().forEach(Machine::kill);
+        stage.runFor(60_000);
+        stage.cluster.machine(near).start();
+        stage.cluster.awaitLeader(near);
+        stage.runFor(5_000);
+
+        assertRight(stage.update(near, "near.touch", 0));
+        assertThat(stage.read(near, "near.rang", 3_000).outcome()).isEqualTo("true");
+        assertThat(stage.read(near, "near.rang", 30_000).outcome()).isEqualTo("false");
+        stage.cluster.machine((near + 1) % 3).start();
+        stage.runFor(2_000);
+        assertThat(stage.read(near, "near.rang", 30_000).outcome()).isEqualTo("true");
     }
 
     @Test

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param micros what is added to a stamp
  * @param floorMicros the time stands still here until it has made up a small step back
+ * @param vouchedMicros 0, unless the group's sole voter goes by a clock that no majority has agreed with. Then a time that had
+ *     surely come when that began
  */
-public record Skew(long micros, long floorMicros) {
+public record Skew(long micros, long floorMicros, long vouchedMicros) {
     /** That of a group with no such row. */
     public static final Skew NONE = new Skew(0, 0);
 
@@ -20,20 +22,39 @@ public record Skew(long micros, long floorMicros) {
 
     private static final long LONGEST_STANDSTILL_MICROS = 1_000_000;
 
+    public Skew(long micros, long floorMicros) {
+        this(micros, floorMicros, 0);
+    }
+
     public static byte[] key() {
         return StateKeys.Space.SKEW.key().toBytes();
     }
 
     public static Skew of(byte @Nullable [] row) {
-        return row == null ? NONE : read(new Decoder(row));
+        if (row == null) {
+            return NONE;
+        }
+        var in = new Decoder(row);
+        return read(in).vouchedUpTo(row.length > 2 * Long.BYTES ? in.i64() : 0);
     }
 
+    /** Only as much of the row as tells the time. */
     public static Skew read(Decoder row) {
         return new Skew(row.i64(), row.i64());
     }
 
     public byte[] toBytes() {
-        return new Encoder().i64(micros).i64(floorMicros).toBytes();
+        Encoder out = new Encoder().i64(micros).i64(floorMicros);
+        return (vouchedMicros == 0 ? out : out.i64(vouchedMicros)).toBytes();
+    }
+
+    public Skew vouchedUpTo(long timeMicros) {
+        return new Skew(micros, floorMicros, timeMicros);
+    }
+
+    /** A time that had surely come by a block's stamp, whichever one clock was wrong. */
+    public long vouchedTimeAt(long stamp) {
+        return vouchedMicros == 0 ? timeAt(stamp) : vouchedMicros;
     }
 
     /** In microseconds since 1970. */
@@ -44,7 +65,9 @@ public record Skew(long micros, long floorMicros) {
     /** The skew that stands still at a time which another group has told, unless that is far ahead of a stamp's. */
     public Skew noEarlierThan(long toldMicros, long stamp) {
         long aheadMicros = toldMicros - timeAt(stamp);
-        return aheadMicros > 0 && aheadMicros <= LONGEST_STANDSTILL_MICROS ? new Skew(micros, toldMicros) : this;
+        return aheadMicros > 0 && aheadMicros <= LONGEST_STANDSTILL_MICROS
+                ? new Skew(micros, toldMicros, vouchedMicros)
+                : this;
     }
 
     /** The skew for all frames after the last block's, given the right time at a later stamp. None of them shows less. */
@@ -56,6 +79,6 @@ public record Skew(long micros, long floorMicros) {
         long steps = Math.floorDiv(rightMicros - stamp + STEP_MICROS / 2, STEP_MICROS);
         long toldMicros = timeAt(lastStamp);
         boolean standsStill = toldMicros - rightMicros <= LONGEST_STANDSTILL_MICROS;
-        return new Skew(steps * STEP_MICROS, Math.max(rightMicros, standsStill ? toldMicros : 0));
+        return new Skew(steps * STEP_MICROS, Math.max(rightMicros, standsStill ? toldMicros : 0), vouchedMicros);
     }
 }

@@ -14,6 +14,9 @@ public final class AgreedTime {
     private long reachedMicros;
     private boolean awaited;
 
+    /** While the time is unconfirmed: the least by which the true time is ahead of the monotonic clock. */
+    private long sureOffset = UNKNOWN;
+
     public AgreedTime(Timers timers, ClusterClock clock) {
         this.timers = timers;
         this.clock = clock;
@@ -40,6 +43,7 @@ public final class AgreedTime {
 
     public void forget() {
         offset = UNKNOWN;
+        sureOffset = UNKNOWN;
         reachedMicros = 0;
         awaited = false;
     }
@@ -60,7 +64,25 @@ public final class AgreedTime {
 
     /** Cuts a time back to what the wall clocks have shown. */
     public long vouched(long micros) {
-        return isKnown() ? Math.min(micros, reachedMicros) : micros;
+        return isKnown() ? Math.min(Math.min(micros, reachedMicros), surelyCome()) : micros;
+    }
+
+    /** No majority agrees with the time. Until {@link #confirm}, timers go by the latest time given here, and what has passed since. */
+    public void doubt(long comeMicros) {
+        sureOffset = Math.max(sureOffset, comeMicros - timers.now());
+    }
+
+    public void confirm() {
+        sureOffset = UNKNOWN;
+    }
+
+    public boolean isConfirmed() {
+        return sureOffset == UNKNOWN;
+    }
+
+    /** The time beyond which nothing fires or expires while the time is unconfirmed. */
+    public long surelyCome() {
+        return isConfirmed() ? Long.MAX_VALUE : timers.now() + sureOffset;
     }
 
     /** The time as it seems here, whether or not the wall clocks have shown it. */

@@ -23,7 +23,7 @@ public record BlockTime(long stamp, Skew before, Skew skew, long timerMicros) {
         long stamp = run.stamp();
         AgreedTime agreed = node.time();
         Skew before = Skew.of(run.state().get(Skew.key()));
-        Skew skew = corrected(before, lastStamp, node);
+        Skew skew = marked(corrected(before, lastStamp, node), agreed);
         if (!skew.equals(before)) {
             run.state().put(Skew.key(), skew.toBytes());
         }
@@ -36,6 +36,14 @@ public record BlockTime(long stamp, Skew before, Skew skew, long timerMicros) {
     private static Skew corrected(Skew skew, long lastStamp, Node node) {
         AgreedTime agreed = node.time();
         return agreed.isKnown() ? skew.correctedTo(lastStamp, node.clock().now(), agreed.now()) : skew;
+    }
+
+    /** Without the mark, the next term would take this block's time for one that has come, though only one clock has shown it. */
+    private static Skew marked(Skew skew, AgreedTime agreed) {
+        if (agreed.isConfirmed()) {
+            return skew.vouchedUpTo(0);
+        }
+        return skew.vouchedMicros() != 0 ? skew : skew.vouchedUpTo(Math.max(1, agreed.surelyCome()));
     }
 
     /** For this block's stamp or the one before. A read in this group sees the same there. */
