@@ -6,7 +6,7 @@ import java.util.TreeSet;
 
 /**
  * A leader's time runs with its monotonic clock, and a leap of that looks like a stall. So after a stall it cuts no block
- * until the voters have told their clocks again, or it has waited long enough.
+ * until the voters have told their clocks again, or it has waited long enough. A suspension is a stall that only the wall clock shows.
  */
 final class ClockRecheck {
     /** An idle leader has a turn in each quarter of a second. */
@@ -17,6 +17,7 @@ final class ClockRecheck {
     private final Set<Integer> unheard = new TreeSet<>();
     private boolean underWay;
     private long turnAt;
+    private long turnWallMicros;
     private long beganAt;
 
     ClockRecheck(Node node, long patienceMicros) {
@@ -28,10 +29,12 @@ final class ClockRecheck {
         return underWay;
     }
 
-    /** Returns whether it begins to wait for these nodes. The turn that ends one wait begins none, however late it is. */
+    /** Returns whether it has stalled, and then begins to wait for these nodes. The turn that ends one wait begins none, however late it is. */
     boolean turn(Set<Integer> voters) {
-        boolean begins = !underWay && !voters.isEmpty() && node.now() - turnAt > STALL_MICROS;
+        long wallMicros = node.host().wallMicros();
+        boolean begins = !underWay && Math.max(node.now() - turnAt, wallMicros - turnWallMicros) > STALL_MICROS;
         turnAt = node.now();
+        turnWallMicros = wallMicros;
         if (begins) {
             beganAt = node.now();
             unheard.clear();

@@ -177,6 +177,11 @@ public final class Chain {
         return groups.hasCallsAway();
     }
 
+    /** Whether its result may depend on {@code cx.now()}. A call that moved does not say. */
+    public boolean mayBeToldTime() {
+        return state.toldTime || hasCallsAway();
+    }
+
     /** Every key and range that the calls of a proving chain read, wherever they ran. */
     public List<Reading> readings() throws Refusal {
         return tree.lookups.readings();

@@ -18,6 +18,9 @@ final class ChainState {
     /** Of the rows that its finished calls read. For one that moved, all that it allocated stands in. */
     long rowBytes;
 
+    /** Whether a call has asked for the time on this node. */
+    boolean toldTime;
+
     private final Runnable wake;
     private final Supplier<String> path;
     private @Nullable Failure refusal;

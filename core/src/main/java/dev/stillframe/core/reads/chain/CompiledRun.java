@@ -544,6 +544,7 @@ final class CompiledRun {
     }
 
     Instant now(int group) {
+        tree().state.toldTime = true;
         return ReadRun.timeOf(require(group, new Encoder().raw(Skew.key())), frame);
     }
 

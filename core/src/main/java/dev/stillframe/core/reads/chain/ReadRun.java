@@ -338,6 +338,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
         if (row == null) {
             return haltFor(null, shard.group());
         }
+        chain.toldTime = true;
         return timeOf(row, chain.terms.frame());
     }
 

@@ -347,7 +347,7 @@ final class ReadTask extends Task {
                 mark = ran.requireKept(token, TokenMark.of(request.token()));
             }
             response = responseOf(ran);
-            follow(choice().judge(ran.heights()));
+            follow(choice().judge(ran.heights(), ran.mayBeToldTime()));
         }
     }
 

@@ -98,6 +98,10 @@ final class Move implements Runs.Waiter {
         return unrecorded;
     }
 
+    boolean mayBeToldTime() {
+        return Arrays.stream(summaries).anyMatch(Summary::toldTime);
+    }
+
     /** The groups that its answers touched, which are {@code before} itself unless some answer's have changed. */
     @SuppressWarnings("ReferenceEquality")
     Heights groups(Heights before) {

@@ -36,18 +36,23 @@ public record Observation(
                 ended.heights(),
                 ended.lost(),
                 ended.subReads(),
-                Sha256.create().digest(hashed));
+                Sha256.create().digest(hashed),
+                ended.mayBeToldTime());
         return new Observation(summary, content, ended.footprint());
     }
 
     public static Observation read(Decoder in) {
-        var summary = new Summary(in.i64(), Heights.read(in), in.list(LostTime::read), in.varint(), in.bytes());
+        var summary =
+                new Summary(in.i64(), Heights.read(in), in.list(LostTime::read), in.varint(), in.bytes(), in.bool());
         return new Observation(summary, Response.read(in), null);
     }
 
     public void write(Encoder out) {
         summary.heights().write(out.i64(summary.frame()));
-        out.list(summary.lost(), LostTime::write).varint(summary.subReads()).bytes(summary.hash());
+        out.list(summary.lost(), LostTime::write)
+                .varint(summary.subReads())
+                .bytes(summary.hash())
+                .bool(summary.toldTime());
         Response.write(content, out);
     }
 

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lost the lost times of the groups that it entered
  * @param hash of its result or failure
+ * @param toldTime whether it may depend on the time
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Summary(long frame, Heights heights, List<LostTime> lost, long subReads, byte[] hash) {
+public record Summary(long frame, Heights heights, List<LostTime> lost, long subReads, byte[] hash, boolean toldTime) {
     boolean hasResultOf(@Nullable Summary other) {
         return other != null && Arrays.equals(hash, other.hash);
     }

@@ -197,7 +197,7 @@ public final class WatchStream {
         } else if (tokenless && !gathered.staysWithin(groups)) {
             choose(false);
         } else {
-            follow(choice().judge(gathered.groups(groups)));
+            follow(choice().judge(gathered.groups(groups), gathered.mayBeToldTime()));
         }
     }
 

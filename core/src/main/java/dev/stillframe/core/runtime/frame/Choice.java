@@ -16,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  *   <li>all that was acknowledged before an update in the token's frame was sent, to whichever group;
  *   <li>all that was acknowledged before an update in this frame was sent to another group that it touches.
  * </ol>
+ *
+ * <p>A frame from before an outage can meet all three, since nothing was acknowledged meanwhile. So a read that is told the time
+ * needs a frame that is itself recent, by the cluster clock.
  */
 public final class Choice {
+    /** How much older than a fresh read its time may be. An idle group's last frame will mostly do. */
+    private static final long TIME_LAG_MICROS = Seals.IDLE_MICROS;
+
     private final Frames frames;
     final long token;
     final long arrivedAt;
@@ -46,6 +52,7 @@ public final class Choice {
     /** Whether it may wait for such a group. A frame that was only guessed says that words are not to be had. */
     private boolean patient;
 
+    private boolean toldTime;
     private long needed;
     private int lacking = Topology.NO_GROUP;
 
@@ -83,7 +90,16 @@ public final class Choice {
 
     /** Judges a run that touched these groups, whether it ended in a result or in a refusal that depends on state. */
     public Verdict judge(Heights groups) {
+        return judge(groups, false);
+    }
+
+    /** The same for a run that may have called {@code cx.now()}. */
+    public Verdict judge(Heights groups, boolean wasToldTime) {
         touched = groups;
+        toldTime = wasToldTime;
+        if (toldTime && frame < oldestForTime(frames.view())) {
+            vantage = null;
+        }
         return vantage != null && vantage.includes(groups) ? Verdict.STAND : review(groups, frames.view());
     }
 
@@ -131,9 +147,10 @@ public final class Choice {
 
     /** Once it stands: how much newer its frame is known to be than the first rule asks. */
     long spareMicros() {
-        return vantage != null && touched != null && vantage.includes(touched)
+        long spare = vantage != null && touched != null && vantage.includes(touched)
                 ? Math.min(vantage.vouchedAt(), arrivedAt) - since
                 : 0;
+        return toldTime ? Math.min(spare, Math.max(0, frame - frames.view().clockOffset() - since)) : spare;
     }
 
     @Nullable
@@ -203,6 +220,7 @@ public final class Choice {
     /** After a run that nothing had vouched for. It may step down to a late group's frame, once. */
     private Verdict review(Heights groups, View now) {
         needed = 0;
+        oldest = Math.max(oldest, toldTime ? oldestForTime(now) : 0);
         if (!settle(groups, now)) {
             return Verdict.WAIT;
         }
@@ -256,6 +274,11 @@ public final class Choice {
             }
         }
         return lacking == Topology.NO_GROUP;
+    }
+
+    /** Over a start or a jump the cluster clock may have missed some time, which only later blocks make up for. */
+    private long oldestForTime(View now) {
+        return now.clockOffset() + Math.max(now.jumpedAt(), Math.min(since, arrivedAt - TIME_LAG_MICROS));
     }
 
     private long oldestFor(int group, View now) {

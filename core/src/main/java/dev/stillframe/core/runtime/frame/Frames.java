@@ -80,6 +80,7 @@ public final class Frames {
 
     private long wallLeadMicros;
     private long clockOffset;
+    private long jumpedAt;
     /** Whether the stable frame has left the store behind in over a quarter of the groups. */
     private boolean trails;
 
@@ -251,6 +252,9 @@ public final class Frames {
             horizon.anchors = Anchors.after(node.now() - 1);
             refuge.forget();
             leastWallLead.restart(wallLead, now);
+            jumpedAt = now;
+        } else if (clockOffset == 0) {
+            jumpedAt = now;
         }
         leastWallLead.add(wallLead, now);
         wallLeadMicros = wallLead;
@@ -316,7 +320,8 @@ public final class Frames {
             Vantage stable = Vantage.of(horizon.stable, cover, horizon.anchors);
             Vantage ahead = prompt == horizon.stable ? stable : Vantage.of(prompt, cover, horizon.anchors);
             straggling = !ahead.includes(cover.all()) && ahead.tokensUpTo() < prompt;
-            view = new View(stable, ahead, cover, horizon.anchors, wallLeadMicros, leastWallLead.get());
+            view = new View(
+                    stable, ahead, cover, horizon.anchors, wallLeadMicros, leastWallLead.get(), clockOffset, jumpedAt);
             refuge.note(stable, stableIsInStore && stable.includes(cover.all()));
         }
     }

@@ -7,8 +7,18 @@ package dev.stillframe.core.runtime.frame;
  * @param prompt the same, leaving out also the groups that are a few rounds late
  * @param wallLeadMicros how far the wall clock was ahead of the monotonic one
  * @param leastWallLeadMicros the least that it has been ahead within the staleness limit, since it last jumped
+ * @param clockOffset how far the cluster clock was ahead of the monotonic one
+ * @param jumpedAt the monotonic time at which the cluster clock was set, or at which either clock last jumped
  */
 record View(
-        Vantage stable, Vantage prompt, Cover cover, Anchors anchors, long wallLeadMicros, long leastWallLeadMicros) {
-    static final View NONE = new View(Vantage.NONE, Vantage.NONE, Cover.NONE, Anchors.after(Long.MIN_VALUE), 0, 0);
+        Vantage stable,
+        Vantage prompt,
+        Cover cover,
+        Anchors anchors,
+        long wallLeadMicros,
+        long leastWallLeadMicros,
+        long clockOffset,
+        long jumpedAt) {
+    static final View NONE =
+            new View(Vantage.NONE, Vantage.NONE, Cover.NONE, Anchors.after(Long.MIN_VALUE), 0, 0, 0, 0);
 }
