@@ -1,7 +1,7 @@
 import { CallError, type Code } from "./error.js";
 import type { Node, Nodes } from "./nodes.js";
 import type { Pace } from "./pace.js";
-import { sleep } from "./platform.js";
+import { now, sleep } from "./platform.js";
 import { THROTTLED_REASON } from "./throttle.js";
 import { type Answered, type Attempt, errorOf, type Refused, type Token } from "./transport.js";
 
@@ -78,7 +78,7 @@ export function conclude({ attempt, inDoubt, unsettled }: Ending, idempotencyKey
 
 /** Takes one read or update through as many attempts as its deadline allows. */
 export async function call(sender: Sender, isUpdate: boolean, deadlineMs: number): Promise<Ending> {
-  const end = performance.now() + deadlineMs;
+  const end = now() + deadlineMs;
   const minBusyRetryMs = Math.max(MIN_RETRY_MS, Math.min(deadlineMs / 4, MIN_BUSY_RETRY_MS));
   let patienceMs = sender.patient ? MAX_PATIENCE_MS : FIRST_PATIENCE_MS;
   let pauseMs = FIRST_PAUSE_MS;
@@ -88,10 +88,10 @@ export async function call(sender: Sender, isUpdate: boolean, deadlineMs: number
   const stalledOn: Node[] = [];
   let tried: Node | undefined;
   for (;;) {
-    const began = performance.now();
-    const waitMs = Math.max(1, Math.min(Math.floor(end - performance.now()), patienceMs));
+    const began = now();
+    const waitMs = Math.max(1, Math.min(Math.floor(end - now()), patienceMs));
     // A table's answer cannot end inside a block, so it may take however long the link needs.
-    const mostMs = sender.patient ? Number.POSITIVE_INFINITY : end - performance.now();
+    const mostMs = sender.patient ? Number.POSITIVE_INFINITY : end - now();
     // A retry has been rationed already.
     const isNewRead = !isUpdate && !sender.patient && tried === undefined;
     tried = sender.nodes.pickAfter(tried, stalledOn);
@@ -99,7 +99,7 @@ export async function call(sender: Sender, isUpdate: boolean, deadlineMs: number
       isNewRead && !sender.nodes.admitsRead(tried)
         ? { node: tried, attempt: HELD_BACK }
         : await ask(sender, tried, waitMs, mostMs, !isUpdate);
-    const stalled = performance.now() - began >= STALL_MS;
+    const stalled = now() - began >= STALL_MS;
     judge(sender.nodes, node, attempt, stalled);
     if (stalled) {
       stalledOn.push(node);
@@ -124,13 +124,15 @@ export async function call(sender: Sender, isUpdate: boolean, deadlineMs: number
     const minRetryMs = unsettled ? 2 * minBusyRetryMs : busy && isUpdate && !inDoubt ? minBusyRetryMs : MIN_RETRY_MS;
     // Where the cluster is short of time, a retry also waits for the client's pace.
     do {
-      const spareMs = end - performance.now() - minRetryMs;
-      if (spareMs <= 0 || !WORTH_RETRYING.includes(attempt.code)) {
+      const spareMs = WORTH_RETRYING.includes(attempt.code) ? end - now() - minRetryMs : 0;
+      if (spareMs > 0) {
+        // A random while, so that clients do not return in step.
+        await sleep(Math.min(spareMs, (pauseMs * (1 + Math.random())) / 2));
+      }
+      if (spareMs <= 0 || now() >= end) {
         const last = attempt.kind === "lost" ? { ...attempt, message: `${node.url}: ${attempt.message}` } : attempt;
         return { attempt: last, inDoubt, unsettled };
       }
-      // A random while, so that clients do not return in step.
-      await sleep(Math.min(spareMs, (pauseMs * (1 + Math.random())) / 2));
       pauseMs = Math.min(2 * pauseMs, MAX_PAUSE_MS);
     } while (shortOfTime && !sender.pace.spend());
   }
@@ -139,7 +141,7 @@ export async function call(sender: Sender, isUpdate: boolean, deadlineMs: number
 /** Asks one node. A read that it keeps for unusually long goes to a second too, and the first answer stands. */
 function ask(sender: Sender, node: Node, waitMs: number, mostMs: number, isRead: boolean): Promise<Ended> {
   const { nodes, pace, send } = sender;
-  const began = performance.now();
+  const began = now();
   const abandon = new AbortController();
   const first = send(node.url, waitMs, mostMs, abandon.signal);
   return new Promise((resolve) => {
@@ -150,7 +152,7 @@ function ask(sender: Sender, node: Node, waitMs: number, mostMs: number, isRead:
 
     async function askSpare(): Promise<void> {
       const spare = pace.spend() ? nodes.pickBeside(node) : undefined;
-      const leftMs = Math.max(1, Math.floor(began + waitMs - performance.now()));
+      const leftMs = Math.max(1, Math.floor(began + waitMs - now()));
       const attempt = spare && (await send(spare.url, leftMs, leftMs, abandon.signal));
       if (spare && attempt?.kind === "answered") {
         nodes.refused(node);
@@ -160,7 +162,7 @@ function ask(sender: Sender, node: Node, waitMs: number, mostMs: number, isRead:
 
     function finish(ended: Ended): void {
       if (isRead && ended.attempt.kind === "answered") {
-        pace.readTook(performance.now() - began);
+        pace.readTook(now() - began);
       }
       clearTimeout(hedge);
       resolve(ended);

@@ -9,7 +9,7 @@ import { Pace } from "./pace.js";
 import { randomId, utf8Length } from "./platform.js";
 import { SeenTokens } from "./seen-tokens.js";
 import { Settlement } from "./settlement.js";
-import type { Answered, Token, Transport } from "./transport.js";
+import { type Answered, OVERDUE, OVERDUE_MS, type Token, type Transport } from "./transport.js";
 import type { Methods, TypedClient } from "./typed.js";
 import { type Live, Watch, type Watched, type WatchOptions } from "./watch.js";
 import { MOST_READS, WatchConnection } from "./watch-connection.js";
@@ -287,6 +287,9 @@ export class Client {
       requestBytes: utf8Length(text ?? ""),
       send: (url, waitMs, mostMs, abandon) =>
         this.#credential.attempt(Math.min(mostMs, DEFAULT_DEADLINE_MS), (credential, spentMs) => {
+          if (spentMs > mostMs + OVERDUE_MS) {
+            return Promise.resolve(OVERDUE);
+          }
           const leftMs = Math.max(1, Math.floor(mostMs - spentMs));
           const all = this.#aimed(url, { ...headers, ...credential });
           return this.#transport.attempt(url + path, all, text, Math.min(waitMs, leftMs), leftMs, abandon);

@@ -1,3 +1,4 @@
+import { now } from "./platform.js";
 import { type Attempt, type Headers, type Lost, NOT_RUN, type Refused, refusalOf } from "./transport.js";
 
 export const UNAUTHENTICATED = 401;
@@ -57,10 +58,10 @@ export class Credential {
     waitMs: number,
     send: (headers: Headers, spentMs: number) => Promise<Attempt>,
   ): Promise<Attempt> {
-    const began = performance.now();
+    const began = now();
     const once = async (renew: boolean) => {
-      const asked = await this.ask(renew, began + waitMs - performance.now());
-      return asked.kind === "granted" ? send(asked.headers, performance.now() - began) : asked;
+      const asked = await this.ask(renew, began + waitMs - now());
+      return asked.kind === "granted" ? send(asked.headers, now() - began) : asked;
     };
     const first = await once(false);
     if (first.kind !== "refused" || first.status !== UNAUTHENTICATED) {

@@ -7,6 +7,23 @@ interface Buffers {
 
 const buffers = (globalThis as { Buffer?: Buffers }).Buffer;
 
+/** A wall clock that gains more than this between two readings is taken to have counted a sleep. */
+const JUMP_MS = 100;
+let wallLead = Number.POSITIVE_INFINITY;
+let sleptMs = 0;
+
+/** Milliseconds that never go back. Unlike `performance.now`, they go on while the machine sleeps. */
+export function now(): number {
+  // The wall clock is read between two others, so that a pause of this process never looks like a sleep.
+  const before = performance.now();
+  const wall = Date.now();
+  const after = performance.now();
+  const gainedMs = wall - after - wallLead;
+  sleptMs += gainedMs > JUMP_MS ? gainedMs : 0;
+  wallLead = wall - before;
+  return after + sleptMs;
+}
+
 export function sleep(ms: number, cutShort?: AbortSignal): Promise<void> {
   return new Promise((resolve) => {
     const timer = setTimeout(resolve, ms);

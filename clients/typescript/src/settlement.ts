@@ -1,7 +1,10 @@
 import { call, type Ending, FIRST_PATIENCE_MS, type Sender } from "./call.js";
+import { now } from "./platform.js";
 import { NOT_RUN, type Refused, TOO_LARGE } from "./transport.js";
 
 const MOST_CHECKED = 1024;
+/** After this long, a group may no longer know that a call ran. */
+const LEAST_KEY_LIFE_MS = 305_000;
 /** What a node says of a request's head, before any group is asked, and so of every try alike. */
 const MALFORMED: readonly unknown[] = [400, 404, 414, 431];
 
@@ -26,24 +29,25 @@ export class Settlement {
   constructor(private hasKey: boolean) {}
 
   async run(service: string, requests: Requests, deadlineMs: number): Promise<Ending> {
-    const end = performance.now() + deadlineMs;
+    const began = now();
+    const end = began + deadlineMs;
     const denial = this.hasKey && !this.#checked.has(service) && (await this.#check(service, requests, deadlineMs));
     if (denial) {
       return { attempt: denial };
     }
-    const ending = await call(requests.tries, true, end - performance.now());
+    const ending = await call(requests.tries, true, end - now());
     const refusal = ending.attempt;
     if (!ending.unsettled || refusal.kind !== "refused" || refusal.code === "outcome_unknown") {
       return ending;
     }
-    const { attempt: reply } = await call(requests.settle(refusal.status !== TOO_LARGE), true, end - performance.now());
+    const { attempt: reply } = await call(requests.settle(refusal.status !== TOO_LARGE), true, end - now());
     if (reply.kind === "lost") {
       return ending;
     }
     if (reply.kind === "answered" || reply.token) {
       return { attempt: reply };
     }
-    if (reply === NOT_RUN || this.#holdsForEveryTry(refusal, reply)) {
+    if ((reply === NOT_RUN && now() - began < LEAST_KEY_LIFE_MS) || this.#holdsForEveryTry(refusal, reply)) {
       return { attempt: refusal };
     }
     if (reply.code === "unauthorized") {

@@ -174,3 +174,7 @@ function tryParse(json: string): Partial<AnswerBody> & {
     return {};
   }
 }
+
+/** A request never leaves this long after its time has ended, as it would if the machine slept while it got ready. */
+export const OVERDUE_MS = 1_000;
+export const OVERDUE: Lost = { kind: "lost", code: "deadline", message: "too late to be sent", sent: false };

@@ -3,8 +3,9 @@ import { type Credential, UNAUTHENTICATED } from "./credential.js";
 import { CallError, type Code } from "./error.js";
 import { EventParser } from "./events.js";
 import { parse } from "./json.js";
+import { Lateness } from "./lateness.js";
 import type { Node, Nodes } from "./nodes.js";
-import { sleep } from "./platform.js";
+import { now, sleep } from "./platform.js";
 import type { SeenTokens } from "./seen-tokens.js";
 import {
   type ErrorBody,
@@ -28,6 +29,8 @@ const FIRST_PAUSE_MS = 20;
 const MAX_PAUSE_MS = 2_000;
 /** A stream that fails sooner than this does not shorten the pauses again. */
 const STEADY_MS = 1_000;
+/** A timer does not count the machine's sleep, so it looks at the clock this often. */
+const LOOK_MS = 250;
 /** The first such refusal may only mean that the node still counts the last stream. */
 const TOO_MANY_WATCHES = "user_watches";
 const FORBIDDEN = 403;
@@ -45,6 +48,7 @@ export interface Watcher {
 
 interface EventBody {
   silence_ms: number;
+  sent_ms?: number;
   fresh_ms: number;
   answers?: Record<number, Pushed>;
   frame: string;
@@ -162,14 +166,16 @@ export class WatchConnection {
   /** One stream, to its end. Undefined if it was ended here, because the watches have changed. */
   #listen(node: Node, watches: readonly Watch[]): Promise<Failure | undefined> {
     this.#hasChanged = false;
-    return this.#request(node, watches, async ({ parts }, floor, allow) => {
+    return this.#request(node, watches, async ({ parts }, floor, allow, lateness) => {
       const events = new EventParser();
       let silenceMs = this.#patienceMs;
       let reached = BigInt(floor?.frame ?? 0);
       for await (const part of parts) {
         for (const { name, data } of events.take(part)) {
           if (name === "open") {
-            silenceMs = (parse(data) as EventBody).silence_ms;
+            const event = parse(data) as EventBody;
+            silenceMs = event.silence_ms;
+            lateness.hear(event.sent_ms);
           } else if (name === "error") {
             return endingOf((parse(data) as EventBody).error);
           } else if (name === "answers" || name === "heartbeat") {
@@ -178,7 +184,10 @@ export class WatchConnection {
               throw new Error(`the node went back from the frame ${reached} to ${event.frame}`);
             }
             reached = BigInt(event.frame);
-            this.#deliver(node, watches, event);
+            this.#deliver(node, watches, event, lateness.hear(event.sent_ms) + event.fresh_ms);
+            if (lateness.behindForMs > silenceMs) {
+              throw new Error("the stream has fallen behind");
+            }
           }
         }
         if (this.#isFlowing && this.#hasChanged) {
@@ -190,7 +199,7 @@ export class WatchConnection {
     });
   }
 
-  #deliver(node: Node, watches: readonly Watch[], { answers = {}, frame, token: text, fresh_ms }: EventBody) {
+  #deliver(node: Node, watches: readonly Watch[], { answers = {}, frame, token: text }: EventBody, freshUntil: number) {
     const isFirst = !this.#isFlowing;
     if (isFirst && watches.flatMap((watch) => watch.reads).some((_, place) => !answers[place])) {
       throw new Error("the stream did not begin with every answer");
@@ -201,10 +210,9 @@ export class WatchConnection {
     let place = 0;
     for (const watch of watches) {
       const own = watch.reads.map(() => answers[place++]);
-      watch.hear(own, token, isFirst);
+      watch.hear(own, token, isFirst, freshUntil);
     }
-    clearTimeout(this.#staleTimer);
-    this.#staleTimer = setTimeout(() => this.#goStale(), fresh_ms);
+    this.#goStaleAt(freshUntil);
     if (isFirst) {
       this.#isFlowing = true;
       this.#renews = false;
@@ -243,7 +251,12 @@ export class WatchConnection {
   async #request(
     node: Node,
     watches: readonly Watch[],
-    use: (stream: Stream, floor: Token | undefined, allow: (ms: number) => void) => Promise<Failure | undefined>,
+    use: (
+      stream: Stream,
+      floor: Token | undefined,
+      allow: (ms: number) => void,
+      lateness: Lateness,
+    ) => Promise<Failure | undefined>,
   ): Promise<Failure | undefined> {
     const { credential, tokens } = this.#client;
     const stop = new AbortController();
@@ -266,10 +279,11 @@ export class WatchConnection {
       const headers = { ...asked.headers, ...(header && { "Stillframe-Token": header }) };
       const body = `{"watches":[${watches.flatMap((watch) => watch.reads)}]}`;
       allow(this.#patienceMs + Math.floor(body.length / SLOWEST_BYTES_PER_MS));
+      const lateness = new Lateness(body.length);
       const stream = await this.#client.open(node.url, withDeadline(headers, this.#patienceMs), body, stop.signal);
       // Only the status 200 is ever an answer.
       return stream.status === 200
-        ? await use(stream, newest, allow)
+        ? await use(stream, newest, allow, lateness)
         : (interpret(false, stream, await textOf(stream)) as Failure);
     } catch (error) {
       return stop.signal.aborted ? silence : { kind: "lost", code: "unavailable", message: String(error), sent: true };
@@ -283,6 +297,12 @@ export class WatchConnection {
   #pause(ms: number): Promise<void> {
     this.#stream = new AbortController();
     return sleep(this.#watches.size > 0 ? ms : 0, this.#stream.signal);
+  }
+
+  #goStaleAt(time: number): void {
+    clearTimeout(this.#staleTimer);
+    const look = () => (now() < time ? this.#goStaleAt(time) : this.#goStale());
+    this.#staleTimer = setTimeout(look, Math.max(0, Math.min(time - now(), LOOK_MS)));
   }
 
   #goStale(): void {

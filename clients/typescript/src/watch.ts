@@ -1,5 +1,6 @@
 import type { CallError } from "./error.js";
 import { stringify } from "./json.js";
+import { now } from "./platform.js";
 import { type ErrorBody, errorOf, refusalOf, type Token } from "./transport.js";
 
 /** A read to watch. */
@@ -39,6 +40,7 @@ export class Watch {
   #state: State | undefined;
   #given: State | undefined;
   #waiting: (() => void)[] = [];
+  #freshUntil = 0;
   #ended = false;
   #failure: CallError | undefined;
 
@@ -62,14 +64,16 @@ export class Watch {
    * @param pushed has no answer for a read that is unchanged
    * @param mayRepeat whether this is a stream's first event, which has every answer, changed or not
    */
-  hear(pushed: readonly (Pushed | undefined)[], token: Token, mayRepeat: boolean): void {
-    const now = pushed.map((answer, place) => {
+  hear(pushed: readonly (Pushed | undefined)[], token: Token, mayRepeat: boolean, freshUntil: number): void {
+    const answers = pushed.map((answer, place) => {
       const held = this.#pushed[place];
       return held && (!answer || (mayRepeat && isSame(held, answer))) ? held : (answer as Pushed);
     });
-    if (this.#state?.[0]?.stale || now.some((answer, place) => answer !== this.#pushed[place])) {
-      this.#pushed = now;
-      this.#show(now.map((answer) => liveOf(answer, token)));
+    const stale = now() >= freshUntil;
+    this.#freshUntil = freshUntil;
+    if (this.#state?.[0]?.stale !== stale || answers.some((answer, place) => answer !== this.#pushed[place])) {
+      this.#pushed = answers;
+      this.#show(answers.map((answer) => liveOf(answer, token, stale)));
     }
   }
 
@@ -99,6 +103,10 @@ export class Watch {
     this.#failure = undefined;
     if (failure) {
       throw failure;
+    }
+    if (now() >= this.#freshUntil) {
+      // A loop that has kept the thread busy has kept the timer from saying so.
+      this.goStale();
     }
     this.#given = this.#state;
     return this.#ended ? undefined : this.#state;
@@ -141,6 +149,6 @@ function isSame(one: Pushed, other: Pushed): boolean {
   return stringify([one.result, one.error]) === stringify([other.result, other.error]);
 }
 
-function liveOf({ result, error, heights = {} }: Pushed, token: Token): Live<unknown> {
-  return { ...(error ? { error: errorOf(refusalOf(error)) } : { result }), stale: false, token, heights };
+function liveOf({ result, error, heights = {} }: Pushed, token: Token, stale: boolean): Live<unknown> {
+  return { ...(error ? { error: errorOf(refusalOf(error)) } : { result }), stale, token, heights };
 }

@@ -108,7 +108,7 @@ export class MockStream {
   readonly step: Step = (response) => this.#begin(response);
 
   /** A result that is an `Error` stands for the service's refusal. */
-  answers(frame: number, results: Record<number, unknown>, freshMs = 60_000): Promise<void> {
+  answers(frame: number, results: Record<number, unknown>, freshMs = 60_000, sentMs?: number): Promise<void> {
     const answers = Object.entries(results).map(([place, result]) => [
       place,
       result instanceof Error
@@ -119,6 +119,7 @@ export class MockStream {
       ...(answers.length > 0 && { answers: Object.fromEntries(answers) }),
       frame: `${frame}`,
       token: `t${frame}`,
+      sent_ms: sentMs,
       fresh_ms: freshMs,
     });
   }
@@ -143,5 +144,15 @@ export function streams(frame: number, ...results: unknown[]): Step {
     const stream = new MockStream();
     stream.step(response);
     void stream.answers(frame, results);
+  };
+}
+
+/** Gives a way to let time pass as on a machine that sleeps, where only the wall clock counts it. */
+export function dozing(t: TestContext): (ms: number) => void {
+  const awake = Date.now;
+  let sleptMs = 0;
+  t.mock.method(Date, "now", () => awake() + sleptMs);
+  return (ms) => {
+    sleptMs += ms;
   };
 }

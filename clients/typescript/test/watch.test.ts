@@ -4,7 +4,7 @@ import { StillframeClient as InBrowser } from "../src/browser.js";
 import { EventParser } from "../src/events.js";
 import { StillframeClient as InNode, type Live } from "../src/index.js";
 import { sleep } from "../src/platform.js";
-import { hangUp, MockStream, mockNode, refuse, type Step, streams } from "./mock.js";
+import { dozing, hangUp, MockStream, mockNode, refuse, type Step, streams } from "./mock.js";
 
 const brief = ({ result, error, stale }: Live<unknown>) => `${error?.message ?? result}${stale ? ", stale" : ""}`;
 const next = async (watch: AsyncIterator<Live<unknown>>) => brief((await watch.next()).value);
@@ -70,6 +70,25 @@ for (const [name, StillframeClient] of Object.entries({ "in Node": InNode, "with
       await stream.answers(2, []);
       assert.equal(await next(watch), "ink");
       assert.equal(node.seen.length, 1);
+    });
+
+    test("counts an answer's age from when it was sent, and leaves a stream that stays behind", async (t) => {
+      const [slow, quick] = [new MockStream(), new MockStream()];
+      const { client } = await start(t, slow.step, quick.step);
+      const doze = dozing(t);
+      const watch = client.watch("shop", "item");
+      void slow.answers(1, ["ink"], 60_000, 0);
+      assert.equal(await next(watch), "ink");
+
+      doze(100_000);
+      assert.equal(await next(watch), "ink, stale");
+      await slow.answers(2, ["pen"], 60_000, 10);
+      assert.equal(await next(watch), "pen, stale");
+
+      doze(100_000);
+      void quick.answers(4, ["nib"], 60_000, 0);
+      await slow.answers(3, [], 60_000, 20);
+      assert.equal(await next(watch), "nib");
     });
 
     test("resumes from its newest token, and shows nothing of a node that goes back", async (t) => {

@@ -1,12 +1,15 @@
 import http from "node:http";
 import https from "node:https";
 import { json as readJson } from "node:stream/consumers";
+import { now } from "../platform.js";
 import {
   type Attempt,
   type Head,
   interpret,
   type Lost,
   MAX_ANSWER_BYTES,
+  OVERDUE,
+  OVERDUE_MS,
   type Stream,
   type Transport,
   VERDICT,
@@ -56,13 +59,13 @@ export class NodeTransport implements Transport {
     const ticketsOf = () => (origin !== undefined && this.#tickets.areGivenBy(origin) ? origin : undefined);
     let spentMs = 0;
     if (ticketsOf() && !this.#tickets.isAtHand(`${origin}`, url.startsWith("https:") ? this.#secure : this.#plain)) {
-      const began = performance.now();
+      const began = now();
       const health = url.replace(UPDATE_PATH, "/v1/health");
       const asked = await this.#send(health, {}, undefined, origin, waitMs, waitMs, abandon);
       if (asked.kind === "lost") {
         return { ...asked, sent: false };
       }
-      spentMs = Math.floor(performance.now() - began);
+      spentMs = Math.floor(now() - began);
       if (spentMs >= mostMs) {
         return { kind: "lost", code: "deadline", message: `connecting took ${spentMs} ms`, sent: false };
       }
@@ -103,7 +106,7 @@ export class NodeTransport implements Transport {
     return new Promise((resolve) => {
       let sent = false;
       let tookTicket: ReturnType<Tickets["spend"]> | undefined;
-      const end = performance.now() + mostMs;
+      const end = now() + mostMs;
       const expire = () => {
         if (request.reusedSocket) {
           this.#dropIdleConnections();
@@ -118,6 +121,10 @@ export class NodeTransport implements Transport {
       }
       // Nothing is written before this, so a request that fails earlier is certain to have no effect.
       function send(): void {
+        if (now() > end + OVERDUE_MS) {
+          lose("deadline", OVERDUE.message);
+          return;
+        }
         sent = true;
         request.end(body);
       }
@@ -134,9 +141,9 @@ export class NodeTransport implements Transport {
         let size = 0;
         response.on("error", (error) => lose("unavailable", String(error)));
         response.on("data", (chunk: Buffer) => {
-          if (performance.now() < end) {
+          if (now() < end) {
             clearTimeout(timer);
-            timer = setTimeout(expire, Math.min(waitMs, end - performance.now()));
+            timer = setTimeout(expire, Math.min(waitMs, end - now()));
           }
           chunks.push(chunk);
           size += chunk.length;

@@ -49,10 +49,14 @@ export async function watch(method, fields, signal, show, vouch) {
   const argument = JSON.stringify({ user: USER, ...fields });
   while (!signal.aborted) {
     const request = { body: argument, headers: { "Stillframe-Token": newest.token }, signal };
+    // When the request reached the node, going by the quickest event. A slower one has used up some of its time.
+    let askedAt = Number.POSITIVE_INFINITY;
     const error = await listen(`/v1/watch/storefront/${method}`, request, (name, data) => {
       keepToken(data);
       if (name === "answer") show({ ...data, method, argument });
-      vouch(data.fresh_ms);
+      const now = performance.now();
+      askedAt = Math.min(askedAt, now - data.sent_ms);
+      vouch(Math.max(0, askedAt + data.sent_ms + data.fresh_ms - now));
     }).catch(() => undefined);
     if (signal.aborted) return;
     vouch(0);

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One read or update, through as many attempts as its deadline allows. */
@@ -28,6 +27,9 @@ final class Call {
     /** An attempt that takes this long to fail has stalled. */
     static final long STALL_MS = FIRST_PATIENCE_MS / 2;
 
+    /** No cluster keeps idempotency keys for less. */
+    private static final long LEAST_KEY_LIFE_MS = 305_000;
+
     private static final long FIRST_PAUSE_MS = 4;
     private static final long MAX_PAUSE_MS = 500;
 
@@ -48,7 +50,8 @@ final class Call {
     private final Pace pace;
     private final Sender sender;
     private final @Nullable String idempotencyKey;
-    private final long deadlineNanos;
+    private final Stopwatch clock;
+    private final long deadlineMs;
     private final long minBusyRetryMs;
     private final List<Nodes.Node> stalledOn = new ArrayList<>();
     private Nodes.@Nullable Node lastTried;
@@ -64,11 +67,16 @@ final class Call {
 
     /** @param idempotencyKey null for a read */
     Call(Nodes nodes, Pace pace, Sender sender, @Nullable String idempotencyKey, Duration deadline) {
+        this(nodes, pace, sender, idempotencyKey, deadline, new Stopwatch());
+    }
+
+    Call(Nodes nodes, Pace pace, Sender sender, @Nullable String idempotencyKey, Duration deadline, Stopwatch clock) {
         this.nodes = nodes;
         this.pace = pace;
         this.sender = sender;
         this.idempotencyKey = idempotencyKey;
-        this.deadlineNanos = System.nanoTime() + deadline.toNanos();
+        this.clock = clock;
+        this.deadlineMs = clock.elapsedMs() + deadline.toMillis();
         this.minBusyRetryMs = Math.clamp(deadline.toMillis() / 4, MIN_RETRY_MS, MIN_BUSY_RETRY_MS);
     }
 
@@ -103,7 +111,7 @@ final class Call {
 
     /** Another call in what is left of this one's time. */
     Call followedBy(Sender next) {
-        return new Call(nodes, pace, next, idempotencyKey, Duration.ofNanos(deadlineNanos - System.nanoTime()));
+        return new Call(nodes, pace, next, idempotencyKey, Duration.ofMillis(remainingMs()), clock);
     }
 
     /** The answer, or else the last refusal. */
@@ -231,7 +239,7 @@ final class Call {
         try {
             Thread.sleep(Math.min(spareMs, ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs)));
             pauseMs = Math.min(2 * pauseMs, MAX_PAUSE_MS);
-            return true;
+            return remainingMs() > 0;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             return false;
@@ -244,7 +252,12 @@ final class Call {
     }
 
     long remainingMs() {
-        return TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+        return deadlineMs - clock.elapsedMs();
+    }
+
+    /** Whether it began so long ago that its group may no longer know that it ran. */
+    boolean mayBeForgotten() {
+        return clock.elapsedMs() >= LEAST_KEY_LIFE_MS;
     }
 
     private CallException exception(Attempt.Refused last) {

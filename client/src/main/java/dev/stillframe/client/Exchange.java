@@ -5,6 +5,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.apache.hc.core5.http.HttpException;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** One request and its reply. It runs on a thread of its own, so that its caller can give it up at any step. */
 final class Exchange {
     private final CompletableFuture<Connection.Reply> reply = new CompletableFuture<>();
+    private final BooleanSupplier overdue;
 
     /** When it began, or its ticket or the last part of its answer came. */
     private volatile long heardNanos = System.nanoTime();
@@ -20,6 +22,15 @@ final class Exchange {
     private @Nullable Connection held;
     private boolean sent;
     private boolean abandoned;
+
+    Exchange() {
+        this(() -> false);
+    }
+
+    /** @param overdue whether it is too late for the request to leave */
+    Exchange(BooleanSupplier overdue) {
+        this.overdue = overdue;
+    }
 
     /** {@code headNow} gives the head with the time that the node may still have. */
     void run(Connections pool, @Nullable SSLContext tls, Supplier<HttpRequest> headNow, byte @Nullable [] body) {
@@ -60,7 +71,7 @@ final class Exchange {
 
     private synchronized void hold(Connection connection, boolean sending) throws IOException {
         held = connection;
-        if (abandoned) {
+        if (abandoned || overdue.getAsBoolean()) {
             throw new ClosedChannelException();
         }
         sent = sending;

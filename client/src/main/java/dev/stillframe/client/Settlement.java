@@ -49,7 +49,7 @@ final class Settlement {
             update.settle();
             return update.conclude(settled);
         }
-        if (reply.equals(Attempt.Refused.NOT_RUN) || holdsForEveryTry(refusal, reply)) {
+        if ((reply.equals(Attempt.Refused.NOT_RUN) && !update.mayBeForgotten()) || holdsForEveryTry(refusal, reply)) {
             update.settle();
         } else if (reply.code() == Code.UNAUTHORIZED) {
             hasKey = true;

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes single attempts over HTTP. */
 final class Transport implements AutoCloseable {
+    /** A request never leaves this long after its time has ended, as it would if the machine slept while it connected. */
+    private static final long OVERDUE_MS = 1_000;
+
     private final Connections connections = new Connections();
     private final @Nullable SSLContext tls;
 
@@ -21,12 +24,15 @@ final class Transport implements AutoCloseable {
 
     /** With no argument it is a GET. */
     Flight begin(HttpRequest.Builder request, byte @Nullable [] argument, long waitMs, long mostMs) {
-        long beganNanos = System.nanoTime();
+        var clock = new Stopwatch();
         Supplier<HttpRequest> head = () -> {
-            long leftMs = Math.min(waitMs, mostMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos));
+            long leftMs = Math.min(waitMs, mostMs - clock.elapsedMs());
             return withDeadline(request, leftMs);
         };
-        return new Flight(start(head, argument), waitMs, connections::wasSilent);
+        return new Flight(
+                start(head, argument, new Exchange(() -> clock.elapsedMs() - OVERDUE_MS > mostMs)),
+                waitMs,
+                connections::wasSilent);
     }
 
     /** Returns how the stream failed. It has a connection of its own. */
@@ -42,7 +48,7 @@ final class Transport implements AutoCloseable {
 
     /** Gives up after a second. */
     CompletableFuture<JsonNode> get(HttpRequest.Builder request) {
-        Exchange exchange = start(request::build, null);
+        Exchange exchange = start(request::build, null, new Exchange());
         CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(exchange::abandon);
         return exchange.reply().thenApply(answer -> {
             try {
@@ -53,8 +59,7 @@ final class Transport implements AutoCloseable {
         });
     }
 
-    private Exchange start(Supplier<HttpRequest> head, byte @Nullable [] body) {
-        var exchange = new Exchange();
+    private Exchange start(Supplier<HttpRequest> head, byte @Nullable [] body, Exchange exchange) {
         Thread.startVirtualThread(() -> exchange.run(connections, tls, head, body));
         return exchange;
     }

@@ -21,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * then ended. After its first answer it never gives up on the cluster. An interrupt throws too, stays set, and ends nothing.
  */
 public final class Watch<T> implements Iterable<T>, AutoCloseable {
+    /** A wait does not count the machine's sleep, so it looks at the clock this often. */
+    private static final long LOOK_MS = 250;
+
+    private final Stopwatch clock = new Stopwatch();
     private final List<Query<?>> queries;
     private final Function<Snapshot, T> view;
 
@@ -29,7 +33,7 @@ public final class Watch<T> implements Iterable<T>, AutoCloseable {
 
     private List<Pushed> answers = List.of();
     private @Nullable Token token;
-    private long freshUntilNanos;
+    private long freshUntilMs;
     private boolean changedSinceGiven;
     private boolean givenAsStale;
 
@@ -81,25 +85,31 @@ public final class Watch<T> implements Iterable<T>, AutoCloseable {
     }
 
     /** @param pushed by their place among the queries. One that is left out is unchanged */
-    synchronized void hear(Map<Integer, Pushed> pushed, Token at, long freshMs) {
+    synchronized void hear(Map<Integer, Pushed> pushed, Token at, long untilMs) {
         changedSinceGiven |= token == null
                 || pushed.entrySet().stream().anyMatch(each -> !each.getValue().repeats(answers.get(each.getKey())));
         answers = IntStream.range(0, queries.size())
                 .mapToObj(place -> Objects.requireNonNullElseGet(pushed.get(place), () -> answers.get(place)))
                 .toList();
         token = at;
-        stayFreshFor(freshMs);
+        stayFreshUntil(untilMs);
     }
 
-    synchronized void stayFreshFor(long freshMs) {
-        freshUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(freshMs);
+    /** The time by which its answers age. */
+    long nowMs() {
+        return clock.elapsedMs();
+    }
+
+    synchronized void stayFreshUntil(long untilMs) {
+        freshUntilMs = untilMs;
         notifyAll();
     }
 
     private synchronized Optional<Snapshot> await(long mostNanos) {
         long beganNanos = System.nanoTime();
         while (!end.isDone()) {
-            long freshNanos = token == null ? Long.MAX_VALUE : freshUntilNanos - System.nanoTime();
+            long freshMs = token == null ? Long.MAX_VALUE : Math.min(freshUntilMs - nowMs(), LOOK_MS);
+            long freshNanos = TimeUnit.MILLISECONDS.toNanos(freshMs);
             boolean stale = freshNanos <= 0;
             if (token != null && (changedSinceGiven || stale != givenAsStale)) {
                 changedSinceGiven = false;

@@ -65,7 +65,7 @@ final class WatchKeeper {
         try {
             while (!watch.hasEnded()) {
                 Attempt.Refused failure = listen();
-                watch.stayFreshFor(0);
+                watch.stayFreshUntil(0);
                 lastFailure = failure;
                 if (!failure.code().isWorthRetrying()) {
                     watch.end(failure);

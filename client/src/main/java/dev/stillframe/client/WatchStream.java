@@ -78,21 +78,26 @@ final class WatchStream {
     private Attempt listen(Connection connection, HttpRequest head, byte[] body, @Nullable SSLContext tls) {
         try {
             connection.connect(head.uri(), tls);
-            return connection.stream(head, body, () -> heardNanos = System.nanoTime(), this::onLine);
+            var lateness = new Lateness(watch.nowMs(), body.length);
+            return connection.stream(head, body, () -> heardNanos = System.nanoTime(), line -> onLine(line, lateness));
         } catch (IOException | HttpException e) {
             return new Attempt.Lost(true, false, e.toString());
         }
     }
 
-    private synchronized Attempt.@Nullable Refused onLine(String line) throws IOException {
+    private synchronized Attempt.@Nullable Refused onLine(String line, Lateness lateness) throws IOException {
         if (line.startsWith("event:")) {
             eventName = line.substring("event:".length()).strip();
         } else if (line.startsWith("data:") && !givenUp) {
+            long heardMs = watch.nowMs();
             String data = Json.parsable(line.substring("data:".length()));
             switch (eventName) {
-                case "open" ->
-                    silenceMs = Json.envelope(data).path("silence_ms").asLong();
-                case "answers", "heartbeat" -> onFrame(data);
+                case "open" -> {
+                    JsonNode event = Json.envelope(data);
+                    silenceMs = event.path("silence_ms").asLong();
+                    var _ = sentAtMs(event, heardMs, lateness);
+                }
+                case "answers", "heartbeat" -> onFrame(data, heardMs, lateness);
                 case "error" -> {
                     return Attempt.Refused.of(Json.envelope(data).path("error"), null, 0, false);
                 }
@@ -103,7 +108,12 @@ final class WatchStream {
         return null;
     }
 
-    private void onFrame(String data) throws IOException {
+    /** A node of release 0.4.0 does not say. */
+    private static long sentAtMs(JsonNode event, long heardMs, Lateness lateness) {
+        return event.has("sent_ms") ? lateness.hear(event.path("sent_ms").asLong(), heardMs) : heardMs;
+    }
+
+    private void onFrame(String data, long heardMs, Lateness lateness) throws IOException {
         JsonNode event = Json.envelope(data);
         Token token = Flight.tokenOf(event);
         if (token == null || token.frame() < reachedFrame) {
@@ -121,6 +131,12 @@ final class WatchStream {
         reachedFrame = token.frame();
         allowedMs = silenceMs;
         heard.accept(token);
-        watch.hear(pushed, token, event.path("fresh_ms").asLong());
+        watch.hear(
+                pushed,
+                token,
+                sentAtMs(event, heardMs, lateness) + event.path("fresh_ms").asLong());
+        if (lateness.hasBeenBehindSince(heardMs - silenceMs)) {
+            throw new IOException("the stream has fallen behind");
+        }
     }
 }

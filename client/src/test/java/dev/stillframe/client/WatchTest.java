@@ -67,6 +67,29 @@ class WatchTest {
     }
 
     @Test
+    void anAnswerAgesFromWhenItWasSentAndAStreamThatStaysBehindIsLeft() throws IOException, InterruptedException {
+        String event = "{\"answers\":{\"0\":{\"result\":%d}},\"sent_ms\":%d,";
+        var slow = new Stream(2_000).send("answers", event.formatted(1, 100_000) + Stream.at(1, 60_000));
+        try (var node = node(slow, new Stream().result(3, "3"));
+                var client = StillframeClient.builder(node.url()).build()) {
+            var watch = client.watch("shop", "count", null, Integer.class);
+            assertThat(watch.poll(PATIENCE).orElseThrow().stale()).isFalse();
+
+            slow.send("answers", event.formatted(2, 0) + Stream.at(2, 60_000));
+            Live<Integer> late = watch.poll(PATIENCE).orElseThrow();
+            assertThat(late.result()).isEqualTo(2);
+            assertThat(late.stale()).isTrue();
+
+            for (int beats = 0; beats < 400 && node.seen.size() < 2; beats++) {
+                slow.send("heartbeat", "{\"sent_ms\":0," + Stream.at(2, 60_000));
+                Thread.sleep(50);
+            }
+            assertThat(node.seen).hasSize(2);
+            assertThat(watch.poll(PATIENCE).orElseThrow().stale()).isFalse();
+        }
+    }
+
+    @Test
     void severalReadsMoveTogetherAndASlowLoopSkipsToTheLatest() throws IOException {
         var stream = new Stream().answers(1, """
                 "0":{"result":19.90},"1":{"result":"a\\"}"},"2":{"result":{"\\ud800":1},"heights":{"g1":4}}""");

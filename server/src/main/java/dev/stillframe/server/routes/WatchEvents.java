@@ -14,19 +14,22 @@ import java.util.function.Function;
 /** Writes a stream's events as {@code docs/live.md} describes them. No answer's JSON has a line break. */
 final class WatchEvents {
     private static final String OPEN = "event: open\ndata: {\"heartbeat_ms\":" + WatchStream.HEARTBEAT_MICROS / 1000
-            + ",\"silence_ms\":" + WatchStream.SILENCE_MICROS / 1000 + "}\n\n";
+            + ",\"silence_ms\":" + WatchStream.SILENCE_MICROS / 1000;
 
     private WatchEvents() {}
 
     /**
+     * @param sentMs how long after its request came the event is sent
      * @param listed whether the client sent a list of watches
      * @param bodies gives what the client may see of an answer
      */
-    static byte[] of(WatchEvent event, boolean first, boolean listed, Function<WatchEvent.Change, byte[]> bodies) {
+    static byte[] of(
+            WatchEvent event, long sentMs, boolean first, boolean listed, Function<WatchEvent.Change, byte[]> bodies) {
         List<byte[]> parts = new ArrayList<>();
         Consumer<String> text = ascii -> parts.add(ascii.getBytes(US_ASCII));
+        String sent = ",\"sent_ms\":" + sentMs;
         if (first) {
-            text.accept(OPEN);
+            text.accept(OPEN + sent + "}\n\n");
         }
         if (event.changes().isEmpty()) {
             text.accept("event: heartbeat\ndata: {" + positionOf(event));
@@ -43,7 +46,7 @@ final class WatchEvents {
             text.accept("event: answer\ndata: ");
             parts.add(Arrays.copyOf(body, body.length - 1));
         }
-        text.accept(",\"fresh_ms\":" + event.freshMicros() / 1000 + "}\n\n");
+        text.accept(sent + ",\"fresh_ms\":" + event.freshMicros() / 1000 + "}\n\n");
         ByteBuffer joined =
                 ByteBuffer.allocate(parts.stream().mapToInt(part -> part.length).sum());
         parts.forEach(joined::put);
