@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Answer;
@@ -81,6 +82,22 @@ class FinalStopTest {
 
         assertThat(take(restored, "a")).isEqualTo("'a'");
         assertThat(take(restored, "b")).isIn("'amtb'", "'atmb'");
+    }
+
+    @Test
+    void aStoppedGroupForgetsNoKey() {
+        assertThat(take(stage, "a")).isEqualTo("'a'");
+        stop(0);
+        stop(1);
+        stage.runFor(Limits.DEFAULTS.get(Limit.IDEMPOTENCY_MS) + 60_000);
+        assertThat(take(stage, "a")).isEqualTo("'a'");
+
+        var backup = new SimulatedBackup(stage.cluster, stage.cluster.machines());
+        stage.cluster.await("the backup", backup::isFinished);
+        var restored = new Stage(backup.restore(1, 1));
+        restored.runFor(5_000);
+
+        assertThat(take(restored, "a")).isEqualTo("'a'");
     }
 
     @Test

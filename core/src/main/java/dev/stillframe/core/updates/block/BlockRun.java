@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.block;
 
+import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Message;
@@ -103,7 +104,9 @@ public final class BlockRun {
         this.opening = opening;
         this.catalog = catalog;
         this.stamp = Math.max(opening.proposedStamp(), previous.stamp() + 1);
-        this.runningMicros = before.runningMicros() + Math.min(stamp - previous.stamp(), Block.LONGEST_STEP_MICROS);
+        // A stopped group must forget nothing, since its clients cannot repeat their calls until it is restored.
+        long mostMicros = FinalStop.isIn(draft) ? 0 : Block.LONGEST_STEP_MICROS;
+        this.runningMicros = before.runningMicros() + Math.min(stamp - previous.stamp(), mostMicros);
         this.draft = draft;
         this.regime = previous.regime();
         this.oldestLeap = Leap.oldest(draft);

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Overload;
@@ -81,7 +82,7 @@ final class Bars {
         if (!open.isEmpty() && call.byUser() && ofUsers.heldBy(call.owner(), node.now()) > roomBytes / USER_PARTS) {
             throw Overload.IDEMPOTENCY_KEYS.refusal("this user has settled too many calls of late: try again later");
         }
-        if (!open.isEmpty() && !hasRoom(cut.run().keyBytes(), bytes)) {
+        if (!open.isEmpty() && !hasRoom(cut, bytes)) {
             throw Overload.IDEMPOTENCY_KEYS.refusal(
                     Topology.groupName(node.group()) + " holds too many idempotency keys to settle this call ("
                             + node.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT) + ")");
@@ -97,8 +98,12 @@ final class Bars {
         newest.add(bar);
     }
 
-    private boolean hasRoom(long keyBytes, long moreBytes) {
+    /** A stopped group forgets no bar, so no ration could keep its room from filling. */
+    private boolean hasRoom(BlockBuilder cut, long moreBytes) {
+        long keyBytes = cut.run().keyBytes();
         return keyBytes + moreBytes <= roomBytes / 2
-                || (keyBytes + moreBytes <= roomBytes && ration.take(moreBytes, node.now()));
+                || (!FinalStop.isIn(cut.run().state())
+                        && keyBytes + moreBytes <= roomBytes
+                        && ration.take(moreBytes, node.now()));
     }
 }
