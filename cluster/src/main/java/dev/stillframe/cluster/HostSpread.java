@@ -77,7 +77,7 @@ record HostSpread(Topology topology, Map<Integer, Address> addresses) {
         // On its way between 3 and 5 replicas on three hosts, a group cannot avoid two of four votes on one.
         boolean passing = topology.voting() < topology.replicas();
         boolean stopped = had > before.topology.voting() - before.topology.majority();
-        return passing || stopped ? most >= topology.majority() : most > topology.voting() - topology.majority();
+        return (passing || stopped) ? most >= topology.majority() : most > topology.voting() - topology.majority();
     }
 
     /** A group that is yet to be added counts as the worst placed of the others. */
