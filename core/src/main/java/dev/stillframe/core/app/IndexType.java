@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -181,19 +182,24 @@ public final class IndexType {
 
     /** The same of a row that is stored. One that the function fails on is older than the index and has no entry, and can still be replaced. */
     public @Nullable IndexEntry entryOfStored(byte[] row, byte[] value) {
-        return entryOfStored(row, value, () -> {});
+        return entryOr(row, value, _ -> null);
     }
 
     /** The same, which tells of a failure. */
     public @Nullable IndexEntry entryOfStored(byte[] row, byte[] value, Runnable failed) {
-        Meter meter = Meter.current();
-        int frames = meter.frames;
+        return entryOr(row, value, _ -> {
+            failed.run();
+            return null;
+        });
+    }
+
+    /** {@link #entryOf}, with a handler that is given whatever one in service code would catch. */
+    public @Nullable IndexEntry entryOr(byte[] row, byte[] value, Function<Throwable, @Nullable IndexEntry> handler) {
+        int frames = Meter.current().frames;
         try {
             return entryOf(row, value);
         } catch (Throwable thrown) {
-            var _ = Meter.caught(thrown, frames, 0);
-            failed.run();
-            return null;
+            return handler.apply(Meter.caught(thrown, frames, 0));
         }
     }
 

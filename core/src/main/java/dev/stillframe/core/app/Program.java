@@ -1,5 +1,6 @@
 package dev.stillframe.core.app;
 
+import dev.stillframe.core.base.thread.PlatformError;
 import dev.stillframe.core.codec.BadValueException;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
@@ -239,6 +240,19 @@ public final class Program {
             throw new OverBudget(exceeded);
         }
         return (T) result;
+    }
+
+    /**
+     * {@link #metered}, for work that tries service code out. Returns whatever that code throws, of any class, or {@link OverBudget}.
+     * Null if the work succeeds.
+     */
+    public @Nullable Throwable failureOf(Allowance allowance, Supplier<@Nullable Object> work) {
+        try {
+            metered(allowance, work);
+            return null;
+        } catch (Throwable thrown) {
+            return PlatformError.ruledOut(thrown);
+        }
     }
 
     Codecs codecs() {

@@ -33,11 +33,7 @@ public final class ReadBack {
             return null;
         }
         allowance.reset(steps, bytes);
-        try {
-            program.metered(allowance, reading);
-            return null;
-        } catch (RuntimeException | AssertionError e) {
-            return ServiceMethod.describe(e);
-        }
+        Throwable failure = program.failureOf(allowance, reading);
+        return failure == null ? null : ServiceMethod.describe(failure);
     }
 }

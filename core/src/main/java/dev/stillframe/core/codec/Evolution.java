@@ -83,8 +83,8 @@ public final class Evolution {
         try {
             record.access.make(components);
             return null;
-        } catch (RuntimeException | AssertionError e) {
-            return e;
+        } catch (Throwable e) {
+            return Examples.asRefusal(e);
         }
     }
 

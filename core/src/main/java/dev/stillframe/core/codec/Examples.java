@@ -45,9 +45,18 @@ final class Examples {
     private @Nullable Object make(Codec codec, int depth) {
         try {
             return depth > DEEPEST && !(codec instanceof ScalarCodec) ? codec.absent() : build(codec, depth);
-        } catch (RuntimeException | AssertionError refused) {
+        } catch (Throwable thrown) {
+            var _ = asRefusal(thrown);
             return codec.absent();
         }
+    }
+
+    /** Whatever a constructor throws is its refusal. An exhausted stack or heap goes on to the meter. */
+    static Throwable asRefusal(Throwable thrown) {
+        if (thrown instanceof VirtualMachineError error) {
+            throw error;
+        }
+        return thrown;
     }
 
     @SuppressWarnings("NullAway") // A collection refuses a null, which leaves it empty.

@@ -3,6 +3,8 @@ package dev.stillframe.core.sandbox;
 import dev.stillframe.core.codec.Version1;
 import java.time.DateTimeException;
 import java.time.format.DateTimeParseException;
+import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * Gives the JVM's own exceptions messages that every replica agrees on. Theirs depend on flags, name class loaders by
@@ -36,10 +38,25 @@ public final class Faults {
 
     /** The exception's class and steady message. Runs no service code. */
     public static String describe(Throwable thrown) {
-        String name = thrown.getClass().getName();
-        String simpleName = name.substring(Math.max(name.lastIndexOf('.'), name.lastIndexOf('$')) + 1);
         String message = thrown instanceof LinkageError ? null : steady(thrown).getMessage();
-        return message == null ? simpleName : simpleName + ": " + message;
+        return message == null ? nameOf(thrown) : nameOf(thrown) + ": " + message;
+    }
+
+    /** Empty if asking for it would run service code. */
+    public static Stream<StackTraceElement> stackOf(Throwable thrown) {
+        try {
+            return thrown.getClass().getMethod("getStackTrace").getDeclaringClass() == Throwable.class
+                    ? Arrays.stream(thrown.getStackTrace())
+                    : Stream.empty();
+        } catch (NoSuchMethodException e) {
+            throw new LinkageError("every exception has a stack", e);
+        }
+    }
+
+    /** The simple name of its class. */
+    public static String nameOf(Throwable thrown) {
+        String name = thrown.getClass().getName();
+        return name.substring(Math.max(name.lastIndexOf('.'), name.lastIndexOf('$')) + 1);
     }
 
     /** The JDK lists the fields that it parsed, and looks for a conflict among them, in the order of their enums' identity hashes. */

@@ -2,6 +2,7 @@ package dev.stillframe.core.sandbox;
 
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Outcome;
+import dev.stillframe.core.base.thread.PlatformError;
 import dev.stillframe.core.codec.HeapAccount;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -114,6 +115,9 @@ public final class Meter {
         try {
             Object result = entry.invoke(cx, argument, outcome);
             return wasStopped() ? HALTED : result;
+        } catch (PlatformError error) {
+            // Not even a run that was stopped anyway may hide it.
+            throw error;
         } catch (VirtualMachineError error) {
             exceeded = halted ? exceeded : exhaustedBy(error);
             return HALTED;
@@ -258,7 +262,7 @@ public final class Meter {
     /** Runs before each handler, outside every try block, and returns the exception that the handler sees. */
     public static Throwable caught(Throwable thrown, int framesOnEntry, int weight) {
         Meter meter = current();
-        if (thrown instanceof VirtualMachineError error) {
+        if (PlatformError.ruledOut(thrown) instanceof VirtualMachineError error) {
             throw meter.exceed(exhaustedBy(error));
         }
         // The count is still that of the method that threw.

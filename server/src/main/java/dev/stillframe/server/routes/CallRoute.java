@@ -4,6 +4,7 @@ import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
@@ -231,6 +232,12 @@ final class CallRoute {
                             + " met a bug in a service. The node's log has the exception";
             return new Failure(
                     Code.SERVICE_ERROR, shown + ", and a key made with --proofs is shown it", failure.position());
+        }
+        if (response instanceof Failure failure && Arguments.isOfAnotherRelease(failure) && !caller.mayAskForProofs()) {
+            return new Failure(
+                    failure.code(),
+                    "a value comes from another release, since a version is being deployed",
+                    failure.position());
         }
         return response;
     }

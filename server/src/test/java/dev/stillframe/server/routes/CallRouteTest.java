@@ -43,6 +43,18 @@ class CallRouteTest {
                 .doesNotContain("1234");
     }
 
+    @Test
+    void soDoesAValueThatAnOlderVersionCannotRead() {
+        var wide = new Failure(
+                Code.UNAVAILABLE, "a value comes from another release: 15550199000 is out of range for int");
+
+        assertThat(shown(true, wide)).isEqualTo(wide);
+        assertThat(shown(false, wide)).isInstanceOfSatisfying(Failure.class, failure -> {
+            assertThat(failure.code()).isEqualTo(Code.UNAVAILABLE);
+            assertThat(failure.message()).doesNotContain("5550199");
+        });
+    }
+
     private static Response shown(boolean proofs, Failure failure) {
         var key = new ClientKey("front", new byte[0], false, proofs, false, List.of());
         return CallRoute.shownTo(key, Request.read("shop", "buy", new byte[0], null), failure);

@@ -93,7 +93,8 @@ class AtomicFenceTest {
         stage.cluster.submitDeployment(6, STRICT, 1, deployed::add);
         stage.runFor(50);
 
-        assertThat(stage.update(0, "front.set", 5).message()).contains("too cheap");
+        assertThat(stage.update(0, "front.set", 5).message())
+                .contains("back.prices: cannot read a row", "IllegalArgumentException");
         stage.cluster.await("the deployment to end", () -> !deployed.isEmpty());
         assertThat(deployed.getFirst()).isInstanceOf(Answer.class);
         assertThat(stage.read(6, "back.get", 0, Consistency.FRESH, false).outcome())

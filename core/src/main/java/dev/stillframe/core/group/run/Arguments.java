@@ -6,6 +6,7 @@ import dev.stillframe.core.app.RowList;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.thread.PlatformError;
 import dev.stillframe.core.codec.KeptKey;
 import dev.stillframe.core.codec.UnknownNameException;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -118,7 +119,8 @@ public final class Arguments {
                     ifInvalid,
                     shard.service().name() + ": "
                             + Objects.requireNonNullElse(
-                                    e.getMessage(), e.getClass().getName()));
+                                    PlatformError.ruledOut(e).getMessage(),
+                                    e.getClass().getName()));
         }
     }
 

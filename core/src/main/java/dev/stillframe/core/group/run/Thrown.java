@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.api.Rejected;
 import dev.stillframe.core.app.ServiceMethod;
-import dev.stillframe.core.group.state.DamagedPage;
+import dev.stillframe.core.base.thread.PlatformError;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.sandbox.Faults;
 import dev.stillframe.core.sandbox.Sandbox;
-import java.util.Arrays;
 
 /** Turns what a service's method threw into a failure of bounded size. */
 final class Thrown {
@@ -18,16 +18,13 @@ final class Thrown {
     private Thrown() {}
 
     static Failure failureOf(Throwable thrown, Run run) {
-        if (thrown instanceof DamagedPage damaged) {
-            throw damaged;
-        }
-        if (thrown instanceof Rejected rejected) {
+        if (PlatformError.ruledOut(thrown) instanceof Rejected rejected) {
             return Failure.rejected(rejected.code(), clip(String.valueOf(thrown.getMessage())));
         }
         StringBuilder text = new StringBuilder(
                 run.shard.name() + "." + run.method.name() + " threw " + clip(ServiceMethod.describe(thrown)));
         text.append("\ncall path: ").append(run.path());
-        Arrays.stream(thrown.getStackTrace())
+        Faults.stackOf(thrown)
                 .takeWhile(frame -> !Sandbox.isAboveServiceCode(frame))
                 .limit(MOST_STACK_LINES)
                 .forEach(frame -> text.append("\n\tat ").append(withoutLoader(frame)));

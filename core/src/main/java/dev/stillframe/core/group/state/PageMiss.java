@@ -1,6 +1,7 @@
 package dev.stillframe.core.group.state;
 
 import dev.stillframe.core.base.thread.DiskWaits;
+import dev.stillframe.core.base.thread.PlatformError;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * changed nothing, and a draft that misses must be thrown away. It is an error so that no handler of exceptions makes an answer
  * of it. If nobody catches it the replica stops, which asserts that every caller is ready for rows on disk.
  */
-public final class PageMiss extends Error {
+public final class PageMiss extends PlatformError {
     /** Null if the snapshot has yet to be worked out. */
     private final transient @Nullable Pageable page;
 
@@ -16,7 +17,7 @@ public final class PageMiss extends Error {
     private transient @Nullable Scan scan;
 
     PageMiss(@Nullable Pageable page) {
-        super("a thread that may not wait for the disk needed a page that is not in memory", null, false, isTraced());
+        super("a thread that may not wait for the disk needed a page that is not in memory", isTraced());
         this.page = page;
     }
 

@@ -190,12 +190,10 @@ final class IndexWrites {
     }
 
     private @Nullable IndexEntry entryOf(IndexType index, Entry row) {
-        try {
-            return index.entryOf(row.key(), row.value());
-        } catch (RuntimeException | AssertionError e) {
+        return index.entryOr(row.key(), row.value(), e -> {
             throw new Rejected("its function fails on " + index.describeRow(row.key()) + " ("
                     + ServiceMethod.describe(e) + "). Change or delete that row, or deploy a function that takes it");
-        }
+        });
     }
 
     private @Nullable IndexEntry firstShared(IndexType index, List<Entry> stored) {

@@ -128,7 +128,7 @@ public final class Fences {
                                     code.with(cut.run().catalog().homes()),
                                     fence.consent(),
                                     limits))
-                    .anew();
+                    .anewForCaller();
             List<String> obstacles = cut.guarded(subject, () -> trial.apply(next));
             if (!obstacles.isEmpty()) {
                 throw new Refusal(

@@ -5,13 +5,14 @@ import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.PageMiss;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.sandbox.Meter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The state as one run sees it. A row that lies on disk is noted, and seems absent, so the run goes on and finds its other misses
- * too. Such a run means nothing, and must be thrown away.
+ * too. Such a run means nothing, and must be thrown away. One that has missed too many is halted.
  */
 final class RowsAtHand implements Rows {
     private static final int MOST_MISSES = 4096;
@@ -57,7 +58,8 @@ final class RowsAtHand implements Rows {
             return DiskWaits.allowed(() -> range.scan(state, maxBytes));
         }
         if (isFull()) {
-            throw miss;
+            Meter.current().halt();
+            return List.of();
         }
         misses.add(miss);
         ranges.add(range);

@@ -6,6 +6,7 @@ import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.app.IndexEntry;
 import dev.stillframe.core.app.IndexType;
+import dev.stillframe.core.app.OverBudget;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.RowExpiry;
 import dev.stillframe.core.app.RowOwner;
@@ -29,6 +30,7 @@ import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Result;
+import dev.stillframe.core.sandbox.Faults;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -62,6 +64,9 @@ public final class StoredDataCheck {
 
     private final boolean rollback;
 
+    /** Whether an obstacle has the message of an exception, which can quote any row. */
+    private final boolean quotesData;
+
     private final Function<String, TypeHistory> historyOf;
     private final Function<ServiceMethod, @Nullable String> missingStepOf;
     private final Map<String, Shard> shards;
@@ -80,6 +85,7 @@ public final class StoredDataCheck {
         this.homes = next.homes();
         this.leftovers = Leftovers.of(state);
         this.deployed = running;
+        this.quotesData = true;
         this.shards = next.shards().collect(Collectors.toMap(Shard::name, shard -> shard));
         this.limits = limits;
         this.rollback = PastReleases.includes(state, next.release());
@@ -99,7 +105,8 @@ public final class StoredDataCheck {
                 service -> histories.computeIfAbsent(service, _ -> PastTypes.of(state, application, service, running));
     }
 
-    private StoredDataCheck(StoredDataCheck other) {
+    private StoredDataCheck(StoredDataCheck other, boolean quotesData) {
+        this.quotesData = quotesData;
         this.fieldCheck = other.fieldCheck;
         this.state = other.state;
         this.consent = other.consent;
@@ -116,7 +123,12 @@ public final class StoredDataCheck {
 
     /** One for the same releases, which has tried nothing. */
     public StoredDataCheck anew() {
-        return new StoredDataCheck(this);
+        return new StoredDataCheck(this, quotesData);
+    }
+
+    /** The same, with obstacles that any caller may be told. They have only names from the code. */
+    StoredDataCheck anewForCaller() {
+        return new StoredDataCheck(this, false);
     }
 
     /** The obstacles that are fields, by their reasons. */
@@ -225,20 +237,14 @@ public final class StoredDataCheck {
             return;
         }
         List<@Nullable IndexEntry> entries = new ArrayList<>(2);
-        String tooCostly = whyUnreadable(
-                _ -> {
-                    try {
-                        entries.add(old.entryOf(row.key(), row.value()));
-                    } catch (RuntimeException | AssertionError _) {
-                        // It holds up the fill, which the new function may get past.
-                    }
-                },
+        Throwable before = failureOf(
+                _ -> entries.add(old.entryOf(row.key(), row.value())),
                 old.table().service());
-        if (tooCostly == null && entries.isEmpty()) {
+        if (before != null && !(before instanceof OverBudget)) {
             return;
         }
-        String failure = tooCostly != null
-                ? tooCostly
+        String failure = before != null
+                ? describe(before)
                 : whyUnreadable(_ -> entries.add(index.entryOf(row.key(), row.value())), shard.service());
         if (failure != null || !Objects.equals(entries.getFirst(), entries.getLast())) {
             obstacles.put(
@@ -498,19 +504,23 @@ public final class StoredDataCheck {
     }
 
     private @Nullable String whyUnreadable(Consumer<ServiceType> read, ServiceType reader) {
+        Throwable failure = failureOf(read, reader);
+        return failure == null ? null : describe(failure);
+    }
+
+    private @Nullable Throwable failureOf(Consumer<ServiceType> read, ServiceType reader) {
         Allowance allowance = Budget.of(limits).allowance();
         long before = allowance.steps();
-        try {
-            reader.program().metered(allowance, () -> {
-                read.accept(reader);
-                return true;
-            });
-            return null;
-        } catch (RuntimeException | AssertionError e) {
-            String reason = ServiceMethod.describe(e);
-            return reason.substring(0, Math.min(reason.length(), MOST_REASON_CHARS));
-        } finally {
-            steps += before - allowance.steps();
-        }
+        Throwable failure = reader.program().failureOf(allowance, () -> {
+            read.accept(reader);
+            return true;
+        });
+        steps += before - allowance.steps();
+        return failure;
+    }
+
+    private String describe(Throwable failure) {
+        String reason = quotesData ? ServiceMethod.describe(failure) : Faults.nameOf(failure);
+        return reason.substring(0, Math.min(reason.length(), MOST_REASON_CHARS));
     }
 }
