@@ -15,8 +15,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Claims {
     /** They travel with each of the user's calls. */
     static final int MOST_CHARS = 8192;
+
+    /** A call repeats a name for each of its values. */
+    private static final int MOST_REPEATED_CHARS = 65_536;
 
     /** OpenID Connect's limit. */
     private static final int MOST_SUBJECT_CHARS = 255;
@@ -41,7 +46,9 @@ final class Claims {
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();
 
+    private final Set<ClaimName> names = new HashSet<>();
     private int chars;
+    private int repeatedChars;
 
     private Claims() {}
 
@@ -93,9 +100,12 @@ final class Claims {
         } else if (value.isArray()) {
             return flattenList(name, value);
         } else if (!value.isNull()) {
-            chars += name.text().length() + value.asText().length();
-            if (chars > MOST_CHARS) {
-                throw UserToken.refused("has claims of over " + MOST_CHARS + " characters");
+            chars += (names.add(name) ? name.text().length() : 1)
+                    + value.asText().length();
+            repeatedChars += name.text().length();
+            if (chars > MOST_CHARS || repeatedChars > MOST_REPEATED_CHARS) {
+                throw UserToken.refused("has claims of over " + MOST_CHARS + " characters, or names of over "
+                        + MOST_REPEATED_CHARS + " when each counts once for each of its values");
             }
             flat.put(name.text(), List.of(value.asText()));
         }

@@ -99,7 +99,16 @@ class UsersTest {
         assertRefused(sign(ANN.replace("ann", "")), "a sub of");
         assertRefused(sign(ANN.replace("ann", "a".repeat(256))), "a sub of");
         assertRefused(sign(ANN + ",'sub':'bob'"), "no signed JWT");
-        assertRefused(sign(ANN + ",'" + "n".repeat(1000) + "':[" + "1,".repeat(9) + "1]"), "claims of over");
+        assertRefused(sign(ANN + ",'" + "n".repeat(1000) + "':[" + "1,".repeat(65) + "1]"), "claims of over");
+        assertRefused(sign(ANN + ",'n':'" + "v".repeat(8192) + "'"), "claims of over");
+    }
+
+    @Test
+    void aListsNameCountsOnce() {
+        String name = "https://shop.example.com/claims/permissions";
+        assertThat(userOf(sign(ANN + ",'" + name + "':[" + "'orders:read',".repeat(299) + "'x']"))
+                        .claims(name))
+                .hasSize(300);
     }
 
     @Test

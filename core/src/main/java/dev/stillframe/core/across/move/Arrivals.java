@@ -36,8 +36,15 @@ final class Arrivals {
             // It began with a late copy of an offer.
             steps.from(move, 0, edit -> move.in(Move.Phase.PURGING).store(edit.state()));
         }
-        Move fromHere =
-                new Move(move.shard(), move.id(), move.phase(), node.group(), move.epoch(), List.of(), move.bookmark());
+        Move fromHere = new Move(
+                move.shard(),
+                move.id(),
+                move.phase(),
+                node.group(),
+                move.epoch(),
+                List.of(),
+                List.of(),
+                move.bookmark());
         Mover.tell(
                 node,
                 leaders,

@@ -74,6 +74,7 @@ final class Departures {
                     node.group(),
                     move.epoch(),
                     move.tables(),
+                    move.mergedAway(),
                     Bookmark.start(ledger.certified().stamp()));
             tell(move.peer(), new MoveNote.Offer(first, Deployment.of(state().get(Deployment.key()))));
         }

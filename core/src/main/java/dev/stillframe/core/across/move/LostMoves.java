@@ -48,6 +48,7 @@ public final class LostMoves {
 
     /** The same for a shard of a removed service, given the prefixes of its tables. */
     public static void evict(WritableRows state, String shard, List<Long> tables, Homes.Home home) {
-        new Move(shard, 0, Move.Phase.PURGING, home.group(), home.epoch(), tables, Bookmark.start(0)).store(state);
+        new Move(shard, 0, Move.Phase.PURGING, home.group(), home.epoch(), tables, List.of(), Bookmark.start(0))
+                .store(state);
     }
 }

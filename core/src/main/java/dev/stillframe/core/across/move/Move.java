@@ -1,9 +1,11 @@
 package dev.stillframe.core.across.move;
 
+import dev.stillframe.core.across.message.MergedQueues;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Reservation;
@@ -24,9 +26,18 @@ import org.jspecify.annotations.Nullable;
  * @param peer the other group
  * @param epoch the shard's, once it has moved
  * @param tables the prefixes of the shard's tables
+ * @param mergedAway the former shards whose idempotency keys go with it, or null in a row of format 1, which does not say
  */
-public record Move(String shard, long id, Phase phase, int peer, long epoch, List<Long> tables, Bookmark bookmark) {
-    private static final int FORMAT = 1;
+public record Move(
+        String shard,
+        long id,
+        Phase phase,
+        int peer,
+        long epoch,
+        List<Long> tables,
+        @Nullable List<String> mergedAway,
+        Bookmark bookmark) {
+    private static final int FORMAT = 2;
     private static final byte[] FIRST = StateKeys.Space.MOVES.key().toBytes();
 
     /** Their order is part of the stored format. */
@@ -98,8 +109,8 @@ public record Move(String shard, long id, Phase phase, int peer, long epoch, Lis
 
     static Move read(Decoder in) {
         int format = in.u8();
-        if (format != FORMAT) {
-            throw new MalformedException("a move has format " + format + ", and this release reads " + FORMAT);
+        if (format < 1 || format > FORMAT) {
+            throw new MalformedException("a move has format " + format + ", and this release reads up to " + FORMAT);
         }
         return new Move(
                 in.string(),
@@ -108,17 +119,22 @@ public record Move(String shard, long id, Phase phase, int peer, long epoch, Lis
                 in.below(Topology.MOST_GROUPS),
                 in.varint(),
                 in.list(Decoder::i64),
+                format == 1 ? null : in.list(Decoder::string),
                 Bookmark.read(in));
     }
 
     Encoder write(Encoder out) {
-        out.u8(FORMAT)
+        out.u8(mergedAway == null ? 1 : FORMAT)
                 .string(shard)
                 .i64(id)
                 .varint(phase.ordinal())
                 .varint(peer)
                 .varint(epoch);
-        return bookmark.write(out.list(tables, (table, _) -> out.i64(table)));
+        out.list(tables, (table, _) -> out.i64(table));
+        if (mergedAway != null) {
+            out.list(mergedAway, (name, _) -> out.string(name));
+        }
+        return bookmark.write(out);
     }
 
     /** Whether this is the source, and it has not let go yet. */
@@ -131,15 +147,25 @@ public record Move(String shard, long id, Phase phase, int peer, long epoch, Lis
     }
 
     Move at(Phase next, Bookmark reached) {
-        return new Move(shard, id, next, peer, epoch, tables, reached);
+        return new Move(shard, id, next, peer, epoch, tables, mergedAway, reached);
     }
 
     ShardRows rows(Rows state) {
-        return new ShardRows(shard, tables, mergedAway(Homes.of(state)));
+        return new ShardRows(shard, tables, mergedAway != null ? mergedAway : namesOfHeirs(shard, Homes.of(state)));
+    }
+
+    /** A resharding notes the home of each shard that it makes. So does the move of a service whose name only looks like a shard's. */
+    static List<String> mergedInto(Shard shard, Catalog catalog, Rows state) {
+        return namesOfHeirs(shard.name(), catalog.homes()).stream()
+                .filter(name -> MergedQueues.indexOf(shard.service().name(), name)
+                                < shard.service().shards()
+                        || catalog.homes().epochOf(name) > 0)
+                .filter(name -> MergedQueues.heirOf(catalog, state, name).equals(shard.name()))
+                .toList();
     }
 
     /** Every name that its service may have had, and that a split of this shard would bring back. */
-    private List<String> mergedAway(Homes homes) {
+    private static List<String> namesOfHeirs(String shard, Homes homes) {
         int dash = shard.lastIndexOf('-');
         Homes.Count count = homes.resharded().get(shard.substring(0, Math.max(0, dash)));
         if (count == null || !shard.substring(dash + 1).matches("\\d{1,9}")) {

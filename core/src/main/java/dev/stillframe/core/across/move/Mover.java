@@ -227,6 +227,7 @@ public final class Mover {
                 to,
                 Homes.of(state).epochOf(shard.name()) + 1,
                 Move.tablesOf(shard),
+                Move.mergedInto(shard, catalog, state),
                 Bookmark.start(stamp));
         move.store(state);
         return move;

@@ -138,6 +138,15 @@ public final class Catalog {
         return found == null ? shard : found.service().name();
     }
 
+    /** The service that a caller means by a name, which may be that of a shard that it does not have now. */
+    public String serviceMeantBy(String name) {
+        List<Shard> owner =
+                isShard(name) || services.containsKey(name) ? null : services.get(Shard.withoutNumber(name));
+        return owner != null && owner.getFirst().service().isSharded()
+                ? Shard.withoutNumber(name)
+                : serviceNameOf(name);
+    }
+
     /** The release that an application runs, if it is deployed. */
     public @Nullable Placement placementOf(String application) {
         return placements.stream()

@@ -140,7 +140,7 @@ public record Leftovers(List<Table> tables, List<Service> services) {
     /** The service of a shard that no code has. A group that has never known the service has only the name to go by. */
     public String serviceNameOf(String shard) {
         Service removed = serviceOf(shard);
-        return removed != null ? removed.name() : shard.replaceFirst("-\\d+$", "");
+        return removed != null ? removed.name() : Shard.withoutNumber(shard);
     }
 
     /** Whether it has a service of this name, or a table that is named {@code service.table}. */

@@ -11,10 +11,13 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.ThreadCount;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One shard of a service, or the whole of an unsharded one, in one release. */
 public final class Shard {
+    private static final Pattern NUMBER = Pattern.compile("-\\d+$");
+
     private final Placement placement;
     private final ServiceType service;
     private final int index;
@@ -45,6 +48,11 @@ public final class Shard {
 
     public static String nameOf(String service, int index) {
         return service + "-" + index;
+    }
+
+    /** Undoes {@link #nameOf}. A service's own name may end in a number too, so this says nothing of a name that may be one. */
+    public static String withoutNumber(String shard) {
+        return NUMBER.matcher(shard).replaceFirst("");
     }
 
     /** What the keys of a table with this {@linkplain TableType#identity identity} start with, whether or not any code has it. */

@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -20,6 +21,7 @@ import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import dev.stillframe.core.updates.submit.Recall;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +59,7 @@ record RecallJob(
 
     private boolean advance(BlockBuilder cut) throws Refusal {
         Catalog catalog = cut.run().catalog();
-        if (layout != null && !layout.equals(Recall.layoutOf(catalog, Recall.serviceOf(catalog, request)))) {
+        if (layout != null && !layout.equals(Recall.layoutOf(catalog, catalog.serviceMeantBy(request.service())))) {
             throw new Refusal(Code.UNAVAILABLE, "the groups differ on " + request.service());
         }
         var key = new Identity.Key(Objects.requireNonNullElse(request.receiptKey(), ""));
@@ -65,6 +67,13 @@ record RecallJob(
         // A shard's first receipt may be of this very block, and a shard that is gone may have left some.
         SortedSet<String> shards = new TreeSet<>(shardsHere(catalog));
         cut.shelves().stream().filter(ReceiptTable::keyed).forEach(shelf -> shards.add(shelf.shard()));
+        Leftovers removed = Leftovers.of(cut.run().state());
+        String service = serviceOf(request.service(), catalog, removed).orElse(request.service());
+        // The first releases kept no note of a removed service.
+        shards.removeIf(shard -> !shard.equals(request.service())
+                && !serviceOf(shard, catalog, removed)
+                        .orElse(Shard.withoutNumber(shard))
+                        .equals(service));
         for (String shard : shards) {
             Receipt receipt = find(cut, shard, key);
             if (receipt != null && receipt.fingerprint().wasTypedAs(request)) {
@@ -98,19 +107,37 @@ record RecallJob(
         if (!shards.stream().allMatch(shard -> cut.gate().admits(Writer.BOOKKEEPING, shard))) {
             return false;
         }
-        boolean deployed = catalog.service(Recall.serviceOf(catalog, request)) != null;
+        boolean deployed = catalog.service(catalog.serviceMeantBy(request.service())) != null;
         bars.addToEvery(cut, request, deployed ? shards : List.of(Bar.NO_SHARD));
         return true;
     }
 
     private List<String> shardsHere(Catalog catalog) {
-        List<Shard> all = catalog.service(Recall.serviceOf(catalog, request));
+        List<Shard> all = catalog.service(catalog.serviceMeantBy(request.service()));
         return all == null
                 ? List.of()
                 : all.stream()
                         .filter(shard -> shard.group() == node.group())
                         .map(Shard::name)
                         .toList();
+    }
+
+    /** The deployed or removed service that has this name, or has or may have had a shard of it. */
+    private static Optional<String> serviceOf(String name, Catalog catalog, Leftovers removed) {
+        String meant = catalog.serviceMeantBy(name);
+        if (catalog.isShard(name) || catalog.service(name) != null) {
+            return Optional.of(meant);
+        }
+        return removed.services().stream()
+                .filter(service ->
+                        service.name().equals(name) || service.shards().contains(name))
+                .findAny()
+                .or(() -> removed.services().stream()
+                        .filter(service -> service.name().equals(Shard.withoutNumber(name))
+                                && !service.shards().contains(service.name()))
+                        .findAny())
+                .map(Leftovers.Service::name)
+                .or(() -> Optional.of(meant).filter(service -> catalog.service(service) != null));
     }
 
     /** Whether a leader asks, for a call that its own code would run. */
@@ -126,16 +153,14 @@ record RecallJob(
         if (shard.equals(request.service()) || shard.equals(request.service() + "-0")) {
             return cut.findReceipt(shard, key);
         }
-        Receipt receipt = Recall.withoutNumber(shard).equals(Recall.withoutNumber(request.service()))
-                ? cut.findReceipt(shard, key)
-                : null;
+        Receipt receipt = cut.findReceipt(shard, key);
         return receipt != null && (isRerouted() || wentByShardKey(receipt, shard)) ? receipt : null;
     }
 
     /** A receipt from before cluster version 3 does not say, but a call that names no shard has no other way there. */
     private boolean wentByShardKey(Receipt receipt, String shard) {
         return receipt.shardKeyHash().isPresent()
-                || (isOld(receipt.fingerprint()) && request.service().equals(Recall.withoutNumber(shard)));
+                || (isOld(receipt.fingerprint()) && request.service().equals(Shard.withoutNumber(shard)));
     }
 
     private static boolean isOld(Fingerprint fingerprint) {

@@ -12,7 +12,6 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 
 /**
  * Today's code may refuse the retry of an update that an earlier version ran. So before an update with an idempotency key is
@@ -21,8 +20,6 @@ import java.util.regex.Pattern;
 public final class Recall {
     /** Groups are asked together only as far as the copies of the argument fit in this. */
     private static final int MOST_BYTES_AT_ONCE = 64 << 10;
-
-    private static final Pattern SHARD_NUMBER = Pattern.compile("-\\d+$");
 
     private final Submissions submissions;
     private final Command.Recall command;
@@ -74,18 +71,6 @@ public final class Recall {
                 : shards.getFirst().placement().release().version()
                         + " " + catalog.homes().generationOf(service)
                         + shards.stream().map(Shard::group).toList();
-    }
-
-    /** The service that a call means, also by the name of a shard that it does not have now. */
-    public static String serviceOf(Catalog catalog, Request request) {
-        String name = catalog.serviceNameOf(request.service());
-        return catalog.service(name) == null && catalog.service(withoutNumber(name)) != null
-                ? withoutNumber(name)
-                : name;
-    }
-
-    public static String withoutNumber(String shard) {
-        return SHARD_NUMBER.matcher(shard).replaceFirst("");
     }
 
     public void ask(List<Integer> groups) {
