@@ -43,7 +43,19 @@ public final class RowOwner {
      * @throws IllegalArgumentException if its key has no such field
      */
     static @Nullable RowOwner of(TableType table) throws UnsupportedTypeException {
-        String field = table.declared.shardKey().orElse(null);
+        return of(table, table.declared.shardKey().orElse(null));
+    }
+
+    /** The shard key that another version has declared for the same rows. */
+    public static @Nullable RowOwner formerly(TableType table, String field) {
+        try {
+            return of(table, field);
+        } catch (UnsupportedTypeException e) {
+            throw new IllegalStateException("each field of a key is a key", e);
+        }
+    }
+
+    private static @Nullable RowOwner of(TableType table, @Nullable String field) throws UnsupportedTypeException {
         if (field == null) {
             return null;
         }
@@ -174,7 +186,12 @@ public final class RowOwner {
                 + ", since the table is sharded by " + this;
     }
 
-    boolean isDeclaredAs(@Nullable RowOwner other) {
+    /** Empty for the whole key. */
+    public String field() {
+        return field;
+    }
+
+    public boolean isDeclaredAs(@Nullable RowOwner other) {
         return other != null && field.equals(other.field);
     }
 

@@ -145,6 +145,11 @@ public final class TypeHistory {
         return lacked;
     }
 
+    /** Every table's and method's {@linkplain StoredType#slot slot} that any version on record has had. */
+    public Stream<String> slots() {
+        return shapes.keySet().stream();
+    }
+
     /** Why a type would take what is stored in its place for something else, if it would. Each version was checked so, so the newest tells. */
     public @Nullable String misreading(StoredType type) {
         return shapesOf(type).isEmpty() ? null : shapesOf(type).getFirst().misreadBy(type.codec());

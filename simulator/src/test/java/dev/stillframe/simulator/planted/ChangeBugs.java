@@ -11,14 +11,14 @@ final class ChangeBugs {
             backfill(
                     "forgets its place in a resharding",
                     "across/reshard/Participant.java",
-                    "VisitedRows.bequeath( edit.state(), plan.service(), plan.holders().size(), plan.shards());",
-                    "",
+                    "VisitedRows.bequeath(state, plan.service(), before, plan.shards());",
+                    "{};",
                     "itGoesOnThroughSplitsMovesAndMerges"),
             backfill(
                     "forgets its place in a move",
                     "across/move/ShardRows.java",
-                    "StateKeys.Space.BACKFILLS,",
-                    "",
+                    "ShardState.in(space) != null",
+                    "ShardState.in(space) != null && space != StateKeys.Space.BACKFILLS",
                     "itGoesOnThroughSplitsMovesAndMerges"),
             backfill(
                     "visits a merged shard's rows again",

@@ -33,7 +33,7 @@ final class GroupBugs {
                     new PlantedBug(
                             "Stop: the restored cluster is stopped too",
                             "across/backup/Restoration.java",
-                            "FinalStop.forget(draft);",
+                            ", FinalStop::forget",
                             ""),
                     "FinalStopTest",
                     "messagesAndTimersWaitForTheRestoredClusterAndRunOnceThere"),

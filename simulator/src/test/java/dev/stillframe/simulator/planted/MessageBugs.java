@@ -15,10 +15,10 @@ final class MessageBugs {
                     "noneGetsTheOutcomeOfAnother"),
             new ScriptedBug(
                     new PlantedBug(
-                            "A resharding's timer runs in the old shard",
+                            "A resharding's timer runs in the first shard",
                             "updates/mail/Addressee.java",
                             "name = ownerOf(cut, limits, subject).name();",
-                            ""),
+                            "name = catalog.reshardedAs(name).name();"),
                     "ReshardTest",
                     "messagesStayInOrderForEachKeyAndTimersFindTheirShard"),
             new ScriptedBug(

@@ -396,8 +396,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A move leaves idempotency keys behind",
                     "across/move/ShardRows.java",
-                    "StateKeys.Space.KEYED_BUNDLES, StateKeys.Space.CHANNELS",
-                    "StateKeys.Space.CHANNELS"),
+                    "ShardState.in(space) != null",
+                    "ShardState.in(space) != null && space != StateKeys.Space.KEYED_BUNDLES"),
             new PlantedBug(
                     "A timer stays with its old shard",
                     "updates/mail/TimerJob.java",
@@ -431,8 +431,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A timer's queue is not put away in a merge",
                     "across/reshard/Participant.java",
-                    "MergedQueues.settle( edit.state(), plan.service(), plan.holders().size(), plan.shards());",
-                    ""),
+                    "MergedQueues.settle(state, plan.service(), before, plan.shards());",
+                    "{};"),
             new PlantedBug(
                     "A backfill goes on from the furthest of merged shards",
                     "across/backfill/VisitedRows.java",

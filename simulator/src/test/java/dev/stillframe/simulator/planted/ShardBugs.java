@@ -159,7 +159,10 @@ final class ShardBugs {
                     "keysIdsTimersAndFailedMessagesGoWithIt"),
             new ScriptedBug(
                     new PlantedBug(
-                            "A move leaves timers behind", "across/move/ShardRows.java", "StateKeys.Space.TIMERS,", ""),
+                            "A move leaves timers behind",
+                            "across/move/ShardRows.java",
+                            "ShardState.in(space) != null",
+                            "ShardState.in(space) != null && space != StateKeys.Space.TIMERS"),
                     "ShardMoveTest",
                     "keysIdsTimersAndFailedMessagesGoWithIt"),
             new ScriptedBug(
@@ -182,8 +185,8 @@ final class ShardBugs {
                     new PlantedBug(
                             "A move leaves the counts of a timer's merged queue behind",
                             "across/move/ShardRows.java",
-                            "StateKeys.Space.MERGED_QUEUES,",
-                            ""),
+                            "ShardState.in(space) != null",
+                            "ShardState.in(space) != null && space != StateKeys.Space.MERGED_QUEUES"),
                     "TimerBacklogTest",
                     "aShardThatIsMergedAwayAndComesBackElsewhereGoesOnCounting"));
 

@@ -264,15 +264,7 @@ class BackfillTest {
     }
 
     private void reshard(int shards) {
-        var command = new Command.ReshardService("users", shards);
-        stage.cluster.await(
-                "the resharding",
-                () -> stage.administer(0, 0, command)
-                                .body()
-                                .get("stage")
-                                .asText()
-                                .equals("done")
-                        && stage.warnings().isEmpty());
+        stage.reshard(0, "users", shards);
     }
 
     private void assertAllHave(int points) {

@@ -254,6 +254,19 @@ final class Stage {
         cluster.awaitReady();
     }
 
+    /** Runs until a resharding is over. Its coordinator is the group of the service's first shard. */
+    void reshard(int coordinator, String service, int shards) {
+        var command = new Command.ReshardService(service, shards);
+        cluster.await(
+                "the resharding",
+                () -> administer(0, coordinator, command)
+                                .body()
+                                .get("stage")
+                                .asText()
+                                .equals("done")
+                        && warnings().isEmpty());
+    }
+
     Reply startDrop(String name) {
         Reply reply = new Reply();
         cluster.submitDrop(0, name, response -> reply.response = response);

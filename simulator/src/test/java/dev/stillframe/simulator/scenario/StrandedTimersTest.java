@@ -74,7 +74,8 @@ class StrandedTimersTest {
             if (number < TIMERS / 2) {
                 channel.post(state, letter, null, 0, new Channel.Origin(0, header.stamp(), 0));
             } else {
-                new Timer(channel, number, number, 0, letter, OptionalLong.empty(), true, false).store(state);
+                new Timer(channel, number, number, 0, letter, OptionalLong.empty(), true, false, OptionalLong.empty())
+                        .store(state);
             }
         }
         return new Restoration(header.stamp(), List.of(header), new Random(1))

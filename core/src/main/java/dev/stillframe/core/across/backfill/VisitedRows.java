@@ -7,7 +7,6 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
-import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -41,14 +40,21 @@ public final class VisitedRows {
     private final long pass;
     private long count;
 
+    /** The field by which the parts pick their keys, if a deployment has since declared the table otherwise. Empty for the whole key. */
+    private @Nullable String partedBy;
+
     /** None yet. */
     public VisitedRows(long pass) {
         this.pass = pass;
     }
 
     public static byte[] keyOf(Shard shard, ServiceMethod backfill, TableType table) {
-        // A key's layout may be longer than a key may.
-        return keyOf(shard.name(), StateKeys.tablePrefix(backfill.name(), table.identity()));
+        return keyOf(shard.name(), idOf(backfill.name(), table.identity()));
+    }
+
+    /** A key's layout may be longer than a key may. */
+    static long idOf(String method, String table) {
+        return StateKeys.tablePrefix(method, table);
     }
 
     private static byte[] keyOf(String shard, long backfill) {
@@ -66,19 +72,20 @@ public final class VisitedRows {
         for (int left = in.count(); left > 0; left--) {
             visited.places.put(new Part(in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE)), in.bytes());
         }
+        visited.partedBy = in.remaining() == 0 ? null : in.string();
         return visited;
     }
 
     public byte[] toBytes() {
-        return new Encoder()
+        Encoder row = new Encoder()
                 .varint(pass)
                 .varint(count)
                 .list(
                         places.entrySet(),
                         (place, out) -> out.varint(place.getKey().shards())
                                 .varint(place.getKey().index())
-                                .bytes(place.getValue()))
-                .toBytes();
+                                .bytes(place.getValue()));
+        return (partedBy == null ? row : row.string(partedBy)).toBytes();
     }
 
     public long pass() {
@@ -89,14 +96,34 @@ public final class VisitedRows {
         return count;
     }
 
-    /** The key before which a shard has no row left to visit, or null if it has none at all. */
-    public byte @Nullable [] resumeAt(Shard shard, TableType table) {
-        byte[] place = places.keySet().stream()
+    public @Nullable String partedBy() {
+        return partedBy;
+    }
+
+    /** Notes the shard key that its table is about to lose, if only that can tell which rows of a merged shard have been visited. */
+    boolean keepShardKey(Shard shard, String field) {
+        boolean needed = partedBy == null && isUneven(shard);
+        partedBy = needed ? field : partedBy;
+        return needed;
+    }
+
+    private boolean isUneven(Shard shard) {
+        byte[] reached = placeOf(shard);
+        return places.values().stream().anyMatch(place -> Arrays.compareUnsigned(place, reached) > 0);
+    }
+
+    private byte[] placeOf(Shard shard) {
+        return places.keySet().stream()
                 .map(Part::shards)
                 .distinct()
                 .map(shards -> leastPlace(shards, shard))
                 .max(Arrays::compareUnsigned)
                 .orElse(START);
+    }
+
+    /** The key before which a shard has no row left to visit, or null if it has none at all. */
+    public byte @Nullable [] resumeAt(Shard shard, TableType table) {
+        byte[] place = placeOf(shard);
         return Arrays.equals(place, END)
                 ? null
                 : new Encoder()
@@ -135,16 +162,14 @@ public final class VisitedRows {
             throw new IllegalStateException("a backfill has gone backward in " + shard.name());
         }
         count += rows;
+        partedBy = isUneven(shard) ? partedBy : null;
     }
 
     /** In the block in which a service goes from so many shards to a multiple or a divisor: gives each new shard the places of its rows. */
     public static void bequeath(WritableRows state, String service, int before, int after) {
         SortedMap<byte[], VisitedRows> heirs = new TreeMap<>(Arrays::compareUnsigned);
-        byte[] space = StateKeys.Space.BACKFILLS.key().toBytes();
-        for (Entry row : StateKeys.under(state, space, Integer.MAX_VALUE)) {
-            var key = new Decoder(row.key(), space.length, row.key().length - space.length);
-            int index = MergedQueues.indexOf(service, key.string());
-            long backfill = key.i64();
+        for (Backfills.Stored row : Backfills.all(state)) {
+            int index = MergedQueues.indexOf(service, row.shard());
             if (index < 0 || index >= before) {
                 continue;
             }
@@ -153,8 +178,9 @@ public final class VisitedRows {
                 var part = new Part(after, heir);
                 VisitedRows share = of(row.value());
                 share.places.keySet().removeIf(other -> !other.overlaps(part));
+                share.partedBy = null;
                 share.count = heir < before ? share.count : 0;
-                heirs.merge(keyOf(Shard.nameOf(service, heir), backfill), share, VisitedRows::merge);
+                heirs.merge(keyOf(Shard.nameOf(service, heir), row.id()), share, VisitedRows::merge);
             }
         }
         heirs.forEach((key, visited) -> state.put(key, visited.toBytes()));

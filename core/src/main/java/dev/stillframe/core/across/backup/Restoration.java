@@ -9,10 +9,13 @@ import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.ledger.Tally;
 import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Snapshot;
+import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
@@ -62,10 +65,45 @@ public final class Restoration {
     /** The new cluster counts its epochs anew, is not stopped, and nobody will finish the removal of a group there. */
     private static Snapshot withNoRemoval(Snapshot state) {
         Draft draft = state.edit();
-        Retirement.forget(draft);
-        HistoryLoss.forget(draft);
-        FinalStop.forget(draft);
+        for (StateKeys.Space space : StateKeys.Space.values()) {
+            fateOf(space).forEach(change -> change.accept(draft));
+        }
         return draft.commit();
+    }
+
+    private static List<Consumer<WritableRows>> fateOf(StateKeys.Space space) {
+        return switch (space) {
+            case RETIRED -> List.of(Retirement::forget, FinalStop::forget);
+            case SETBACK -> List.of(HistoryLoss::forget);
+            // Every group is restored to one frame, so whatever was under way between them goes on.
+            case DEPLOYMENT,
+                    JARS,
+                    KEYED_RECEIPTS,
+                    KEY_EXPIRIES,
+                    ATTEMPT_RECEIPTS,
+                    CHANNELS,
+                    OUTGOING,
+                    RECEIVED,
+                    PAST_RELEASES,
+                    LEAPS,
+                    LEFTOVERS,
+                    FAILED,
+                    FAILED_TOTALS,
+                    TIMERS,
+                    TIMER_IDS,
+                    MOVES,
+                    KEYED_BUNDLES,
+                    ATTEMPT_BUNDLES,
+                    RESHARDS,
+                    MERGED_QUEUES,
+                    SKEW,
+                    RESERVATION,
+                    SWEEP,
+                    DISCARDS,
+                    SHARED_LOANS,
+                    BORROWERS,
+                    BACKFILLS -> List.of();
+        };
     }
 
     static Checkpoint opening(Header source, long height, long stamp, Tally tally, Snapshot state) {

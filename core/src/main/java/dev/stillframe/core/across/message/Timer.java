@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownerHash that of the shard key of the update that set it, which it follows through a resharding
  * @param old whether it was set under cluster version 2, which recorded no owner
  * @param loose whether the version that set it may have put its id in a row of another shard key than the owner's
+ * @param keyHash that of its argument's shard key, if it is for a sharded service and was set under cluster version 5 or later
  */
 public record Timer(
         Channel channel,
@@ -36,7 +37,10 @@ public record Timer(
         Letter letter,
         OptionalLong ownerHash,
         boolean old,
-        boolean loose) {
+        boolean loose,
+        OptionalLong keyHash) {
+    /** What follows the letter in a row with no {@link #keyHash}, at most. */
+    private static final int OWNER_BYTES = Long.BYTES + 1;
 
     private static final int PAGE_ROWS = 100;
     private static final int PAGE_BYTES = 32 << 10;
@@ -155,11 +159,11 @@ public record Timer(
     }
 
     public Timer with(Letter other) {
-        return new Timer(channel, id, dueMicros, toGroup, other, ownerHash, old, loose);
+        return new Timer(channel, id, dueMicros, toGroup, other, ownerHash, old, loose, keyHash);
     }
 
     public Timer on(Channel other) {
-        return new Timer(other, id, dueMicros, toGroup, letter, ownerHash, old, loose);
+        return new Timer(other, id, dueMicros, toGroup, letter, ownerHash, old, loose, keyHash);
     }
 
     public static @Nullable Timer find(Rows state, String shard, long id) {
@@ -187,6 +191,7 @@ public record Timer(
         Encoder row = new Encoder().string(channel.to()).varint(toGroup);
         letter.write(row);
         if (!old) {
+            keyHash.ifPresent(hash -> row.bool(true).i64(hash));
             ownerHash.ifPresent(row::i64);
             row.bool(loose);
         }
@@ -221,9 +226,19 @@ public record Timer(
         int toGroup = in.below(Integer.MAX_VALUE);
         Letter letter = Letter.read(in);
         boolean old = in.remaining() == 0;
+        OptionalLong keyHash =
+                in.remaining() > OWNER_BYTES && in.bool() ? OptionalLong.of(in.i64()) : OptionalLong.empty();
         OptionalLong ownerHash = in.remaining() >= Long.BYTES ? OptionalLong.of(in.i64()) : OptionalLong.empty();
         return new Timer(
-                channel, key.i64(), dueMicros, toGroup, letter, ownerHash, old, in.remaining() > 0 && in.bool());
+                channel,
+                key.i64(),
+                dueMicros,
+                toGroup,
+                letter,
+                ownerHash,
+                old,
+                in.remaining() > 0 && in.bool(),
+                keyHash);
     }
 
     private static byte[] key(String shard, long dueMicros, long id) {

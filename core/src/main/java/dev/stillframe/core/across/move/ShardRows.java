@@ -3,6 +3,7 @@ package dev.stillframe.core.across.move;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.ShardState;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -12,21 +13,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which rows of a group's state are one shard's: its tables, idempotency keys, queues, failed messages, backfills and timers. */
 public final class ShardRows {
     /** Spaces whose keys go on with the shard's name. */
-    private static final List<StateKeys.Space> OWN_SPACES = List.of(
-            StateKeys.Space.KEYED_BUNDLES,
-            StateKeys.Space.CHANNELS,
-            StateKeys.Space.OUTGOING,
-            StateKeys.Space.MERGED_QUEUES,
-            StateKeys.Space.FAILED,
-            StateKeys.Space.FAILED_TOTALS,
-            StateKeys.Space.BACKFILLS,
-            StateKeys.Space.TIMERS,
-            StateKeys.Space.TIMER_IDS);
+    private static final List<StateKeys.Space> OWN_SPACES = Stream.of(StateKeys.Space.values())
+            .filter(space -> ShardState.in(space) != null && space != StateKeys.Space.RECEIVED)
+            .toList();
 
     /** These name the sender first. There is only one for each pair of shards. */
     private static final byte[] RECEIVED = StateKeys.Space.RECEIVED.key().toBytes();

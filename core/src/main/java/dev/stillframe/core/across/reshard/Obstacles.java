@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.reshard;
 
+import dev.stillframe.core.across.backfill.Backfills;
 import dev.stillframe.core.across.message.FailedMessages;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.move.Steps;
@@ -60,6 +61,11 @@ final class Obstacles {
         String unowned = unownedRows(state, shards);
         if (unowned != null) {
             return unowned;
+        }
+        // A group that is apart repeats what the others have done, and can run no backfill first.
+        String unfinished = catalog.isApart() ? null : Backfills.whyNotResharded(state, shards);
+        if (unfinished != null) {
+            return unfinished;
         }
         for (Move move : Move.all(state)) {
             if (move.phase() != Move.Phase.PURGING || (plan.covers(move.shard()) && !catalog.isShard(move.shard()))) {

@@ -17,7 +17,9 @@ import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.ShardState;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.frame.Leaders;
@@ -105,13 +107,11 @@ final class Participant {
                 }
                 if (done) {
                     Plan plan = own.plan();
-                    MergedQueues.settle(
-                            edit.state(), plan.service(), plan.holders().size(), plan.shards());
-                    VisitedRows.bequeath(
-                            edit.state(), plan.service(), plan.holders().size(), plan.shards());
+                    for (ShardState kind : ShardState.values()) {
+                        bequestOf(kind, edit.state(), plan).run();
+                    }
                     rows.bequeathFills(edit.state());
-                    TimerSorting.begin(
-                            edit.state(), plan.service(), plan.holders().size(), plan.shards());
+
                     Deployment before = Deployment.of(edit.state().get(Deployment.key()));
                     edit.place(before.apart() ? plan.repeatedOn(before.homes()) : plan.appliedTo(before.homes()));
                 }
@@ -124,6 +124,18 @@ final class Participant {
                         .store(edit.state());
             }
         });
+    }
+
+    /** What becomes of one kind of the old shards' state, in the block that switches to the new ones. */
+    private static Runnable bequestOf(ShardState kind, WritableRows state, Plan plan) {
+        int before = plan.holders().size();
+        return switch (kind) {
+            case QUEUES -> () -> MergedQueues.settle(state, plan.service(), before, plan.shards());
+            case TIMERS -> () -> TimerSorting.begin(state, plan.service(), before, plan.shards());
+            case BACKFILL_PLACES -> () -> VisitedRows.bequeath(state, plan.service(), before, plan.shards());
+            // The keys were copied with the rows, and a failed message would have stopped the resharding.
+            case IDEMPOTENCY_KEYS, FAILED_MESSAGES -> () -> {};
+        };
     }
 
     /** Called when its certified row has changed, and from time to time. */
@@ -221,7 +233,7 @@ final class Participant {
 
     private void copy(Reshard own, Sorter rows) {
         boolean frozen = own.phase() == Reshard.Phase.FROZEN;
-        if (!rows.hasShards() && !frozen) {
+        if (!rows.hasShards() && !frozen && !own.plan().splitsOnlyShard()) {
             caughtUp = true;
             return;
         }

@@ -96,4 +96,9 @@ public record Plan(String service, long id, int shards, List<Integer> holders, L
         }
         return after;
     }
+
+    /** If so, a method with no shard key has so far had all of the service's rows, and could be called with no shard's name. */
+    public boolean splitsOnlyShard() {
+        return holders.size() == 1;
+    }
 }

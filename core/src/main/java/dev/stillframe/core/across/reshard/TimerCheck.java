@@ -1,6 +1,7 @@
 package dev.stillframe.core.across.reshard;
 
 import dev.stillframe.core.across.message.Timer;
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Shard;
@@ -12,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks through one group's timers of a service for one that a resharding could not put in the right shard, since nothing says
- * whose it is. It reads each timer once, on one worker at a time.
+ * whose it is, and through all its timers for one that needs the service to have a single shard.
+ * It goes on from where it was, on one worker at a time.
  */
 final class TimerCheck {
     private final Plan plan;
+    private final Shard first;
     private final List<String> shards;
     /** Whether a timer from before {@code stillframe upgrade}, which does not say, may have been set by code that kept its id. */
     private final boolean oldIdsMayBeKept;
@@ -24,6 +27,7 @@ final class TimerCheck {
 
     TimerCheck(Plan plan, List<Shard> shards, int group, Rows state) {
         this.plan = plan;
+        this.first = shards.getFirst();
 
         this.shards = shards.stream()
                 .filter(shard -> shard.group() == group)
@@ -37,6 +41,21 @@ final class TimerCheck {
     /** Null if there is none among the timers that have been set since the last state. */
     @Nullable
     String obstacleIn(Rows state) {
+        for (String shard : plan.splitsOnlyShard() ? Timer.activeShards(state) : List.<String>of()) {
+            Timer whole = Timer.allSetSince(state, shard, passed.getOrDefault(shard, 0L))
+                    .filter(this::isForAllRows)
+                    .findFirst()
+                    .orElse(null);
+            if (whole != null) {
+                String handler = plan.service() + "." + whole.letter().method();
+                return "timers wait for " + handler + ", such as " + whole.id()
+                        + ". It has no shard key, so it would get only a part of the rows."
+                        + " Let them run, or cancel them. `stillframe timers list --to " + handler + "` shows them";
+            }
+            if (!shards.contains(shard)) {
+                passed.put(shard, Timer.newestId(state, shard));
+            }
+        }
         for (String shard : shards) {
             Timer stray = Timer.allSetSince(state, shard, passed.getOrDefault(shard, 0L))
                     .takeWhile(timer -> timer.old() || !plan.merges())
@@ -54,6 +73,11 @@ final class TimerCheck {
             passed.put(shard, Timer.newestId(state, shard));
         }
         return null;
+    }
+
+    private boolean isForAllRows(Timer timer) {
+        ServiceMethod handler = first.service().method(timer.letter().method());
+        return timer.channel().to().equals(first.name()) && handler != null && !handler.hasShardKey();
     }
 
     /** An old timer for another shard could also be overtaken by a later one of the same key. */

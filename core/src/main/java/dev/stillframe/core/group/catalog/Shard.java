@@ -71,6 +71,11 @@ public final class Shard {
         return keyed < 0 ? null : placement.shardsOf(service).get(keyed);
     }
 
+    /** Whether a call that names no shard may run here. With no shard key it is meant for all rows, so this shard must have them. */
+    public boolean takesByServiceName(ServiceMethod method) {
+        return count == 1 || method.hasShardKey();
+    }
+
     public Placement placement() {
         return placement;
     }

@@ -177,6 +177,18 @@ public final class Arguments {
         return !request.update() && method.kind() == ServiceMethod.Kind.UPDATE && method.rowList() != null;
     }
 
+    /** For a client's call that has named only its service. */
+    public static void requireRoutable(Shard shard, ServiceMethod method) throws Refusal {
+        if (!shard.takesByServiceName(method)) {
+            throw new Refusal(Code.BAD_REQUEST, shard.service().name() + ": " + whyUnroutable(shard, method));
+        }
+    }
+
+    private static String whyUnroutable(Shard first, ServiceMethod method) {
+        return method.name() + " has no shard key, so " + (method.rowList() == null ? "" : "use a client's load, or ")
+                + "name a shard, such as " + first.name();
+    }
+
     private static Shard pick(List<Shard> named, ServiceMethod method, int keyed, int nearGroup) {
         Shard first = named.getFirst();
         if (keyed >= 0) {
@@ -191,9 +203,7 @@ public final class Arguments {
             throw new IllegalArgumentException("the shard key of " + method.name() + " is missing");
         }
         if (!method.hasShardKey() && named.size() > 1) {
-            throw new IllegalArgumentException(method.name() + " has no shard key, so "
-                    + (method.rowList() == null ? "" : "use a client's load, or ") + "name a shard, such as "
-                    + first.name());
+            throw new IllegalArgumentException(whyUnroutable(first, method));
         }
         for (Shard shard : named) {
             if (shard.group() == nearGroup) {

@@ -150,8 +150,17 @@ final class BackfillRun {
             OptionalLong hash = owner == null ? OptionalLong.empty() : OptionalLong.of(owner.hashOf(row.key()));
             return new Task(new Invocation(shard, method, row), task.caller(), null, false, hash, null);
         });
-        OptionalLong hash = visit.shardKeyHash();
-        // A row with no shard key has never been in another shard.
+        String partedBy = visited.partedBy();
+        RowOwner former = partedBy == null ? null : RowOwner.formerly(table, partedBy);
+        OptionalLong hash = former == null
+                ? visit.shardKeyHash()
+                : Arguments.convert(
+                        shard,
+                        limits,
+                        Code.SERVICE_ERROR,
+                        () -> OptionalLong.of(
+                                former.hashOf(Tables.decode(table, stored).key())));
+        // A row that has had no shard key has never been in another shard.
         if (hash.isPresent()
                 && visited.has(stored.key(), shards -> shard.service().shardOf(hash.getAsLong(), shards))) {
             return false;

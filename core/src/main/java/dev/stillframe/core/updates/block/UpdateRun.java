@@ -399,7 +399,8 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
                         letter,
                         task.shardKeyHash(),
                         replayed,
-                        shard.service().mayMisplaceTimerIds(task.shardKeyHash().isPresent()))
+                        shard.service().mayMisplaceTimerIds(task.shardKeyHash().isPresent()),
+                        target.service().isSharded() ? target.shardKeyHash(argument) : OptionalLong.empty())
                 .store(transaction);
         transaction.noteTimer(new Transaction.Posting(new Channel(shard.name(), to.name()), to.group(), letter));
         haltIfRefused();

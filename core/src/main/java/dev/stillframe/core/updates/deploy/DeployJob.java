@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.deploy;
 
+import dev.stillframe.core.across.backfill.Backfills;
 import dev.stillframe.core.app.BrokenCallers;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
@@ -305,10 +306,15 @@ public final class DeployJob implements Job {
         before.tablesFoundBy(placement).forEach(table -> LeftExpiries.forget(cut.writes(), table));
         before.services().stream()
                 .filter(removed -> removed.dropped() && placement.program().service(removed.name()) != null)
-                .forEach(returning -> PastTypes.forgetShardKeys(cut.writes(), returning.name()));
+                .forEach(returning -> {
+                    PastTypes.forgetShardKeys(cut.writes(), returning.name());
+                    // A drop under cluster version 4 left them.
+                    Backfills.forget(cut.writes(), returning);
+                });
         if (deployed != null) {
             LeftKeys.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
             LeftExpiries.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
+            Backfills.keepShardKeys(cut.writes(), deployed, placement);
             PastTypes.note(cut.writes(), deployed.program());
         }
         if (!after.equals(before)) {

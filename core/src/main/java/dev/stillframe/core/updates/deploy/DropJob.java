@@ -1,10 +1,12 @@
 package dev.stillframe.core.updates.deploy;
 
+import dev.stillframe.core.across.backfill.Backfills;
 import dev.stillframe.core.across.message.Courier;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Discards;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Reservation;
+import dev.stillframe.core.group.ledger.ShardState;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -47,7 +49,25 @@ public final class DropJob implements Job {
         // A service that counts as dropped loses its messages at once, so that waits for the next round.
         cut.add(new Item.Leave(new Leftovers(marked.drop(name).tables(), marked.services())));
         elsewhere.services().forEach(service -> Condemned.add(cut.writes(), service.name()));
+        // A group with none of the rows may never hear of this drop again, so it does all of its part now.
+        for (ShardState kind : ShardState.values()) {
+            fateOf(kind, cut, name).run();
+        }
+        if (Leftovers.namesTable(name) && !marked.has(name)) {
+            // Its page files may have rows that it once held or borrowed.
+            Discards.add(cut.writes());
+        }
         return new Answer(new byte[0]);
+    }
+
+    private static Runnable fateOf(ShardState kind, BlockBuilder cut, String name) {
+        return switch (kind) {
+            case BACKFILL_PLACES -> () -> Backfills.drop(cut.writes(), cut.run().catalog(), name);
+            // A table has none of these. A service's are for DroppedMail, in the next round.
+            case QUEUES, FAILED_MESSAGES, TIMERS -> () -> {};
+            // A retry still gets its first reply, until the key expires.
+            case IDEMPOTENCY_KEYS -> () -> {};
+        };
     }
 
     /** A deployment may have brought the name back since the first round. */

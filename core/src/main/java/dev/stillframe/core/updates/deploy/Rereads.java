@@ -59,7 +59,10 @@ public final class Rereads {
                 && Objects.equals(progress.deployed, running)
                 && progress.fencedAt == fence.fromStamp()
                 && progress.consent.equals(fence.consent())) {
-            byApplication.remove(application);
+            // The block that takes a pass may be discarded, so that is kept. Obstacles may be gone by the next reading.
+            if (progress.verdict != null && !progress.verdict.obstacles().isEmpty()) {
+                byApplication.remove(application);
+            }
             return progress.verdict;
         }
         var started = new Progress(next.release(), running, fence);

@@ -45,6 +45,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The block that a leader is filling, and all that is to follow from it. It is made on the replica's thread. */
@@ -268,9 +269,14 @@ public final class BlockBuilder {
     /** Whether an update must wait, since it sends to a service that is being resharded. */
     public boolean holdsMessagesOf(Execution execution) {
         Reshard held = reshard();
-        return held != null
-                && execution.transaction().postings().stream()
-                        .anyMatch(posting -> held.holds(posting.channel().to()));
+        if (held == null) {
+            return false;
+        }
+        // A timer with no shard key must not come in behind the split's last look at the timers.
+        Transaction run = execution.transaction();
+        return Stream.concat(
+                        run.postings().stream(), held.plan().splitsOnlyShard() ? run.timers().stream() : Stream.empty())
+                .anyMatch(posting -> held.holds(posting.channel().to()));
     }
 
     public boolean isClosed() {

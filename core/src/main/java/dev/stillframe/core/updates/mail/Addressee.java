@@ -2,12 +2,15 @@ package dev.stillframe.core.updates.mail;
 
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.MergedQueues;
+import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.run.Arguments;
+import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
@@ -37,7 +40,43 @@ record Addressee(String shard, int group) {
     }
 
     static @Nullable Addressee of(BlockBuilder cut, Limits limits, Timer timer) {
-        return of(cut, limits, timer.channel().to(), timer.toGroup(), timer.letter());
+        Catalog catalog = cut.run().catalog();
+        Shard first = catalog.reshardedAs(timer.channel().to());
+        // The hash serves while the code lacks the handler or cannot read the argument, and the receiver's group may.
+        String addressed = first == null || timer.keyHash().isEmpty()
+                ? timer.channel().to()
+                : Shard.nameOf(
+                        first.service().name(),
+                        first.service().shardOf(timer.keyHash().getAsLong(), first.count()));
+        return of(cut, limits, addressed, timer.toGroup(), timer.letter());
+    }
+
+    /** Whether a shard is of a resharded service that a rollback has removed. Only its code can tell where each timer for it belongs. */
+    static boolean awaitsCode(Catalog catalog, Rows state, String shard) {
+        if (catalog.isShard(shard)) {
+            return false;
+        }
+        Leftovers leftovers = Leftovers.of(state);
+        Leftovers.Service removed = leftovers.serviceOf(shard);
+        return (removed == null || !removed.dropped())
+                && catalog.homes().generationOf(leftovers.serviceNameOf(shard)) != 0;
+    }
+
+    /** A timer names no shard. One with no shard key blocks a split, unless the code then lacked its handler or release 0.4.0 ran. */
+    static void requireAllRowsFor(Catalog catalog, Message message) throws Refusal {
+        Shard first = message.letter().wasTimer()
+                ? catalog.reshardedAs(message.channel().to())
+                : null;
+        ServiceMethod handler =
+                first == null || !first.name().equals(message.channel().to())
+                        ? null
+                        : first.service().method(message.letter().method());
+        if (first != null && handler != null && !first.takesByServiceName(handler)) {
+            throw new Refusal(
+                    Code.SERVICE_ERROR,
+                    "this timer was set while " + first.service() + " had one shard, and " + handler
+                            + " has no shard key, so it would get only a part of the rows. Do its work in each shard, and drop it");
+        }
     }
 
     private static Shard ownerOf(BlockBuilder cut, Limits limits, Subject subject) throws Refusal {

@@ -169,6 +169,7 @@ final class DueTimers {
         Reshard reshard = cut.reshard();
         Channel.Backlog backlog = backlogTo(cut, to);
         return (reshard == null || !reshard.holds(to))
+                && !Addressee.awaitsCode(cut.run().catalog(), cut.run().state(), to)
                 && backlog.count() - others.count() < Math.clamp(limits.get(Limit.QUEUED_MESSAGES) / 2, 1, MOST_QUEUED)
                 && backlog.bytes() - others.bytes() <= limits.get(Limit.QUEUED_MESSAGE_BYTES) / 4;
     }

@@ -6,6 +6,8 @@ import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.message.TimerSorting;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Placement;
+import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.node.Node;
@@ -29,10 +31,11 @@ public final class TimerJob implements Job {
 
     private final Node node;
 
-    /** Of the shards that have a backlog, for as long as {@link #homes} holds. */
+    /** Of the shards that have a backlog, for as long as {@link #homes} and {@link #code} hold. */
     private final Map<String, DueTimers> backlogs = new HashMap<>();
 
     private Homes homes = Homes.NONE;
+    private List<Release> code = List.of();
     /** Shards whose earlier timers still lie in a {@linkplain StrandedJob stranded} queue. Only a move brings more. */
     private List<String> stranded = List.of();
 
@@ -63,7 +66,11 @@ public final class TimerJob implements Job {
                     .toList();
             cut.whenDiscarded(() -> homes = Homes.NONE);
         }
-        if (!homes.equals(cut.run().catalog().homes())) {
+        List<Release> running = cut.run().catalog().placements().stream()
+                .map(Placement::release)
+                .toList();
+        if (!homes.equals(cut.run().catalog().homes()) || !code.equals(running)) {
+            code = running;
             homes = cut.run().catalog().homes();
             backlogs.clear();
         }

@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -53,6 +54,7 @@ final class CallJob implements Job {
     private final Ticket ticket;
     private final long arrivedAt;
     private final boolean mayHaveRun;
+    private final boolean namesShard;
     private Request request;
     private UpdateAttempt trial;
 
@@ -89,6 +91,7 @@ final class CallJob implements Job {
         this.arrivedAt = node.now();
         this.request = call.request();
         this.parsed = call.parsed();
+        this.namesShard = call.namesShard();
         this.mayHaveRun = leading.replies().mayHaveRun(ticket);
 
         this.trial = new UpdateAttempt(leading, ticket.forward().after(), ticket.deadlineAt());
@@ -245,6 +248,11 @@ final class CallJob implements Job {
             return bar(cut, makerOf(call));
         }
         refuseIfStopped(cut);
+        if (!namesShard && generation != 0) {
+            // Its service may have had one shard when its sender chose this one.
+            Shard shard = cut.run().catalog().shard(request.service());
+            Arguments.requireRoutable(shard, shard.method(request.method(), ServiceMethod.Kind.UPDATE));
+        }
         UpdateAttempt.Ready ready = trial.attempt(cut, makerOf(call));
         if (ready == null || cut.holdsMessagesOf(ready.execution())) {
             return false;

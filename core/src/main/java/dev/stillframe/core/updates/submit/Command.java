@@ -15,10 +15,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Something that only a group's leader can do. */
 public sealed interface Command {
-    /** A client's update, addressed to one shard. */
-    record Call(Request request, @Nullable Parsed parsed) implements Command {
+    /**
+     * A client's update, addressed to one shard.
+     *
+     * @param namesShard whether the client named that shard, and not only its service
+     */
+    record Call(Request request, @Nullable Parsed parsed, boolean namesShard) implements Command {
         public Call(Request request) {
-            this(request, null);
+            this(request, null, true);
         }
     }
 
@@ -114,7 +118,7 @@ public sealed interface Command {
 
     static Command read(Decoder in) {
         return switch (in.below(31)) {
-            case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null);
+            case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null, in.bool());
             case 1 -> new Barrier();
             case 30 -> new Stop();
             case 2 -> new Install(Release.read(in), in.bytes(), Consent.read(in));
@@ -148,6 +152,7 @@ public sealed interface Command {
                 if (call.parsed() != null) {
                     call.parsed().write(out);
                 }
+                out.bool(call.namesShard());
             }
             case Recall recall -> {
                 recall.request().write(out.u8(15));

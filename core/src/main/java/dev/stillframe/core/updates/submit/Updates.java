@@ -152,7 +152,10 @@ public final class Updates {
     private void forward(Open update, Parsed parsed) {
         Request request = update.request();
         boolean small = Math.max(request.argument().length, parsed.argument().length) <= SENT_PARSED_BYTES;
-        Command call = new Command.Call(request.to(parsed.shard()), small ? parsed : null);
+        Command call = new Command.Call(
+                request.to(parsed.shard()),
+                small ? parsed : null,
+                request.service().equals(parsed.shard()));
         try {
             refuseUnlessRoom(parsed.group(), request);
         } catch (Refusal e) {

@@ -1,0 +1,57 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.updates.submit.Command;
+import org.junit.jupiter.api.Test;
+
+/** A deployment reads a table that lies on disk once, also if the block that takes the verdict misses a page and is made again. */
+class ColdDeploymentTest {
+    private static final String SOURCE = """
+            @Application(name = "blog", services = Posts.class) @Service(name = "posts") class Posts {
+                record Post(int author, String text) {}
+                static final Table<Integer, Post> POSTS = Table.of("posts", Integer.class, Post.class);
+                static final Index<Integer, Integer, Post> KEPT = POSTS.index("kept", Integer.class, Post::author);
+                @Exposed public static void fill(Update cx, int from) {
+                    for (int id = from; id < from + 2000; id++) { cx.put(POSTS, id, new Post(id, "p".repeat(200))); }
+                }
+                %s
+            }
+            """;
+    private static final String INDEX =
+            "static final Index<Integer, Integer, Post> OLD = POSTS.index(\"old\", Integer.class, Post::author);";
+
+    private final Stage stage = new Stage(
+            TestJars.compile(SOURCE.formatted(INDEX)),
+            1,
+            Limits.DEFAULTS.with(Limit.PAGE_CACHE_KIB, 64).with(Limit.CHECKPOINT_BYTES, 16 << 10));
+
+    @Test
+    void removingAnIndexCostsNoSecondReading() {
+        for (int from = 0; from < 10_000; from += 2000) {
+            stage.update(0, "posts.fill", from).result();
+            stage.runFor(1_000);
+        }
+        long oneReading = pagesLoadedToCheck(INDEX + " static final int VERSION = 2;");
+        assertThat(oneReading).isGreaterThan(100);
+        assertThat(pagesLoadedToCheck("")).isLessThan(oneReading * 3 / 2);
+    }
+
+    private long pagesLoadedToCheck(String members) {
+        byte[] jar = TestJars.compile(SOURCE.formatted(members));
+        stage.runFor(20_000);
+        long before = pagesLoaded();
+        assertThat(stage.administer(0, 0, new Command.Install(new Release("blog", Release.versionOf(jar), 1), jar))
+                        .code())
+                .isEqualTo("ok");
+        return pagesLoaded() - before;
+    }
+
+    private long pagesLoaded() {
+        return stage.cluster.awaitLeader(0).replica().status().gauges().get("page_loads");
+    }
+}
