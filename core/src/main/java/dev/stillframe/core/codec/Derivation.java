@@ -18,6 +18,9 @@ final class Derivation {
     /** Bounds the recursion over a chain of distinct types. */
     private static final int MAX_OPEN_TYPES = 200;
 
+    /** The most that a method handle can give a constructor. */
+    private static final int MOST_FIELD_SLOTS = 253;
+
     private final Map<ClosedType, Codec> known;
     private final Map<ClosedType, Codec> made = new HashMap<>();
     private final @Nullable ServiceCode code;
@@ -121,6 +124,16 @@ final class Derivation {
     private Codec record(ClosedType type, String path) throws UnsupportedTypeException {
         if (type.raw().getModule().isNamed()) {
             throw unsupported(type, path, "use a record of the application's own");
+        }
+        int slots = Arrays.stream(type.raw().getRecordComponents())
+                .mapToInt(field -> field.getType() == long.class || field.getType() == double.class ? 2 : 1)
+                .sum();
+        if (slots > MOST_FIELD_SLOTS) {
+            throw unsupported(
+                    type,
+                    path,
+                    "a record may have at most " + MOST_FIELD_SLOTS
+                            + " fields, where a long or a double counts twice, so put some in a record of their own");
         }
         RecordCodec codec =
                 new RecordCodec(type.raw(), type.toString(), code != null && code.hasOwnConstructor(type.raw()));

@@ -1,5 +1,7 @@
 package dev.stillframe.core.codec;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -38,6 +40,16 @@ public final class JsonText {
             }
         }
         return lowDueAt >= 0;
+    }
+
+    /** A text with the same structure at the same offsets, for a parser that only skips it. Its escapes are of no surrogates. */
+    public static byte[] withoutHalfPairs(byte[] json) {
+        return !hasHalfPair(json)
+                ? json
+                : BACKSLASH_OR_SURROGATE
+                        .matcher(new String(json, ISO_8859_1))
+                        .replaceAll(escape -> "_".repeat(escape.group().length()))
+                        .getBytes(ISO_8859_1);
     }
 
     /** A map's key may have half a surrogate pair. Jackson refuses its escape in a name, but takes the character itself. */

@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class InvalidApplicationTest {
@@ -102,6 +104,17 @@ class InvalidApplicationTest {
                 """)))
                 .map(problem -> problem.substring(0, problem.indexOf(':')))
                 .containsExactlyInAnyOrder("shop.Shop.B", "shop.Shop, table things", "shop.Shop.build");
+    }
+
+    @Test
+    void aRecordThatIsTooWideIsNamed() throws InvalidApplication {
+        String longs = IntStream.range(0, 126).mapToObj(i -> "long f" + i).collect(Collectors.joining(", "));
+        String members = "record Wide(" + longs + ", %s last) {} public static void take(Update cx, Wide wide) {}";
+
+        assertThat(Program.load(TestJars.service(members.formatted("int")), 1).services())
+                .hasSize(1);
+        assertThat(problem(TestJars.service(members.formatted("long"))))
+                .contains("shop.Shop.take", "Wide", "at most 253 fields");
     }
 
     private static byte[] with(String path, byte[] file) {

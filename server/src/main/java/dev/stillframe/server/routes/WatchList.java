@@ -3,6 +3,8 @@ package dev.stillframe.server.routes;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.stillframe.core.codec.JsonText;
 import dev.stillframe.core.reads.watch.WatchRequest;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Refusal;
@@ -13,8 +15,7 @@ import java.util.List;
 
 /** Parses the body of {@code POST /v1/watch}. Each argument stays the text that the client sent. */
 final class WatchList {
-    private static final JsonFactory JSON = JsonFactory.builder()
-            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+    private static final JsonFactory JSON = JsonText.forAnyNames(StreamReadConstraints.builder())
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .build();
 
@@ -27,7 +28,8 @@ final class WatchList {
 
     static List<Item> parse(byte[] body) {
         List<Item> items = new ArrayList<>();
-        try (JsonParser in = JSON.createParser(body)) {
+        // A factory remembers the names that it has parsed, however long.
+        try (JsonParser in = JSON.copy().createParser(JsonText.withoutHalfPairs(body))) {
             require(in.nextToken() == JsonToken.START_OBJECT
                     && "watches".equals(in.nextFieldName())
                     && in.nextToken() == JsonToken.START_ARRAY);

@@ -24,6 +24,16 @@ class WatchListTest {
     }
 
     @Test
+    void aMapsKeysMayBeAnyThatAReadTakes() {
+        for (String key : List.of("nice \\ud83d", "\\uDE00!", "\\\\ud83d", "k".repeat(60_000))) {
+            String argument = "{'" + key + "': 1}";
+            assertThat(parse("{'watches': [{'service':'s','method':'m','argument':" + argument + "}]}"))
+                    .extracting(item -> new String(item.argument(), UTF_8).replace('"', '\''))
+                    .containsExactly(argument);
+        }
+    }
+
+    @Test
     void anythingElseIsRefused() {
         assertThat(parse(listOf(256))).hasSize(256);
         for (String body : List.of(

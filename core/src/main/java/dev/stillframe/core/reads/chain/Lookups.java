@@ -45,6 +45,8 @@ final class Lookups implements Guesser.Rows {
     /** Null unless the chain is proving. */
     private final @Nullable Set<Reading> readings;
 
+    private int readingsOfLoans;
+
     /** The shard whose update made the chain's first call, if the chain may come back into it. */
     private final @Nullable String ownShard;
 
@@ -222,8 +224,7 @@ final class Lookups implements Guesser.Rows {
         if (readings == null) {
             return own == null ? List.of() : own.toList();
         }
-        if (readings.size() > Reading.MOST
-                || readings.stream().mapToLong(Reading::bytes).sum() > Reading.MOST_BYTES) {
+        if (hasTooManyReadings() || readings.stream().mapToLong(Reading::bytes).sum() > Reading.MOST_BYTES) {
             throw new Refusal(
                     Code.OVER_BUDGET,
                     "the proof would cover more than " + Reading.MOST + " keys and ranges, or " + Reading.MOST_BYTES
@@ -235,6 +236,7 @@ final class Lookups implements Guesser.Rows {
     void forgetReadings() {
         if (readings != null) {
             readings.clear();
+            readingsOfLoans = 0;
         }
     }
 
@@ -277,9 +279,14 @@ final class Lookups implements Guesser.Rows {
 
     /** One more than a proof may cover is enough to refuse it. */
     private void note(Reading reading) {
-        if (readings != null && readings.size() <= Reading.MOST) {
-            readings.add(reading);
+        if (readings != null && !hasTooManyReadings() && readings.add(reading) && reading.isOfLoans()) {
+            readingsOfLoans++;
         }
+    }
+
+    private boolean hasTooManyReadings() {
+        return readings != null
+                && (readings.size() - readingsOfLoans > Reading.MOST || readingsOfLoans > Reading.MOST_OF_LOANS);
     }
 
     private static void noteOrigin(Call call, Lookup lookup) {

@@ -123,7 +123,9 @@ final class Reuser {
     Invocation[] withoutResults(Callee[] callees, Reusable reusable, Invocation[] calls) {
         long[] hashes = new long[calls.length];
         for (int i = 0; i < calls.length; i++) {
-            writeKey(callees[calls[i].shard().index()], reusable, calls[i].argument());
+            if (!writeKeyIfShort(callees[calls[i].shard().index()], reusable, calls[i].argument())) {
+                return calls;
+            }
             hashes[i] = hash;
             results.expect(hash);
         }
@@ -147,6 +149,12 @@ final class Reuser {
 
     /** The same, where {@code sifted} is as for {@link dev.stillframe.core.reads.reuse.Gains#wants}. */
     boolean wants(Callee callee, Reusable reusable, @Nullable Object argument, boolean sifted) {
+        return writeKeyIfShort(callee, reusable, argument)
+                && reusable.gains().wants((int) (hash >>> Integer.SIZE), sifted);
+    }
+
+    /** Returns false if the argument is too large for its call's result to be kept. */
+    private boolean writeKeyIfShort(Callee callee, Reusable reusable, @Nullable Object argument) {
         if (isLarge(callee.method().argument(), argument)) {
             giveUpOn(reusable, 0);
             return false;
@@ -156,7 +164,7 @@ final class Reuser {
             giveUpOn(reusable, key.size());
             return false;
         }
-        return reusable.gains().wants((int) (hash >>> Integer.SIZE), sifted);
+        return true;
     }
 
     /** Finds or makes a call that has been announced, or for {@link Form#JSON} a first call that has not. */

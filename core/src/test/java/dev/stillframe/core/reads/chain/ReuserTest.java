@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.chain;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TableType;
@@ -29,6 +30,7 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.metrics.Counters;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,15 @@ class ReuserTest {
                 public static Way way(Read cx, int to) {
                     for (int stop = 0; stop < 50; stop++) cx.get(STOPS, stop);
                     return new Way(1, to);
+                }
+                static final List<String> NOVEL = Collections.nCopies(600, "a".repeat(1000));
+                @Exposed public static int each(Read cx, int n) {
+                    cx.caller();
+                    return cx.askEach(Front::measure, List.of(List.of("a"), n == 0 ? List.of("b") : NOVEL)).get().getLast();
+                }
+                public static int measure(Read cx, List<String> pages) {
+                    for (int stop = 0; stop < 50; stop++) cx.get(STOPS, stop);
+                    return pages.size();
                 }
                 @Exposed public static boolean has(Read cx, int n) { return cx.get(STOPS, n).isPresent(); }
             }
@@ -144,6 +155,20 @@ class ReuserTest {
 
         frame = 1;
         assertThat(read("has", 7)).isEqualTo("{\"result\":false}");
+    }
+
+    @Test
+    void noKeyIsMadeOfAnArgumentThatIsTooLargeToHaveAKeptResult() throws Refusal {
+        for (int i = 0; i < 2_000; i++) {
+            assertThat(read("each", 0)).isEqualTo("{\"result\":1}");
+        }
+        assertThat(counters.get(Counter.CALLS_REUSED)).isPositive();
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+
+        assertThat(read("each", 1)).isEqualTo("{\"result\":600}");
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(600_000);
     }
 
     private String read(String method, int argument) throws Refusal {
