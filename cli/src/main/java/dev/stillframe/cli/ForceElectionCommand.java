@@ -9,6 +9,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -25,6 +26,11 @@ final class ForceElectionCommand implements Runnable {
     @Mixin
     ClusterOption cluster = new ClusterOption();
 
+    @Option(
+            names = "--old-machines-gone",
+            description = "Confirms that the machines which were replaced can never run again.")
+    boolean oldMachinesGone;
+
     @Override
     public void run() {
         ClusterFolder folder = cluster.open();
@@ -33,7 +39,7 @@ final class ForceElectionCommand implements Runnable {
             int named = config.member(node).node();
             List<Integer> chosen =
                     config.topology().isShared(named) ? withoutLeader(config, admin, named) : List.of(named);
-            chosen.forEach(replica -> requireData(config, admin, replica));
+            chosen.forEach(replica -> requireSafe(config, admin, replica));
             for (int replica : chosen) {
                 admin.forceElection(replica);
                 System.out.println(config.member(replica).id()
@@ -55,20 +61,37 @@ final class ForceElectionCommand implements Runnable {
         return replicas;
     }
 
-    /** An election among empty disks would found an empty group in the place of the real one. */
-    private void requireData(ClusterConfig config, AdminClient admin, int chosen) {
+    private void requireSafe(ClusterConfig config, AdminClient admin, int chosen) {
         if (config.topology().isVoter(chosen)) {
             List<NodeStatus> up = admin
                     .status(config.membersOf(config.topology().groupOf(chosen)))
                     .stream()
                     .filter(status -> !status.isDown())
                     .toList();
+            // An election among empty disks would found an empty group in the place of the real one.
             if (!up.isEmpty() && up.stream().allMatch(NodeStatus::isEmpty)) {
                 throw new ClusterException(
                         "every replica of " + config.member(chosen).id()
                                 + "'s group that answers has an empty disk. Mount the disks, start"
                                 + " a replica that has one, or use `stillframe restore`. For a first start, use `stillframe bootstrap`");
             }
+            requireOneMajority(config, up);
+        }
+    }
+
+    /** A successor that has never caught up may be unknown to the replicas that do not answer, which still count its old machine. */
+    private void requireOneMajority(ClusterConfig config, List<NodeStatus> up) {
+        List<String> successors = up.stream()
+                .filter(status -> status.member().generation() > 0 && status.isEmpty())
+                .map(status -> config.holderOf(status.member()).id())
+                .toList();
+        int elsewhere = config.topology().replicas() - up.size() + successors.size();
+        if (!oldMachinesGone
+                && !successors.isEmpty()
+                && elsewhere >= config.topology().majority()) {
+            throw new ClusterException("nothing was changed: the old machine of " + String.join(" and of ", successors)
+                    + " may be in a second majority, whose updates would be lost. Make sure that it can never run again,"
+                    + " and then add --old-machines-gone");
         }
     }
 }

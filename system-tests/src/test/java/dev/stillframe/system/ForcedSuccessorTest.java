@@ -1,0 +1,39 @@
+package dev.stillframe.system;
+
+import static dev.stillframe.system.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.cluster.ClusterFolder;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ForcedSuccessorTest {
+    private static final String PUT = "{\"key\": \"a\", \"value\": \"1\"}";
+
+    @Test
+    void itCountsTowardAForcedElectionOnlyOnTheOperatorsWord(@TempDir Path dir) {
+        try (TestCluster cluster = TestCluster.start(TestCluster.plan(1, 3), dir)) {
+            cluster.succeed(0, "update/cell-0/put", PUT);
+        }
+        Cli.run("replace", "g0-r1", "--host", "127.0.0.1", "--force", "--cluster", dir)
+                .output();
+
+        try (TestCluster cluster = TestCluster.of(ClusterFolder.open(dir))) {
+            cluster.nodes.start(0);
+            cluster.nodes.start(1);
+            eventually(
+                    "both answer",
+                    () -> cluster.admin().status().stream()
+                                    .filter(node -> !node.isDown())
+                                    .count()
+                            == 2);
+
+            assertThat(Cli.run("force-election", "g0-r0", "--cluster", dir).complaint())
+                    .contains("the old machine of g0-r1");
+            Cli.run("force-election", "g0-r0", "--old-machines-gone", "--cluster", dir)
+                    .output();
+            cluster.succeed(0, "update/cell-0/put", PUT);
+        }
+    }
+}
