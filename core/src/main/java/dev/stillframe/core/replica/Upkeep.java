@@ -50,7 +50,8 @@ final class Upkeep {
         running = true;
         ranAt = node.now();
 
-        var view = new ReceiptIndex.View(block.state(), block.height(), block.height(), block.digest());
+        var view =
+                new ReceiptIndex.View(block.state(), block.height(), block.height(), ledger.resets(), block.digest());
         jobs.submit(new ServiceJobs.Job<Boolean>() {
             @Override
             public Boolean run(Guard guard) {

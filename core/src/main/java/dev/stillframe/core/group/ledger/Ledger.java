@@ -8,6 +8,7 @@ import dev.stillframe.core.group.checkpoint.PinnedState;
 import dev.stillframe.core.group.state.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ public final class Ledger {
     private long unappliedBytes;
     private boolean damaged;
     private long retainedBytes;
+    private final AtomicLong resets = new AtomicLong();
     private long overwrittenBytes;
     private long replacedAt;
     private LongConsumer onDropping = _ -> {};
@@ -236,6 +238,7 @@ public final class Ledger {
     /** Starts again from a certified state that came from a peer. */
     public void reset(AppliedBlock base) {
         owner.check();
+        resets.incrementAndGet();
         overwrittenBytes += applied.state().bytes();
         blocks.forEach(block -> block.ledger = null);
         blocks.clear();
@@ -248,6 +251,11 @@ public final class Ledger {
         released = false;
         retainedBytes = 0;
         replacedAt = Math.max(replacedAt, base.stamp());
+    }
+
+    /** Any thread may ask. What is kept by height holds only while this stays, since a peer's state may be of another history. */
+    public long resets() {
+        return resets.get();
     }
 
     void checkOwner() {

@@ -24,10 +24,11 @@ public final class ReceiptIndex {
     /**
      * A state that the index is to know.
      *
-     * @param certifiedHeight up to here, its history can never change
+     * @param certifiedHeight up to here, its history can never change while {@code resets} stays
+     * @param resets how often the ledger has been given another state, as after a forced election
      * @param branch the same object for two views only if the later one's history includes the earlier's
      */
-    public record View(Rows rows, long height, long certifiedHeight, Object branch) {}
+    public record View(Rows rows, long height, long certifiedHeight, long resets, Object branch) {}
 
     private static final class OfShelf {
         final @Nullable HeightTable[] parts = new HeightTable[PARTS];
@@ -47,6 +48,7 @@ public final class ReceiptIndex {
     }
 
     private final Map<ReceiptTable, OfShelf> shelves = new HashMap<>();
+    private long resets;
     private volatile long bytes;
 
     /** Any thread may ask. It is as of the last {@link #keepUp}. */
@@ -56,7 +58,7 @@ public final class ReceiptIndex {
 
     @Nullable
     Receipt find(View view, ReceiptTable shelf, ReceiptId id, Predicate<Receipt> wanted) {
-        OfShelf index = shelves.computeIfAbsent(shelf, _ -> new OfShelf());
+        OfShelf index = indexOf(view, shelf);
         catchUp(view, shelf, index, Long.MAX_VALUE);
         HeightTable part = index.parts[partOf(id.high())];
         return part == null
@@ -82,13 +84,21 @@ public final class ReceiptIndex {
         long leftBytes = mostBytes;
         long total = 0;
         for (ReceiptTable shelf : present) {
-            OfShelf index = shelves.computeIfAbsent(shelf, _ -> new OfShelf());
+            OfShelf index = indexOf(view, shelf);
             noteOldest(view, shelf, index);
             leftBytes = catchUp(view, shelf, index, leftBytes);
             total += tidy(index);
         }
         bytes = total;
         return leftBytes > 0;
+    }
+
+    private OfShelf indexOf(View view, ReceiptTable shelf) {
+        if (view.resets() != resets) {
+            resets = view.resets();
+            shelves.clear();
+        }
+        return shelves.computeIfAbsent(shelf, _ -> new OfShelf());
     }
 
     private static void noteOldest(View view, ReceiptTable shelf, OfShelf index) {

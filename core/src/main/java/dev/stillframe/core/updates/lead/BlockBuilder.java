@@ -113,6 +113,7 @@ public final class BlockBuilder {
                 previous.state(),
                 previous.height(),
                 leading.ledger().certified().height(),
+                leading.ledger().resets(),
                 branch);
         this.seals = new long[node.topology().groupBound()];
         Arrays.setAll(seals, leading.seals()::of);

@@ -80,7 +80,7 @@ class LeapTest {
 
     private boolean hasReceipt(Identity.Attempt attempt) {
         return index.find(
-                        new ReceiptIndex.View(tip.state(), tip.height(), tip.height(), this),
+                        new ReceiptIndex.View(tip.state(), tip.height(), tip.height(), 0, this),
                         ReceiptTable.of("shop", attempt),
                         ReceiptId.of(attempt),
                         _ -> true)

@@ -131,7 +131,7 @@ class ReceiptsTest {
     }
 
     private ReceiptIndex.View view() {
-        return new ReceiptIndex.View(state, height, certifiedHeight, branch);
+        return new ReceiptIndex.View(state, height, certifiedHeight, 0, branch);
     }
 
     private @Nullable String replyTo(int key) {
