@@ -160,6 +160,9 @@ class SecuredClusterTest {
         cluster.succeed(0, "read/cell-3/walk", "{}", first);
         cluster.succeed(0, "read/api/get", "{}", first);
 
+        // Clients sort their rows again on this refusal, as after a resharding.
+        assertThat(cluster.call(0, "update/cell-24/id", "{}", first).code()).isEqualTo("not_found");
+        assertThat(cluster.call(0, "read/api-3/get", "{}", first).status()).isEqualTo(403);
         assertThat(cluster.call(0, "read/api-2/get", "{}", first).status()).isEqualTo(403);
         assertThat(Result.of(cluster.get(0, "/v1/openapi.json", first))
                         .body()

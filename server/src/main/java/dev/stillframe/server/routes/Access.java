@@ -4,6 +4,7 @@ import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.KeyReport;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
@@ -223,17 +224,17 @@ public final class Access {
 
     /**
      * Refuses a call that the key's list of services does not cover. Only the catalog can tell whether {@code api-2} is
-     * a shard of {@code api} or another service.
+     * a shard of {@code api} or another service. A newer one may know better, which {@link Request#shardOnly} sees to.
      */
     static @Nullable Reply refusalOf(ClientKey caller, String name, Supplier<Catalog> catalog) {
         if (caller.mayCall(name)) {
             return null;
         }
-        String service = name.replaceFirst("-[0-9]+$", "");
+        String service = Shard.withoutNumber(name);
         if (caller.mayCall(service) && catalog.get().service(service) == null) {
             return Reply.failure(Code.UNAVAILABLE, "this node has loaded no service named " + service);
         }
-        return caller.mayCall(catalog.get().serviceNameOf(name))
+        return caller.mayCall(catalog.get().serviceMeantBy(name))
                 ? null
                 : Reply.failure(
                         Code.UNAUTHORIZED, "the key '" + caller.name() + "' may call only " + caller.services());

@@ -152,7 +152,8 @@ final class CallRoute {
                         form.who().key().admin(),
                         form.context() == null ? null : form.context().header(),
                         update ? particulars.callId() : null,
-                        form.kind() == Kind.SETTLE),
+                        form.kind() == Kind.SETTLE,
+                        !form.who().key().mayCall(form.service())),
                 done);
         boolean waitsForBlock = update && form.kind() != Kind.CHECK;
         return new Route(maxBodyBytes, bodyLimit, handler, waitsForBlock ? UPDATES_SIDE_BY_SIDE : Route.FEW, !update);

@@ -1,8 +1,10 @@
 package dev.stillframe.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.updates.submit.Command;
 import java.util.List;
@@ -54,6 +56,30 @@ class NumberedServicesTest {
                 .containsEntry("shop-24", 0)
                 .containsKey("shop-3");
         assertThat(deposits("shop-24")).containsOnly("1");
+    }
+
+    @Test
+    void aCallerWhoMayOnlyNameAShardDoesNotReachIt() {
+        stage = new Stage(jar("shop-24", 1), 1);
+        byte[] id = "1".getBytes(UTF_8);
+        var request = new Request(
+                true,
+                "shop-24",
+                "deposit",
+                id,
+                null,
+                0,
+                Consistency.FRAME,
+                null,
+                false,
+                false,
+                "shop",
+                false,
+                null,
+                null,
+                false,
+                true);
+        assertThat(stage.cluster.call(0, request)).asString().contains("may not call the service shop-24");
     }
 
     private List<String> deposits(String service) {

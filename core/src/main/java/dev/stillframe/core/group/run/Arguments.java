@@ -68,6 +68,9 @@ public final class Arguments {
             Request request, Catalog catalog, Limits limits, int nearGroup, Function<ServiceMethod, KeptKey> keptKey)
             throws Refusal {
         List<Shard> service = catalog.service(request.service());
+        if (service != null && request.shardOnly()) {
+            throw new Refusal(Code.UNAUTHORIZED, "this key may not call the service " + request.service());
+        }
         List<Shard> named = service != null ? service : List.of(catalog.shard(request.service()));
         ServiceMethod method = exposed(named.getFirst(), request);
         if (request.argument().length > limits.get(Limit.VALUE_BYTES)) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param traceparent the W3C trace context that its trace should name
  * @param callId what the client calls this one call of a keyed update, however many tries it or a proxy makes of it
  * @param settles whether it runs nothing, and only asks for the reply to that call, or else bars its tries
+ * @param shardOnly whether the caller may use this name only for a shard, and not for a service that is named like one
  */
 public record Request(
         boolean update,
@@ -32,9 +33,13 @@ public record Request(
         boolean admin,
         @Nullable String traceparent,
         @Nullable String callId,
-        boolean settles) {
+        boolean settles,
+        boolean shardOnly) {
 
     public static final String ANONYMOUS = "anonymous";
+
+    private static final int SETTLES = 1;
+    private static final int SHARD_ONLY = 2;
 
     /** A call that belongs to no wider trace. */
     public Request(
@@ -65,6 +70,7 @@ public record Request(
                 admin,
                 null,
                 null,
+                false,
                 false);
     }
 
@@ -92,6 +98,7 @@ public record Request(
     }
 
     public static Request parse(Decoder in) {
+        int flags;
         return new Request(
                 in.bool(),
                 in.string(),
@@ -107,7 +114,8 @@ public record Request(
                 in.bool(),
                 in.optionalString(),
                 in.optionalString(),
-                in.bool());
+                ((flags = in.below(4)) & SETTLES) != 0,
+                (flags & SHARD_ONLY) != 0);
     }
 
     public void write(Encoder out) {
@@ -125,7 +133,7 @@ public record Request(
                 .bool(admin)
                 .optionalString(traceparent)
                 .optionalString(callId)
-                .bool(settles);
+                .varint((settles ? SETTLES : 0) | (shardOnly ? SHARD_ONLY : 0));
     }
 
     public boolean byUser() {
@@ -195,6 +203,7 @@ public record Request(
                 admin,
                 traceparent,
                 id,
-                settling);
+                settling,
+                shardOnly && shard.equals(service));
     }
 }
