@@ -129,8 +129,8 @@ final class AtomicBugs {
                     "aScanUpToThePresentTimeEnds"),
             scripted(
                     "a lender's limit is ignored",
-                    "updates/lead/LoanWait",
-                    "last.requireRoom(transaction);",
+                    "updates/lead/StateQuota",
+                    "ready.borrowed().requireRoom(transaction, inTheWay);",
                     "",
                     "AtomicUpdateTest",
                     "aFullTableOfAnotherGroupTakesOnlyDeletes"),

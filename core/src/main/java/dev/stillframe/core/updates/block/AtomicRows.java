@@ -69,11 +69,6 @@ public final class AtomicRows implements Rows {
         return taken.idCounts();
     }
 
-    /** Whether the rows that were at hand are too many already, whatever it has missed. */
-    public boolean hasReadTooMuch() {
-        return readBytes > MOST_BORROWED_BYTES;
-    }
-
     public static Failure tooMuch(String path) {
         return new Failure(
                 Code.OVER_BUDGET,

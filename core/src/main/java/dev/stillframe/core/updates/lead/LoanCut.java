@@ -8,7 +8,6 @@ import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.WritableRows;
-import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import dev.stillframe.core.updates.loan.LoanBlock;
 import dev.stillframe.core.updates.loan.LoanNote;
@@ -85,7 +84,7 @@ public final class LoanCut implements LoanBlock {
     }
 
     @Override
-    public @Nullable Failure whyFull(Shard shard, TableType table) {
+    public LoanNote.@Nullable Full whyFull(Shard shard, TableType table) {
         return leading.quota().whyFull(cut, shard, table);
     }
 

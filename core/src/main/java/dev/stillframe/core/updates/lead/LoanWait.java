@@ -13,6 +13,7 @@ import dev.stillframe.core.updates.block.Transaction;
 import dev.stillframe.core.updates.loan.LoanRun;
 import dev.stillframe.core.updates.loan.RowLoans;
 import dev.stillframe.core.updates.loan.Waiter;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,11 @@ final class LoanWait {
     private @Nullable LoanRun run;
 
     private long lastMicros;
+
+    /** The group's count of ids after its last run that had to wait. */
+    private long lastIds;
+
+    private boolean claimsIds;
 
     LoanWait(RowLoans loans, Yielding yielding) {
         this.waiter = loans.newWaiter();
@@ -56,10 +62,6 @@ final class LoanWait {
             throws Refusal {
         LoanRun last = Objects.requireNonNull(run);
         lastMicros = time;
-        if (rows.hasReadTooMuch()) {
-            waiter.leave();
-            throw new Refusal(AtomicRows.tooMuch(last.first().toString()));
-        }
         Transaction transaction = execution.transaction();
         Failure thrown = execution.result() instanceof Failure failure && !last.hasMissed() ? failure : null;
         boolean spoilsClaims = thrown == null
@@ -70,17 +72,28 @@ final class LoanWait {
             waiter.leave();
             return null;
         }
+        boolean lostTimerIds = !transaction.timers().isEmpty() && cut.run().ids() != lastIds && strays();
         if (!waiter.admit(cut.stamp(), transaction, List.of(), thrown == null, last)) {
             setIdsAside(cut, rows.idCounts());
+            lastIds = cut.run().ids();
+            claimsIds |= lostTimerIds;
             return null;
         }
-        if (thrown == null) {
-            last.requireRoom(transaction);
-        } else if (!thrown.wasThrown()) {
+        if (thrown != null && !thrown.wasThrown()) {
             cut.show(execution.logged());
             throw new Refusal(thrown);
         }
-        return new UpdateAttempt.Ready(execution, new Inputs(time, null, rows.answers(), thrown));
+        return new UpdateAttempt.Ready(execution, new Inputs(time, null, rows.answers(), thrown), last);
+    }
+
+    /**
+     * For each block in which it waits. A timer's id cannot be set aside, so if that may decide which rows it needs, younger updates that
+     * would draw ids let it go first for a while.
+     */
+    void claimIds(BlockBuilder cut) {
+        if (claimsIds && !waiter.isStuck()) {
+            cut.claim(new BlockBuilder.Claim(Premises.NONE.withIds(), cut.stamp(), new BitSet(), false));
+        }
     }
 
     /** Once it is ready. */

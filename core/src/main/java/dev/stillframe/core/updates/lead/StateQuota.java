@@ -20,6 +20,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.AtomicRows;
 import dev.stillframe.core.updates.block.Transaction;
+import dev.stillframe.core.updates.loan.LoanNote;
 import dev.stillframe.core.updates.submit.Deployer;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -206,6 +207,9 @@ public final class StateQuota {
             return;
         }
         Transaction transaction = ready.execution().transaction();
+        if (ready.borrowed() != null) {
+            ready.borrowed().requireRoom(transaction, inTheWay);
+        }
         long mostBytes = inTheWay ? withMargin(room.rowBytes()) : room.rowBytes();
         if (!rowsFit(cut, transaction.addedBytes(), mostBytes)) {
             long growth = transaction.growth();
@@ -226,14 +230,15 @@ public final class StateQuota {
     }
 
     /** Why another group's updates may add nothing to a table, or null. What they add to rows that are already lent may pass the limit. */
-    @Nullable
-    Failure whyFull(BlockBuilder cut, Shard shard, TableType table) {
-        if (!rowsFit(cut, 0, room.rowBytes())) {
-            return groupIsFull();
+    LoanNote.@Nullable Full whyFull(BlockBuilder cut, Shard shard, TableType table) {
+        long bytes = table.limitBytes() < Long.MAX_VALUE ? tables.bytesOf(shard.prefixOf(table)) : 0;
+        boolean groupHasRoom = rowsFit(cut, 0, room.rowBytes());
+        if (groupHasRoom && bytes < table.limitBytes()) {
+            return null;
         }
-        return table.limitBytes() < Long.MAX_VALUE && tables.bytesOf(shard.prefixOf(table)) >= table.limitBytes()
-                ? tableIsFull(shard, table)
-                : null;
+        return new LoanNote.Full(
+                groupHasRoom ? tableIsFull(shard, table) : groupIsFull(),
+                rowsFit(cut, 0, withMargin(room.rowBytes())) && bytes < withMargin(table.limitBytes()));
     }
 
     /** Hears that the block with a stamp has taken back a lent row of a table. */

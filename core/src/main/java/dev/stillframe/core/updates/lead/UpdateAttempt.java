@@ -24,6 +24,7 @@ import dev.stillframe.core.updates.block.Inputs;
 import dev.stillframe.core.updates.block.ReadFrame;
 import dev.stillframe.core.updates.block.Task;
 import dev.stillframe.core.updates.block.Transaction;
+import dev.stillframe.core.updates.loan.LoanRun;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -39,8 +40,9 @@ public final class UpdateAttempt {
     /** Groups' times of day differ by less than this, unless some group's clocks are wrong. */
     private static final long NEAR_MICROS = 1_000_000;
 
-    /** A run that can go into the block. */
-    public record Ready(Execution execution, Inputs inputs) {}
+    /** A run that can go into the block. {@code borrowed} is null unless it is atomic. */
+    public record Ready(
+            Execution execution, Inputs inputs, @Nullable LoanRun borrowed) {}
 
     private record Ran(Task task, Execution execution, List<Conclusion> used, Set<Question> missing) {}
 
@@ -71,6 +73,9 @@ public final class UpdateAttempt {
 
     /** Whether its last attempt left it waiting. */
     private boolean waiting;
+
+    /** Whether its last run was plain, and counted for nothing because of a lent row. */
+    private boolean readLentRow;
 
     // The replica's thread owns these two.
     private Inquiries.@Nullable Asked lastAsked;
@@ -185,10 +190,13 @@ public final class UpdateAttempt {
         Ready ready =
                 !awaitsLoan && !awaitsRows() && (current == null || isRunnable(current, cut)) ? run(cut, maker) : null;
         waiting = ready == null;
-        if (claims.areLaid() && current != null) {
+        if (waiting && loans != null) {
+            loans.claimIds(cut);
+        }
+        if (claims.areLaid() && current != null && !isStuckOnLoan()) {
             leading.claimants().add(this);
             claims.lay(cut, current, reads, waiting, false);
-            if (waiting && leading.loans().isSought()) {
+            if (!readLentRow && waiting && leading.loans().isSought()) {
                 loanWait().waiter().reserve(cut.stamp(), claims.rows(current, reads));
             }
         }
@@ -309,9 +317,15 @@ public final class UpdateAttempt {
             Ready ready = loanWait().judge(cut, execution, atomic, time);
             return ready != null && leading.fences().admit(cut, maker, task, execution) ? ready : null;
         }
-        if (execution.result() instanceof Failure failure && !failure.wasThrown()) {
+        Failure refusal = execution.result() instanceof Failure failure && !failure.wasThrown() ? failure : null;
+        readLentRow = mayMeetLoans()
+                && loanWait().waiter().awaitsWhatItRead(cut.stamp(), execution.transaction(), refusal != null);
+        if (readLentRow) {
+            return null;
+        }
+        if (refusal != null) {
             cut.show(execution.logged());
-            throw new Refusal(failure);
+            throw new Refusal(refusal);
         }
         if (!leading.fences().admit(cut, maker, task, execution)) {
             return null;
@@ -341,6 +355,15 @@ public final class UpdateAttempt {
             return null;
         }
         return unlessClaimed(cut, execution, time, at);
+    }
+
+    private boolean mayMeetLoans() {
+        return leading.loans().bindsUpdates() || loans != null;
+    }
+
+    /** It then claims nothing, since a group that is down must not stop this one's updates. */
+    private boolean isStuckOnLoan() {
+        return loans != null && loans.waiter().isStuck();
     }
 
     /** A time that was kept from an earlier try is older than the frame. */
@@ -381,7 +404,7 @@ public final class UpdateAttempt {
     }
 
     private @Nullable Ready unlessClaimed(BlockBuilder cut, Execution execution, long time, @Nullable ReadFrame at) {
-        if (leading.loans().bindsUpdates() || loans != null) {
+        if (mayMeetLoans()) {
             List<Range> called = current == null ? List.of() : current.calledReads();
             boolean writes = execution.result() instanceof Result.Value;
             if (!loanWait().waiter().admit(cut.stamp(), execution.transaction(), called, writes, null)) {
@@ -392,9 +415,11 @@ public final class UpdateAttempt {
                 ? List.of()
                 : used.stream().map(Conclusion::result).toList();
         if (execution.result() instanceof Failure thrown) {
-            return new Ready(execution, new Inputs(time, at, answers, thrown));
+            return new Ready(execution, new Inputs(time, at, answers, thrown), null);
         }
-        return yielding.mustWait(cut, execution, at) ? null : new Ready(execution, new Inputs(time, at, answers, null));
+        return yielding.mustWait(cut, execution, at)
+                ? null
+                : new Ready(execution, new Inputs(time, at, answers, null), null);
     }
 
     /** Begins a try in the place of one that another update has spoilt. */

@@ -6,7 +6,6 @@ import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.WritableRows;
-import dev.stillframe.core.runtime.call.Failure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +32,7 @@ public interface LoanBlock {
     boolean isFrozen(Shard shard);
 
     /** Why an update may add nothing to a table of this group, or null if it may. */
-    @Nullable
-    Failure whyFull(Shard shard, TableType table);
+    LoanNote.@Nullable Full whyFull(Shard shard, TableType table);
 
     /** The names of the deployments whose code must be able to read all that this block's updates write. */
     List<String> fences();

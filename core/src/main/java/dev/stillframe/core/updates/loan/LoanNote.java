@@ -43,19 +43,30 @@ public record LoanNote(long stamp, boolean asking, List<Part> parts) implements 
     /** Says that the lender has the changed row. */
     record Taken(long number, long stamp) implements Part {}
 
+    /** Why a table takes no more rows. If it {@code hasMargin}, it still takes those of a message that is in the way of a delete. */
+    public record Full(Failure reason, boolean hasMargin) {
+        static Full read(Decoder in) {
+            return new Full(Failure.read(in), in.bool());
+        }
+
+        void write(Encoder out) {
+            reason.write(out);
+            out.bool(hasMargin);
+        }
+    }
+
     /**
      * What the lender would hold its own updates of the rows to.
      *
      * @param full as {@link LoanBlock#whyFull}
      * @param fences as {@link LoanBlock#fences}
      */
-    record Conditions(@Nullable Failure full, List<String> fences, List<LostTime> lost) {
+    record Conditions(@Nullable Full full, List<String> fences, List<LostTime> lost) {
         /** No deployment has the empty name. */
         static final Conditions UNMET = new Conditions(null, List.of(""), List.of());
 
         static Conditions read(Decoder in) {
-            return new Conditions(
-                    in.bool() ? Failure.read(in) : null, in.list(Decoder::string), in.list(LostTime::read));
+            return new Conditions(in.bool() ? Full.read(in) : null, in.list(Decoder::string), in.list(LostTime::read));
         }
 
         void write(Encoder out) {

@@ -30,6 +30,7 @@ public final class LoanRun implements Borrowed {
     @Nullable
     Need missed;
 
+    private boolean guessing;
     private final Borrower borrower;
     private final Set<Site> writing;
     private final ServiceMethod first;
@@ -58,6 +59,7 @@ public final class LoanRun implements Borrowed {
             }
         }
         Holding holding = usable(need);
+        guessing |= holding == null;
         return holding == null ? null : holding.rows.get(key);
     }
 
@@ -68,10 +70,11 @@ public final class LoanRun implements Borrowed {
         for (Range rest = range; !rest.isEmpty() && leftBytes >= 0; ) {
             var need = new Need(shard, rest, false);
             need.whole = range;
-            needs.add(need);
+            note(need);
             need.holding = borrower.find(rest, false);
             Holding holding = usable(need);
             if (holding == null) {
+                guessing = true;
                 break;
             }
             List<Entry> found = rest.scan(holding.rows, leftBytes);
@@ -107,10 +110,6 @@ public final class LoanRun implements Borrowed {
         return idCounts;
     }
 
-    public ServiceMethod first() {
-        return first;
-    }
-
     /** For a run that missed nothing: the times of which its lenders may have lost updates. */
     public List<LostTime> lost() {
         List<LostTime> lost = List.of();
@@ -121,12 +120,12 @@ public final class LoanRun implements Borrowed {
     }
 
     /** Refuses such a run if it adds to a table for which its lender has no room. */
-    public void requireRoom(Transaction transaction) throws Refusal {
+    public void requireRoom(Transaction transaction, boolean mayUseMargin) throws Refusal {
         Map<Long, Failure> full = new TreeMap<>();
         for (Need need : needs) {
-            Failure failure = conditionsOf(need).full();
-            if (failure != null && need.exclusive) {
-                full.put(StateKeys.tableOf(need.range.from()), failure);
+            LoanNote.Full table = conditionsOf(need).full();
+            if (table != null && need.exclusive && !(mayUseMargin && table.hasMargin())) {
+                full.put(StateKeys.tableOf(need.range.from()), table.reason());
             }
         }
         for (Map.Entry<Long, Failure> table : full.entrySet()) {
@@ -142,9 +141,14 @@ public final class LoanRun implements Borrowed {
 
     private Need add(Shard shard, byte[] key) {
         var need = new Need(shard, Range.of(key), false);
-        needs.add(need);
+        note(need);
         byKey.put(key, need);
         return need;
+    }
+
+    private void note(Need need) {
+        need.guessed = guessing;
+        needs.add(need);
     }
 
     private Site siteOf(Need need) {

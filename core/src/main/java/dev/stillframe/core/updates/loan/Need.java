@@ -27,6 +27,9 @@ final class Need {
 
     boolean exclusive;
 
+    /** Whether its run had taken a row that was not at hand for absent. The update may then have no use for it. */
+    boolean guessed;
+
     /** What this group has, or has asked for, to meet it. */
     @Nullable
     Holding holding;

@@ -303,10 +303,8 @@ public final class RowLoans {
      * update waiting. Returns the bytes of the rows that are kept for it.
      */
     private long standInLine(Waiter waiter, boolean mayBorrow) {
-        boolean stuck = false;
-        for (Need need : waiter.needs) {
-            stuck = stuck || isStuck(need);
-        }
+        waiter.judgeStuck(this::isStuck);
+        boolean stuck = waiter.stuck;
         waiter.hasTurn = mayBorrow && !stuck;
         long bytes = 0;
         for (Need need : waiter.needs) {
@@ -314,7 +312,7 @@ public final class RowLoans {
                 continue;
             }
             if (need.shard == null) {
-                lender.claim(need, waiter.age);
+                (stuck ? stuckPartsOf(need) : List.of(need)).forEach(part -> lender.claim(part, waiter.age));
             } else if (mayBorrow) {
                 bytes += borrower.pin(need, waiter.age);
                 waiter.deniedSince = Long.MAX_VALUE;
@@ -326,6 +324,16 @@ public final class RowLoans {
             }
         }
         return stuck ? 0 : bytes;
+    }
+
+    /** Of a scan, those are the rows that a silent group has. */
+    private List<Need> stuckPartsOf(Need own) {
+        return own.exclusive
+                ? List.of(own)
+                : against(own).stream()
+                        .filter(lending -> notes.isSilent(lending.loan.borrower()))
+                        .map(lending -> new Need(null, lending.loan.span(), false))
+                        .toList();
     }
 
     private boolean isStuck(Need need) {

@@ -7,8 +7,11 @@ import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.updates.block.AtomicRows;
 import dev.stillframe.core.updates.block.Transaction;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One update's wait for rows: those of other groups, or those of its own that are lent. It keeps its {@link Age} until it is done. */
@@ -30,6 +33,9 @@ public final class Waiter {
     /** Whether all its rows are being sought, or kept for it. */
     boolean hasTurn;
 
+    /** Whether it cannot go on without a group that is silent, or a shard that is frozen. It then holds no other row. */
+    boolean stuck;
+
     /** Since when older updates have taken all the room for borrowed rows. */
     long deniedSince = Long.MAX_VALUE;
 
@@ -39,6 +45,10 @@ public final class Waiter {
 
     private final RowLoans loans;
     private @Nullable Need missed;
+
+    /** The first lent row that its last run read, and the first that it missed. It needs one of these, and all later ones may be guesses. */
+    private List<Need> firstLacked = List.of();
+
     private List<Long> idCounts = List.of();
 
     Waiter(RowLoans loans) {
@@ -52,17 +62,44 @@ public final class Waiter {
             leave();
             throw Overload.MEMORY.refusal("the leader has no room for more rows of other groups");
         }
-        boolean lacking = false;
-        long bytes = 0;
+        dropGuessesBeyondTheLimit();
         for (Need need : needs) {
-            lacking = lacking
-                    || (need.shard == null
-                            ? loans.isLent(need)
-                            : need.holding == null || !need.holding.isUsableAt(stamp));
-            bytes += need.holding == null || need.holding.grant == null ? 0 : need.holding.bytes;
+            if (need.shard == null ? loans.isLent(need) : need.holding == null || !need.holding.isUsableAt(stamp)) {
+                return true;
+            }
         }
-        // It may have asked for far more than it may use, and must be refused before all of that has come.
-        return lacking && bytes <= AtomicRows.MOST_BORROWED_BYTES;
+        return false;
+    }
+
+    /** A guess may ask for far more than an update may use. With the rows up to the limit, the next run is refused or goes another way. */
+    private void dropGuessesBeyondTheLimit() {
+        long bytes = 0;
+        Set<Holding> counted = new HashSet<>();
+        for (int kept = 0; kept < needs.size(); kept++) {
+            Need need = needs.get(kept);
+            if (bytes > AtomicRows.MOST_BORROWED_BYTES) {
+                needs = List.copyOf(needs.subList(0, kept));
+            } else if (need.guessed
+                    && need.holding != null
+                    && need.holding.grant != null
+                    && counted.add(need.holding)) {
+                bytes += need.holding.bytes;
+            }
+        }
+    }
+
+    /** At the end of each block. A need that is stuck is given up for as long as another run might do without it. */
+    void judgeStuck(Predicate<Need> isStuck) {
+        stuck = needs.stream().anyMatch(isStuck);
+        if (stuck && !firstLacked.stream().allMatch(isStuck)) {
+            needs = needs.stream().filter(isStuck.negate()).toList();
+            firstLacked = firstLacked.stream().filter(isStuck.negate()).toList();
+            stuck = false;
+        }
+    }
+
+    public boolean isStuck() {
+        return stuck && !needs.isEmpty();
     }
 
     /** Whether rows are being kept for it, so that other updates wait until it has run. */
@@ -86,7 +123,7 @@ public final class Waiter {
 
     /** What it waits for, to end a sentence with. Empty if it does not wait. */
     public String describe() {
-        for (Need need : needs) {
+        for (Need need : isStuck() && !firstLacked.isEmpty() ? firstLacked : needs) {
             if (need.shard != null && (need.holding == null || need.holding.grant == null)) {
                 return ": it waited for rows of " + need.shard.name() + ", in "
                         + Topology.groupName(need.shard.group());
@@ -116,6 +153,23 @@ public final class Waiter {
     }
 
     /**
+     * Whether a plain run has read a row that its borrower may have changed. It may then have seen a state that never was, so nothing
+     * that it did counts, and the update waits in line. Otherwise it needs nothing for now.
+     *
+     * @param refused whether the platform has refused the run, which may be for what it found in a row that it replaced
+     */
+    public boolean awaitsWhatItRead(long stamp, Transaction transaction, boolean refused) {
+        Stream<Range> replaced = refused ? transaction.writtenKeys().stream().map(Range::of) : Stream.empty();
+        List<Need> read = Need.ownOf(transaction, replaced.toList(), false);
+        if (read.stream().noneMatch(loans::isLent)) {
+            leave();
+            return false;
+        }
+        waitFor(Need.ownOf(transaction, List.of(), true), firstLentOf(read).toList(), stamp);
+        return true;
+    }
+
+    /**
      * Whether a run may go into the block. If not, the update waits in line for what it needs.
      *
      * @param alsoRead what else it rests on in this group
@@ -137,26 +191,35 @@ public final class Waiter {
             missed = run.missed;
             own.addAll(run.needs);
         }
-        loans.enter(this, own, stamp);
+        Stream<Need> lent = firstLentOf(Need.ownOf(transaction, List.of(), false));
+        waitFor(
+                own,
+                Stream.concat(lent, Stream.ofNullable(run == null ? null : run.missed))
+                        .toList(),
+                stamp);
         return false;
+    }
+
+    private Stream<Need> firstLentOf(List<Need> own) {
+        return own.stream().filter(loans::isLent).limit(1);
+    }
+
+    private void waitFor(List<Need> all, List<Need> first, long stamp) {
+        firstLacked = first;
+        stuck = false;
+        loans.enter(this, all, stamp);
     }
 
     /** Keeps some of this group's rows from being lent to younger updates, while it waits for something else. */
     public void reserve(long stamp, List<Range> reads) {
         if (needs.stream().noneMatch(need -> need.exclusive)) {
-            loans.enter(
-                    this,
-                    reads.stream().map(read -> new Need(null, read, false)).toList(),
-                    stamp);
+            waitFor(reads.stream().map(read -> new Need(null, read, false)).toList(), List.of(), stamp);
         }
     }
 
     /** For a chore: calls in some of this group's rows, and keeps them from younger updates. Ask in every block. */
     public void awaitReturnOf(List<byte[]> rows, long stamp) {
-        loans.enter(
-                this,
-                rows.stream().map(row -> new Need(null, Range.of(row), true)).toList(),
-                stamp);
+        waitFor(rows.stream().map(row -> new Need(null, Range.of(row), true)).toList(), List.of(), stamp);
     }
 
     /** Needs nothing, until its next run. */

@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.mail;
 
 import dev.stillframe.core.across.message.Message;
 import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.updates.block.AtomicRows;
 import dev.stillframe.core.updates.block.Transaction;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.LeaderContext;
@@ -69,7 +70,10 @@ final class ShrinkSearch {
     private static boolean makesRoom(UpdateAttempt.Ready ready) {
         Transaction transaction = ready.execution().transaction();
         long growth = transaction.growth();
+        AtomicRows atomic = transaction.atomicRows();
         return ready.inputs().failure() == null
-                && (growth < 0 || (growth == 0 && !transaction.postings().isEmpty()));
+                && (growth < 0
+                        || (atomic != null && transaction.growth(key -> !atomic.isOwn(key)) < 0)
+                        || (growth == 0 && !transaction.postings().isEmpty()));
     }
 }
