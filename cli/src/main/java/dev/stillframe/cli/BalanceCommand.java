@@ -45,8 +45,8 @@ final class BalanceCommand implements Runnable {
         }
         try (var admin = new AdminClient(folder)) {
             List<NodeStatus> nodes = admin.status();
-            requireLeaders(config.topology(), nodes);
-            List<ShardLoad> shards = ShardLoad.measure(config, admin, nodes, Duration.ofSeconds(seconds));
+            List<ShardLoad> shards = ShardLoad.measure(config, admin, nodes, Duration.ofSeconds(seconds))
+                    .requireAll();
             List<Balance.Step> plan = Balance.plan(shards, groups);
             System.out.println(ShardTable.of(shards) + "\n");
             for (Balance.Step step : plan) {
@@ -59,17 +59,6 @@ final class BalanceCommand implements Runnable {
                     plan.isEmpty()
                             ? "No move would even out the groups any further."
                             : apply ? "Done." : "To make these moves, add --apply.");
-        }
-    }
-
-    private static void requireLeaders(Topology topology, List<NodeStatus> nodes) {
-        for (int group : topology.groupNumbers()) {
-            if (nodes.stream()
-                    .noneMatch(node ->
-                            node.isLeader() && topology.groupOf(node.member().node()) == group)) {
-                throw new ClusterException(Topology.groupName(group)
-                        + " has no leader, so its load is not known. See `stillframe status`");
-            }
         }
     }
 }

@@ -45,7 +45,9 @@ final class StatusCommand implements Runnable {
                 UnfinishedRotations.of(folder, nodes).forEach(System.out::println);
             }
             if (!json && nodes.stream().noneMatch(NodeStatus::isUnknown)) {
-                showShards(folder.config().topology(), ShardLoad.measure(folder.config(), admin, nodes, SAMPLE));
+                showShards(
+                        folder.config().topology(),
+                        ShardLoad.measure(folder.config(), admin, nodes, SAMPLE).shards());
             }
         }
     }

@@ -12,9 +12,20 @@ import java.util.concurrent.locks.LockSupport;
 /** How hot and how large one shard is. Reads are the calls of it that any node ran. */
 public record ShardLoad(
         String shard, int group, double updatesPerSecond, double readsPerSecond, long rows, long bytes) {
-    /** From two looks at every node, this long apart. A shard whose group has no leader is left out. */
-    public static List<ShardLoad> measure(
-            ClusterConfig config, AdminClient admin, List<NodeStatus> before, Duration span) {
+    /** The shards of every group but those that had no leader. */
+    public record Measured(List<ShardLoad> shards, List<Integer> leaderless) {
+        /** For a plan, which would take a group that is left out for empty. */
+        public List<ShardLoad> requireAll() {
+            if (!leaderless.isEmpty()) {
+                throw new ClusterException(Topology.groupName(leaderless.getFirst())
+                        + " has no leader, so its load is not known. See `stillframe status`");
+            }
+            return shards;
+        }
+    }
+
+    /** From two looks at every node, this long apart. */
+    public static Measured measure(ClusterConfig config, AdminClient admin, List<NodeStatus> before, Duration span) {
         long from = System.nanoTime();
         LockSupport.parkNanos(span.toNanos());
         // A node that gave no answer would cost its timeout again.
@@ -25,7 +36,7 @@ public record ShardLoad(
         return between(config.topology(), before, after, (System.nanoTime() - from) / 1e9);
     }
 
-    static List<ShardLoad> between(Topology topology, List<NodeStatus> before, List<NodeStatus> after, double seconds) {
+    static Measured between(Topology topology, List<NodeStatus> before, List<NodeStatus> after, double seconds) {
         Map<String, Long> updates = new HashMap<>();
         Map<String, Long> reads = new HashMap<>();
         for (NodeStatus now : after) {
@@ -62,7 +73,12 @@ public record ShardLoad(
                                         reads.getOrDefault(shard, 0L) / seconds,
                                         figures.path("rows").asLong(),
                                         figures.path("bytes").asLong()))));
-        return List.copyOf(loads.values());
+        List<Integer> leaderless = topology.groupNumbers().stream()
+                .filter(group -> after.stream()
+                        .noneMatch(node -> node.isLeader()
+                                && topology.groupOf(node.member().node()) == group))
+                .toList();
+        return new Measured(List.copyOf(loads.values()), leaderless);
     }
 
     /** A node that has restarted counts from 0 again. */
