@@ -34,6 +34,18 @@ class RepricingTest {
             var a = new byte[50_000]; for (int i = 0; i < a.length; i += 10) n += Arrays.copyOfRange(a, i, i + 10).length; # 50000
             var a = new String[50_000]; for (int i = 0; i < a.length; i += 10) n += Arrays.stream(a, i, i + 10).toList().size(); # 50000
             var p = Collections.nCopies(3000, 1); var l = new ArrayList<Line>(); for (; n < 2000; n++) l.add(new Line(-n, p)); l.sort(Comparator.comparingInt(Line::number)); # 2000
+            var b = new StringBuilder(); for (; n < 9000; n++) b.append(TEXT, n, n + 2);                          # 9000
+            var a = TEXT.toCharArray(); var b = new StringBuilder(); for (; n < 9000; n++) b.append(a, n, 2);     # 9000
+            var a = TEXT.toCharArray(); while (n < 9000) n += new String(a, n, 2).length();                       # 9000
+            var a = TEXT.getBytes(); while (n < 9000) n += new String(a, n, 2, java.nio.charset.StandardCharsets.UTF_8).length(); # 9000
+            for (int i = 0; i < 45_000; i += 9) n += TEXT.regionMatches(i, "item", 0, 4) ? 1 : 0;                 # 5000
+            for (int i = 0; i < 45_000; i += 9) n += TEXT.regionMatches(true, i, "ITEM", 0, 4) ? 1 : 0;           # 5000
+            var a = new char[2]; for (; n < 9000; n++) TEXT.getChars(n, n + 2, a, 0);                             # 9000
+            var a = new long[50_000]; for (; n < 9000; n++) Arrays.fill(a, n, n + 2, 7L);                         # 9000
+            var a = new int[50_000]; for (; n < 9000; n++) Arrays.sort(a, n, n + 9);                              # 9000
+            var a = new String[50_000]; for (; n < 9000; n++) { Arrays.fill(a, n, n + 2, "a"); Arrays.sort(a, n, n + 2, null); } # 9000
+            var b = java.math.BigInteger.ZERO; for (int i = 0; i < 10_000; i += 2) b = b.setBit(i); n = b.bitCount(); # 5000
+            var b = java.math.BigInteger.ONE.shiftLeft(200_000); n = b.or(b.shiftRight(1)).not().testBit(200_000) ? 0 : 1; # 1
             var q = new ArrayDeque<Link>(); for (; n < 600; n++) q.add(new Link(n, q.peekLast()));                # 600
             """)
     void littleWorkCostsLittle(String body, int answer) throws InvalidApplication {
@@ -56,6 +68,14 @@ class RepricingTest {
                 "for (; n < 9000; n++) TEXT.indexOf('x', -5);",
                 "for (; n < 9000; n++) TEXT.lastIndexOf(\"x\", Integer.MAX_VALUE);",
                 "\"a\".repeat(4_000_000).indexOf(\"a\".repeat(2_000_000) + \"b\", 0);",
+                "var b = new StringBuilder(); for (; n < 1000; n++) b.append(TEXT, 0, TEXT.length());",
+                "var a = TEXT.toCharArray(); for (; n < 1000; n++) new String(a, 0, a.length);",
+                "for (; n < 9000; n++) TEXT.regionMatches(0, TEXT, 0, TEXT.length());",
+                "var a = new int[50_000]; for (; n < 1000; n++) Arrays.fill(a, 0, a.length, n);",
+                "var a = new int[50_000]; for (; n < 1000; n++) Arrays.sort(a, 0, a.length);",
+                "java.math.BigInteger.ONE.setBit(1 << 30);",
+                "java.math.BigInteger.ONE.shiftRight(-(1 << 30));",
+                "var b = java.math.BigInteger.ONE.shiftLeft(1 << 20); for (; n < 1000; n++) java.math.BigInteger.TEN.xor(b);",
                 "Arrays.copyOfRange(new long[1], 0, 1 << 30);",
                 "Arrays.copyOfRange(new long[1], -(1 << 30), 0);",
                 "var a = new int[50_000]; for (; n < 1000; n++) Arrays.stream(a, 0, a.length).sum();",

@@ -72,8 +72,10 @@ public final class Costs {
     }
 
     public static void sort(@Nullable Object values) {
-        long weight = weigh(values, !Parts.arePriced());
-        long length = length(values);
+        sort(weigh(values, !Parts.arePriced()), length(values));
+    }
+
+    static void sort(long weight, long length) {
         Meter.charge(weight * (Long.SIZE - Long.numberOfLeadingZeros(length)) / 4, 0);
     }
 

@@ -2,11 +2,13 @@ package dev.stillframe.core.sandbox.guest;
 
 import dev.stillframe.core.sandbox.Meter;
 import java.lang.reflect.Array;
+import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pays for JDK work on a part of a text or an array. A call that succeeds never costs more than it does by {@link Costs}.
+ * Pays for JDK work on a part of a text or an array, or on the bits of a number. A call that succeeds never costs more than it does by {@link Costs}.
  * Operands that are wrong are left for the JDK to refuse.
  */
 public final class Parts {
@@ -72,10 +74,88 @@ public final class Parts {
 
     public static void feed(@Nullable Object array, int from, int to) {
         if (array != null) {
-            int count = Math.clamp((long) to - from, 0, Array.getLength(array));
+            int count = countIn(array, from, to);
             Meter.charge(count, 0);
             Costs.elements(count);
         }
+    }
+
+    public static void fill(@Nullable Object array, int from, int to) {
+        if (array != null) {
+            Meter.charge(countIn(array, from, to), 0);
+        }
+    }
+
+    public static void sort(@Nullable Object array, int from, int to) {
+        if (array == null || from < 0 || from > to || to > Array.getLength(array)) {
+            return;
+        }
+        if (array instanceof Object[] items) {
+            Costs.sort(Arrays.asList(items).subList(from, to));
+        } else {
+            long weight = 1L + (to - from) / Costs.CHARS_PER_STEP;
+            Meter.charge(weight, 0);
+            Costs.sort(weight, (long) to - from);
+        }
+    }
+
+    public static void copyText(@Nullable CharSequence text, int from, int to) {
+        if (text != null) {
+            Costs.chars(Math.clamp((long) to - from, 0, text.length()));
+        }
+    }
+
+    /** Of so many characters, code points or bytes of an array. */
+    public static void makeText(@Nullable Object array, int count) {
+        switch (array) {
+            case null -> {}
+            case byte[] _ -> Meter.array(countIn(array, 0, count), 1);
+            case char[] _ -> Costs.chars(countIn(array, 0, count));
+            default -> Costs.chars(2L * countIn(array, 0, count));
+        }
+    }
+
+    public static void scan(@Nullable String text, int length) {
+        scan(text, 0, length);
+    }
+
+    public static void scan(@Nullable String text, int from, int to) {
+        if (text != null) {
+            Meter.charge(Math.clamp((long) to - from, 0, text.length()) / Costs.CHARS_PER_STEP, 0);
+        }
+    }
+
+    /** For a call whose work does not grow with its operands. */
+    public static void nothing() {}
+
+    public static void changeBit(@Nullable BigInteger number, int bit) {
+        bits(Math.max(bitsOf(number), bit));
+    }
+
+    public static void shiftLeft(@Nullable BigInteger number, int distance) {
+        bits(bitsOf(number) + Math.max(0, distance));
+    }
+
+    public static void shiftRight(@Nullable BigInteger number, int distance) {
+        bits(bitsOf(number) - Math.min(0, distance));
+    }
+
+    public static void bitwise(@Nullable BigInteger first, @Nullable BigInteger second) {
+        bits(Math.max(bitsOf(first), bitsOf(second)));
+    }
+
+    private static long bitsOf(@Nullable BigInteger number) {
+        return number == null ? 0 : number.bitLength();
+    }
+
+    /** The JDK may make the result's words twice. */
+    private static void bits(long count) {
+        long words = count / Integer.SIZE;
+        Meter.charge(words, 2 * Integer.BYTES * words);
+    }
+
+    private static int countIn(Object array, int from, int to) {
+        return Math.clamp((long) to - from, 0, Array.getLength(array));
     }
 
     /** Searches to learn how far the call will look, unless the run could not pay for a search that finds nothing. */

@@ -1,5 +1,6 @@
 package dev.stillframe.core.sandbox.guest;
 
+import dev.stillframe.api.IndexPage;
 import dev.stillframe.api.Outcome;
 import dev.stillframe.api.Row;
 import dev.stillframe.core.codec.ClassNames;
@@ -106,6 +107,7 @@ public final class Values {
             case Optional<?> optional
             when optional.isPresent() -> list("Optional[", optional.stream().toList(), "]");
             case Row<?, ?> _ -> textRecord(value, "key;value");
+            case IndexPage<?, ?> _ -> textRecord(value, "rows;next");
             case Outcome.Done<?> _ -> textRecord(value, "value");
             case Class<?> type -> getName(type);
             case IntSummaryStatistics of ->
@@ -171,6 +173,7 @@ public final class Values {
             case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
             case Optional<?> optional -> Collections.singleton(optional.orElse(null));
             case Row<?, ?> row -> Arrays.asList(row.key(), row.value());
+            case IndexPage<?, ?> page -> Arrays.asList(page.rows(), page.next());
             case Outcome.Done<?> done -> Collections.singleton(done.value());
             case Object[] array -> Arrays.asList(array);
             default -> null;
