@@ -34,6 +34,12 @@ final class BackupCommand implements Runnable {
     @Override
     public void run() {
         ClusterFolder folder = cluster.open();
+        try (var _ = Backup.lock(path)) {
+            take(folder);
+        }
+    }
+
+    private void take(ClusterFolder folder) {
         Backup backup = last
                 ? FinalBackup.take(folder, path, wait.watch())
                 : Progress.during("copying each group's state", () -> BackupRun.take(folder, path));

@@ -79,7 +79,7 @@ public record Backup(
                     topology.groupNumbers().stream()
                             .map(group -> digests.hex(Topology.groupName(group), Sha256.BYTES))
                             .toList(),
-                    keysRequired || fields.has(CHECKSUM) ? keysRequired : null);
+                    (keysRequired || fields.has(CHECKSUM)) ? keysRequired : null);
             digests.done();
             fields.done();
             return backup;
@@ -102,6 +102,20 @@ public record Backup(
         fields.number("version", 2, Version.CURRENT);
         return Restoration.topologyOf(
                 shape.groupBound(), shape.replicas(), founding, group -> digests.has(Topology.groupName(group)));
+    }
+
+    /** Makes the folder, and keeps other commands out, which would delete its copies as an unfinished backup's. */
+    public static FolderLock lock(Path path) {
+        try {
+            FolderLock lock = FolderLock.tryToTake(DataFolder.createDurably(path));
+            if (lock == null) {
+                throw new ClusterException(
+                        "another command is writing a backup to " + path + ". Wait for it, or end it");
+            }
+            return lock;
+        } catch (IOException e) {
+            throw ClusterException.of("cannot write a backup to " + path, e);
+        }
     }
 
     static boolean isFinished(Path path) {
@@ -141,7 +155,7 @@ public record Backup(
         }
         try {
             if (saved != null) {
-                saved.requireFit(topology);
+                saved.requireFit(topology, topology.groupBound());
             }
             return audit.messagesInFlight();
         } catch (MalformedException | ClusterException e) {

@@ -64,11 +64,11 @@ final class SavedApplications {
     }
 
     /** Throws if a cluster of this shape would look for rows where they are not. */
-    void requireFit(Topology topology) {
+    void requireFit(Topology topology, int mostFoundingGroups) {
         // Rows can be left over from an earlier placement, so only a number that fits them all can overrule the
         // manifest's.
         if (!fits(topology.foundingGroups())) {
-            IntStream.rangeClosed(1, topology.groupBound())
+            IntStream.rangeClosed(1, mostFoundingGroups)
                     .filter(this::fits)
                     .findFirst()
                     .ifPresent(founding -> {

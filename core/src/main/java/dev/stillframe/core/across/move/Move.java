@@ -1,6 +1,6 @@
 package dev.stillframe.core.across.move;
 
-import dev.stillframe.core.across.message.MergedQueues;
+import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -8,6 +8,7 @@ import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.Sweep;
@@ -156,11 +157,16 @@ public record Move(
 
     /** A resharding notes the home of each shard that it makes. So does the move of a service whose name only looks like a shard's. */
     static List<String> mergedInto(Shard shard, Catalog catalog, Rows state) {
-        return namesOfHeirs(shard.name(), catalog.homes()).stream()
-                .filter(name -> MergedQueues.indexOf(shard.service().name(), name)
-                                < shard.service().shards()
-                        || catalog.homes().epochOf(name) > 0)
-                .filter(name -> MergedQueues.heirOf(catalog, state, name).equals(shard.name()))
+        ServiceType service = shard.service();
+        Leftovers removed = Leftovers.of(state);
+        return IntStream.iterate(
+                        shard.index() + shard.count(),
+                        index -> service.isSharded() && index < Homes.MOST_SHARDS,
+                        index -> index + shard.count())
+                .filter(index ->
+                        index < service.shards() || catalog.homes().epochOf(Shard.nameOf(service.name(), index)) > 0)
+                .mapToObj(index -> Shard.nameOf(service.name(), index))
+                .filter(name -> !catalog.isShard(name) && removed.serviceOf(name) == null)
                 .toList();
     }
 
