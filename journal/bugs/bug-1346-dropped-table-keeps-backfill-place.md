@@ -13,7 +13,8 @@ have a switch with no default. A drop deletes the places in its first round, in 
 the rows may not be reached by a repeat. For the same reason such a group now cleans its page files then, which may have
 rows that it once held or borrowed. A service that 0.4.0 dropped loses its places when it returns.
 
-**Test:** `BackfillPlacesTest.aDropForgetsThem`, seen to fail without the fix and to pass with it.
+**Test:** `BackfillPlacesTest.aDropForgetsThem`, seen to fail without the fix and to pass with it. So was the script
+`dropped-rows-leave-former-holder`, for the page files.
 
 **Cost:** Dropping a table makes every group rewrite its page files, as dropping a service did. For a single table that
 0.4.0 dropped, or a service that has returned already, run the backfill with `--restart`.
