@@ -73,7 +73,7 @@ final class DeploymentBugs {
                     new PlantedBug(
                             "A deployment does not read messages again",
                             "updates/deploy/Reread.java",
-                            "if (next.program().mayRefuseMessagesOf(trusted))",
+                            "if (!doubtful.isEmpty() || next.program().mayRefuseMessagesOf(trusted))",
                             "if (next == null)"),
                     "StoredDataTest",
                     "soDoesATimer"),
@@ -89,7 +89,7 @@ final class DeploymentBugs {
                     new PlantedBug(
                             "A removed table forgets its key's constants",
                             "group/catalog/LeftKeys.java",
-                            "state.put(key, row.toBytes());",
+                            "state.put(keyOf(prefix), row.toBytes());",
                             ""),
                     "StoredDataTest",
                     "aTableReturnsOnlyWithTheOrderOfItsKeysConstants"));
