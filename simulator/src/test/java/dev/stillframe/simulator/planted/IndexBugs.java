@@ -64,7 +64,7 @@ final class IndexBugs {
                     "app/IndexFill",
                     "? this : other",
                     "? other : this",
-                    "aFillGoesOnThroughAMerge"),
+                    "aMergedShardGoesOnFromTheHindmostFill"),
             scripted(
                     "a group that has lost updates trusts its indexes",
                     "across/rejoin/Reconciliation",

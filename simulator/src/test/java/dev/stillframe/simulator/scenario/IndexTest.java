@@ -184,6 +184,20 @@ class IndexTest {
         assertExact(6_000, 5_996);
     }
 
+    /** Each shard's fill stops at another row. */
+    @Test
+    void aMergedShardGoesOnFromTheHindmostFill() {
+        deploy(Edition.RENAMED);
+        change(6_000, id -> new Books.Change(id, id % 500 == 250 ? Books.BROKEN_SHELF : 1, 0, false));
+        deploy(Edition.FIRST);
+        stage.runFor(3_000);
+
+        reshard(2);
+
+        IntStream.range(0, 12).forEach(i -> write(250 + 500 * i, 2, 0).body());
+        assertExact(6_000, 0);
+    }
+
     /** The book stays borrowed from one update to the next, while its entries go back. */
     @Test
     void aLenderMendsItsEntriesWhenItsBorrowerLosesItsMajority() {
