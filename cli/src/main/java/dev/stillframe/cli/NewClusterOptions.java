@@ -4,6 +4,7 @@ import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.core.base.cluster.Topology;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,10 @@ final class NewClusterOptions {
             System.out.println(folder.config().readers().stream()
                     .map(Member::id)
                     .collect(Collectors.joining(", ", "Readers: ", ".")));
+        }
+        Path anonymous = folder.path().resolve(ClusterFolder.ANONYMOUS_KEY);
+        if (Files.exists(anonymous)) {
+            System.out.println("To repeat an update that was first sent without a key, use " + anonymous + ".");
         }
         System.out.println("A node's host needs cluster.toml, and the node's folder beside it. Start it there with:");
         System.out.println("  stillframe node "

@@ -16,6 +16,7 @@ import javax.net.ssl.TrustManagerFactory;
 public record ClusterFolder(Path path, ClusterConfig config) {
     static final String ADMIN_KEY = "admin.key";
     static final String CLIENT_KEY = "client.key";
+    public static final String ANONYMOUS_KEY = "anonymous.key";
     static final String AUTHORITY_KEY = "ca.key";
     static final String AUTHORITY_CERTIFICATE = "ca.pem";
 

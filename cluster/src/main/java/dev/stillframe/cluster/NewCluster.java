@@ -1,6 +1,7 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Secrets;
+import dev.stillframe.core.runtime.call.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,9 +31,13 @@ final class NewCluster {
             requireEmpty(DataFolder.createDurably(path));
             List<byte[]> signingKeys =
                     Stream.generate(Keys::newKey).limit(plan.whole().nodes()).toList();
-            List<ClientKey> clientKeys = List.of(
+            List<ClientKey> clientKeys = new ArrayList<>(List.of(
                     newClientKey("admin", true, path.resolve(ClusterFolder.ADMIN_KEY)),
-                    newClientKey("client", false, path.resolve(ClusterFolder.CLIENT_KEY)));
+                    newClientKey("client", false, path.resolve(ClusterFolder.CLIENT_KEY))));
+            if (seed != null && plan.tls() && !needsKeys) {
+                // Only a caller of the same name gets the kept reply of an update that was made without a key.
+                clientKeys.add(newClientKey(Request.ANONYMOUS, false, path.resolve(ClusterFolder.ANONYMOUS_KEY)));
+            }
             Roster roster = plan.roster(signingKeys);
             var folder = new ClusterFolder(
                     path,

@@ -59,6 +59,17 @@ class FinalBackupTest {
             assertThat(resultOf(cluster.succeed(2, APPEND, ENTRY, KEY, "first")))
                     .isEqualTo("x");
         }
+
+        Path secured = dir.resolve("secured");
+        assertThat(Cli.run("restore", backup, "--dir", secured, "--tls", "--port", FreePorts.find(2))
+                        .output())
+                .contains("anonymous.key");
+        String bearer =
+                "Bearer " + Files.readString(secured.resolve("anonymous.key")).strip();
+        try (TestCluster cluster = TestCluster.start(ClusterFolder.open(secured))) {
+            assertThat(resultOf(cluster.succeed(0, APPEND, ENTRY, KEY, "first", "Authorization", bearer)))
+                    .isEqualTo("x");
+        }
     }
 
     private static String resultOf(TestCluster.Result reply) {
