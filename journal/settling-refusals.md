@@ -24,7 +24,7 @@ run, it adds the bar. A crash before the commit leaves no bar and no reply, and 
 A bar is a receipt with another id, so moves, backups and expiry needed no new code. Its id has the caller's name in it.
 
 If today's code refuses the call, nothing says which shard other code would pick. Then every group of the service is asked, must agree on the layout, and
-bars the call in each of its shards. A service that does not exist is barred in every group.
+bars the call in each of its shards. A service that does not exist is barred in every group, and a new group copies those bars.
 
 | Question | Answer |
 |---|---|
@@ -59,7 +59,6 @@ Each update of a client also costs its leader two more hashes and two more looku
 
 - A try that a proxy holds for longer than `idempotency_ms` can run after its bar has expired, as it could run twice.
 - A bar that is made after a final backup does not reach the cluster that is restored from it.
-- The bar of a service that was not deployed does not reach a group that is added later.
 - Behind a proxy, a group with no leader gives `outcome_unknown` and not `unavailable`, since nobody can settle.
 
 ## Tests

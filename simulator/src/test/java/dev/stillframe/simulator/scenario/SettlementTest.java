@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
@@ -15,6 +16,7 @@ import dev.stillframe.core.updates.block.Bar;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.history.Json;
 import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,6 +31,11 @@ class SettlementTest {
     private static final int CALLS = 12;
 
     private static final byte[] BY_USER = jar("", "add");
+
+    private static final byte[] OTHER = TestJars.compile("""
+            @Application(name = "other", services = Other.class) class App {}
+            @Service(name = "other") class Other { @Exposed public static void run(Update cx) {} }
+            """);
 
     private Stage stage;
 
@@ -152,13 +159,36 @@ class SettlementTest {
 
     @Test
     void aCallOfAServiceThatIsNotDeployedYetStaysBarred() {
-        stage = new Stage(TestJars.compile("""
-                @Application(name = "other", services = Other.class) class App {}
-                @Service(name = "other") class Other { @Exposed public static void run(Update cx) {} }
-                """), 2);
+        stage = new Stage(OTHER, 2);
         assertThat(together(CALLS, n -> call(n).settling())).containsOnly(NOT_RUN);
         stage.cluster.deploy(BY_USER, 1);
         assertThat(together(CALLS, SettlementTest::call)).containsOnly(BARRED);
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void alsoInAGroupThatIsAddedLater() {
+        int batches = 11;
+        stage = new Stage(OTHER, 1);
+        SimulatedCluster cluster = stage.cluster;
+        IntStream.range(0, batches)
+                .forEach(batch -> assertThat(
+                                together(100, n -> call(100 * batch + n).settling()))
+                        .containsOnly(NOT_RUN));
+        cluster.deploy(BY_USER, 1);
+        cluster.foundGroupsFrom(cluster.machine(0));
+        cluster.begin(NextEpoch.addGroups(cluster.topology(), 1)).forEach(Machine::start);
+        cluster.machines().forEach(machine -> machine.hear(cluster.topology()));
+        cluster.awaitReady();
+        stage.runFor(3_000);
+        for (String shard : List.of("till-0", "till-1")) {
+            stage.administer(0, 0, new Command.MoveShard(shard, 1)).body();
+            stage.runFor(1_000);
+        }
+
+        assertThat(cluster.machine(0).replica().catalog().service("till")).allMatch(shard -> shard.group() == 1);
+        assertThat(together(batches, batch -> call(100 * batch + 99))).containsOnly(BARRED);
+        assertThat(outcome(call(100 * batches))).containsOnlyDigits();
         stage.assertUnharmed();
     }
 

@@ -117,7 +117,7 @@ public final class Rerouting {
         }
         var search = new Search(null);
         var command = new Command.Recall(
-                byKey.asTryOf(byKey.callId()), Recall.layoutOf(cut.run().catalog(), byKey.service()));
+                byKey.asTryOf(byKey.callId()), Recall.layoutOf(node, cut.run().catalog(), byKey.service()));
         cut.afterRun(() -> new Recall(
                         submissions,
                         command,

@@ -3,6 +3,12 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.state.Entry;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
@@ -10,6 +16,7 @@ import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Bar;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.ShardlessBars;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.UserKeyBytes;
 import java.util.HashSet;
@@ -67,6 +74,16 @@ final class Bars {
 
     void addToEvery(BlockBuilder cut, Request call, List<String> shards) throws Refusal {
         addEach(cut, call, shards, true, shard -> Bar.inEveryShard(call, shard, node.group(), cut.run()));
+    }
+
+    /** Takes a page of the first group's {@link ShardlessBars}. A group that was equipped has been asked to bar all later calls. */
+    static Answer adopt(BlockBuilder cut, List<Entry> page) throws Refusal {
+        Rows state = cut.run().state();
+        if (!Deployment.isUnconfirmed(state) && Deployment.runsAny(state)) {
+            throw new Refusal(Code.CONFLICT, "this group is equipped already");
+        }
+        ShardlessBars.take(state, page).forEach(cut::add);
+        return new Answer(Json.object(out -> out.writeBooleanField("result", true)));
     }
 
     /** A resharding treats the two kinds differently, so a bar of one kind never stands in for one of the other. */

@@ -8,6 +8,7 @@ import dev.stillframe.core.group.catalog.Equipment;
 import dev.stillframe.core.group.ledger.EpochRegister;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Item;
+import dev.stillframe.core.updates.block.ShardlessBars;
 import dev.stillframe.core.updates.deploy.DeployJob;
 import dev.stillframe.core.updates.deploy.DropJob;
 import dev.stillframe.core.updates.deploy.Erasing;
@@ -58,6 +59,8 @@ final class CommandJobs {
             case Command.Activate activate ->
                 new DeployJob(leading, rereads, ticket, activate.release(), activate.consent(), null);
             case Command.AwaitSweep _ -> Erasing.awaitSweep(ticket, node::now);
+            case Command.Equip equip
+            when ShardlessBars.isPage(equip.rows()) -> new RequestJob(ticket, cut -> Bars.adopt(cut, equip.rows()));
             case Command.Equip equip ->
                 new RequestJob(
                         ticket,

@@ -59,7 +59,8 @@ record RecallJob(
 
     private boolean advance(BlockBuilder cut) throws Refusal {
         Catalog catalog = cut.run().catalog();
-        if (layout != null && !layout.equals(Recall.layoutOf(catalog, catalog.serviceMeantBy(request.service())))) {
+        if (layout != null
+                && !layout.equals(Recall.layoutOf(node, catalog, catalog.serviceMeantBy(request.service())))) {
             throw new Refusal(Code.UNAVAILABLE, "the groups differ on " + request.service());
         }
         var key = new Identity.Key(Objects.requireNonNullElse(request.receiptKey(), ""));

@@ -10,6 +10,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.ShardlessBars;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
@@ -73,14 +74,37 @@ public final class Outfitter {
                 return;
             }
             List<Entry> rows = Equipment.sharedRows(certified.get());
-            Command last = new Command.Equip(Equipment.withoutJars(rows), true);
-            ask(group, last, PROMPT_MICROS, response -> {
-                if (response instanceof Failure failure && failure.code() == Code.CONFLICT) {
-                    sendJars(group, rows.stream().filter(Equipment::isJar).iterator(), last, done);
-                } else {
-                    done.accept(response);
+            sendBars(group, List.of(), done, () -> sendRows(group, rows, done));
+        });
+    }
+
+    /** A group that is equipped already says so at the first page. */
+    private void sendBars(int group, List<Entry> sent, Consumer<Response> failed, Runnable then) {
+        Rows state = certified.get();
+        node.host().pageWorker().submit(() -> ShardlessBars.pageAfter(state, sent), page -> {
+            if (page.isEmpty()) {
+                then.run();
+                return;
+            }
+            Runnable next = () -> sendBars(group, page, failed, then);
+            ask(group, new Command.Equip(page, false), PROMPT_MICROS, response -> {
+                switch (response) {
+                    case Answer _ -> ask(node.group(), new Command.Barrier(), PROMPT_MICROS, failed, next);
+                    case Failure failure when failure.code() == Code.CONFLICT -> then.run();
+                    case Failure _ -> failed.accept(response);
                 }
             });
+        });
+    }
+
+    private void sendRows(int group, List<Entry> rows, Consumer<Response> done) {
+        Command last = new Command.Equip(Equipment.withoutJars(rows), true);
+        ask(group, last, PROMPT_MICROS, response -> {
+            if (response instanceof Failure failure && failure.code() == Code.CONFLICT) {
+                sendJars(group, rows.stream().filter(Equipment::isJar).iterator(), last, done);
+            } else {
+                done.accept(response);
+            }
         });
     }
 

@@ -63,11 +63,11 @@ public final class Recall {
                 : shards.stream().map(Shard::group).distinct().toList();
     }
 
-    /** Equal in two groups only if they run one release, and agree where a service's shards, and so its receipts, are. */
-    public static String layoutOf(Catalog catalog, String service) {
+    /** Equal in two groups only if they run one release, and agree where a service's shards, and so its receipts, are. Those of an unknown service may be in any group. */
+    public static String layoutOf(Node node, Catalog catalog, String service) {
         List<Shard> shards = catalog.service(service);
         return shards == null
-                ? ""
+                ? Integer.toString(node.topology().groupBound())
                 : shards.getFirst().placement().release().version()
                         + " " + catalog.homes().generationOf(service)
                         + shards.stream().map(Shard::group).toList();

@@ -212,7 +212,8 @@ public final class Updates {
             return;
         }
         // Groups that agree on the layout cannot let a shard slip between them, unasked and unbarred.
-        String layout = request.settles() ? Recall.layoutOf(catalog, catalog.serviceMeantBy(request.service())) : null;
+        String layout =
+                request.settles() ? Recall.layoutOf(node, catalog, catalog.serviceMeantBy(request.service())) : null;
         var command = new Command.Recall(request.to(request.service()), layout);
         new Recall(submissions, command, update.after(), update.deadlineAt(), failure, update.done()).ask(groups);
     }
