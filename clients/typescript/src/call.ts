@@ -144,11 +144,12 @@ function ask(sender: Sender, node: Node, waitMs: number, mostMs: number, isRead:
   const began = now();
   const abandon = new AbortController();
   const first = send(node.url, waitMs, mostMs, abandon.signal);
-  return new Promise((resolve) => {
+  return new Promise((resolve, reject) => {
     // Two uploads that share a slow link would both be too slow.
     const hedgeMs = Math.max(pace.hedgeMs, sender.requestBytes / SLOWEST_BYTES_PER_MS);
-    const hedge = isRead && hedgeMs < waitMs - MIN_RETRY_MS ? setTimeout(askSpare, hedgeMs) : undefined;
-    first.then((attempt) => finish({ node, attempt }));
+    const hedge =
+      isRead && hedgeMs < waitMs - MIN_RETRY_MS ? setTimeout(() => askSpare().catch(reject), hedgeMs) : undefined;
+    first.then((attempt) => finish({ node, attempt }), reject);
 
     async function askSpare(): Promise<void> {
       const spare = pace.spend() ? nodes.pickBeside(node) : undefined;

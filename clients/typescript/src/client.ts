@@ -1,12 +1,13 @@
 import { call, conclude, DEFAULT_DEADLINE_MS, type Ending, MAX_DEADLINE_MS, type Sender } from "./call.js";
 import { Credential, type UserToken } from "./credential.js";
 import { Discovery, nodeUrl } from "./discovery.js";
+import { CallError } from "./error.js";
 import { Follower } from "./follower.js";
 import { stringify } from "./json.js";
 import { BulkLoad } from "./load.js";
 import { Nodes } from "./nodes.js";
 import { Pace } from "./pace.js";
-import { randomId, utf8Length } from "./platform.js";
+import { forHeader, randomId, utf8Length } from "./platform.js";
 import { SeenTokens } from "./seen-tokens.js";
 import { Settlement } from "./settlement.js";
 import { type Answered, OVERDUE, OVERDUE_MS, type Token, type Transport } from "./transport.js";
@@ -196,7 +197,10 @@ export class Client {
 
   /** Makes later calls see all that the token's holder saw. */
   observe(token: Token): void {
-    this.#tokens.observe(token);
+    if (!/^\d+$/.test(token.frame)) {
+      throw new CallError("bad_token", "a token's frame is a whole number");
+    }
+    this.#tokens.observe({ frame: token.frame, text: forHeader(token.text) });
   }
 
   /** The way on after `bad_token`, as when the cluster has been restored from a backup. */
@@ -266,7 +270,7 @@ export class Client {
       ...named,
       "Stillframe-Token": this.#tokens.header,
       "Stillframe-Trace": options.trace ? "true" : undefined,
-      traceparent: options.traceparent,
+      traceparent: options.traceparent && forHeader(options.traceparent),
     });
     const tries = this.#sender(this.#pace, `/v1/${kind}/${target}`, headers, text);
     const check = () => this.#sender(this.#pace, `/v1/settle/${target}`, {});

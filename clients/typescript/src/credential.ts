@@ -1,4 +1,4 @@
-import { now } from "./platform.js";
+import { forHeader, now } from "./platform.js";
 import { type Attempt, type Headers, type Lost, NOT_RUN, type Refused, refusalOf } from "./transport.js";
 
 export const UNAUTHENTICATED = 401;
@@ -97,7 +97,7 @@ export class Credential {
 }
 
 function bearing(secret: string): Headers {
-  return { Authorization: `Bearer ${secret.trim()}` };
+  return { Authorization: `Bearer ${forHeader(secret.trim())}` };
 }
 
 /** Undefined for what is no JWT, which every node refuses. */

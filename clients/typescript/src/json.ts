@@ -20,6 +20,8 @@ const SAFE_DIGITS = 15;
 /** Not every such key is an array index, but marking one too many does no harm. */
 const INDEX_KEY = /^"\d{1,10}"$/;
 const INTEGER = /^-?\d+$/;
+/** A large decimal has no exponent, or one with a sign. */
+const OF_A_DOUBLE = /E\d/;
 /** Up to 15 digits, or one of the least doubles, which Java prints with a digit more than JavaScript does. */
 const ALWAYS_FITS = /^-?([\d.]{1,15}|\d\.\dE-32[2-4])$/;
 
@@ -37,6 +39,9 @@ function replacer(this: Record<string, unknown>, key: string, value: unknown): u
 function withoutLoss(value: unknown): unknown {
   if (typeof value === "bigint" || value instanceof Decimal) {
     return `${MARK}${value}`;
+  }
+  if (isPadded(value)) {
+    return `${MARK}${textOf(value)}`;
   }
   if (Object.is(value, -0)) {
     // Valid for a whole number too, which -0.0 is not.
@@ -57,11 +62,20 @@ function withoutLoss(value: unknown): unknown {
   return value;
 }
 
+/** Whether it is a whole number that JavaScript prints with zeros in the place of its last digits. */
+function isPadded(value: unknown): boolean {
+  return typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) < 1e21;
+}
+
+function textOf(value: unknown): string {
+  return String(isPadded(value) ? BigInt(value as number) : value);
+}
+
 function mapOf(entries: readonly (readonly [unknown, unknown])[]): unknown {
   if (entries.some(([key]) => typeof key === "object" || typeof key === "boolean")) {
     return entries.map(([key, value]) => ({ key, value }));
   }
-  const named = ordered(entries.map(([key, value]) => [String(key), value]));
+  const named = ordered(entries.map(([key, value]) => [textOf(key), value]));
   if (Object.keys(named).length < entries.length) {
     throw new RangeError("two keys of a Map have the same text");
   }
@@ -144,7 +158,7 @@ function wouldRound(token: string): boolean {
   if (INTEGER.test(token)) {
     return !Number.isSafeInteger(number);
   }
-  return significantDigits(token) !== significantDigits(String(number));
+  return significantDigits(token) !== significantDigits(OF_A_DOUBLE.test(token) ? String(number) : textOf(number));
 }
 
 function significantDigits(number: string): string {
@@ -152,5 +166,7 @@ function significantDigits(number: string): string {
 }
 
 function exact(token: string): bigint | Decimal {
-  return INTEGER.test(token) ? BigInt(token) : new Decimal(token);
+  const printed = String(Number(token));
+  const digits = isPadded(Number(token)) && significantDigits(printed) === significantDigits(token) ? printed : token;
+  return INTEGER.test(digits) ? BigInt(digits) : new Decimal(token);
 }

@@ -39,6 +39,11 @@ export function randomId(): string {
   );
 }
 
+/** Spoils what no header can hold, so that a node judges the text as it does any other that is damaged. */
+export function forHeader(text: string): string {
+  return text.replace(/[^ -~]/g, "?");
+}
+
 export function utf8Length(text: string): number {
   return buffers ? buffers.byteLength(text) : new TextEncoder().encode(text).length;
 }

@@ -3,10 +3,11 @@ import { now } from "./platform.js";
 import { NOT_RUN, type Refused, TOO_LARGE } from "./transport.js";
 
 const MOST_CHECKED = 1024;
+const HEAD_TOO_LONG = 431;
 /** After this long, a group may no longer know that a call ran. */
 const LEAST_KEY_LIFE_MS = 305_000;
 /** What a node says of a request's head, before any group is asked, and so of every try alike. */
-const MALFORMED: readonly unknown[] = [400, 404, 414, 431];
+const MALFORMED: readonly unknown[] = [400, 404, 414, HEAD_TOO_LONG];
 
 /** The requests of one update. */
 export interface Requests {
@@ -47,7 +48,7 @@ export class Settlement {
     if (reply.kind === "answered" || reply.token) {
       return { attempt: reply };
     }
-    if ((reply === NOT_RUN && now() - began < LEAST_KEY_LIFE_MS) || this.#holdsForEveryTry(refusal, reply)) {
+    if ((reply === NOT_RUN && now() - began < LEAST_KEY_LIFE_MS) || this.#holdsForEveryTry(refusal, reply, ending)) {
       return { attempt: refusal };
     }
     if (reply.code === "unauthorized") {
@@ -72,11 +73,12 @@ export class Settlement {
     return undefined;
   }
 
-  /**
-   * Nodes may differ on a key while it is added or revoked, but not on whether one is needed. A node that was shown a
-   * key refuses the settle request in other words.
-   */
-  #holdsForEveryTry(refusal: Refused, reply: Refused): boolean {
+  /** If any node may have let an earlier try in, the settle request is refused in other words. */
+  #holdsForEveryTry(refusal: Refused, reply: Refused, { inDoubt }: Ending): boolean {
+    if (inDoubt && reply.status === HEAD_TOO_LONG) {
+      // An earlier try may have had a user's shorter token.
+      return false;
+    }
     const alike = reply.code === "unauthorized" ? !this.hasKey : MALFORMED.includes(reply.status);
     return alike && reply.message === refusal.message;
   }

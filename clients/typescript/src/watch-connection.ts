@@ -177,7 +177,7 @@ export class WatchConnection {
             silenceMs = event.silence_ms;
             lateness.hear(event.sent_ms);
           } else if (name === "error") {
-            return endingOf((parse(data) as EventBody).error);
+            return endingOf((parse(data) as EventBody).error, this.#client.credential.isUsers);
           } else if (name === "answers" || name === "heartbeat") {
             const event = parse(data) as EventBody;
             if (BigInt(event.frame) < reached) {
@@ -316,7 +316,11 @@ function isFinal(failure: Failure): boolean {
   return !WORTH_RETRYING.includes(failure.code);
 }
 
-/** A stream that was allowed, and ends as `unauthorized`, has outlived its credential. */
-function endingOf(error: ErrorBody): Refused {
-  return { ...refusalOf(error), status: error.code === "unauthorized" ? UNAUTHENTICATED : undefined };
+/**
+ * A stream that was allowed, and ends as `unauthorized`, has outlived its credential, or the right to one of its reads.
+ * So a user's token is renewed, and a program's watches are tried one by one.
+ */
+function endingOf(error: ErrorBody, isUsers: boolean): Refused {
+  const status = isUsers ? UNAUTHENTICATED : FORBIDDEN;
+  return { ...refusalOf(error), status: error.code === "unauthorized" ? status : undefined };
 }

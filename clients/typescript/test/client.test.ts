@@ -336,3 +336,13 @@ for (const code of ["overloaded", "deadline"]) {
     assert.ok(node.seen.length < 2);
   });
 }
+
+test("what no header can hold is sent as damaged text, and fails only its call", async (t) => {
+  const node = await mockNode(t, [refuse("bad_token")]);
+  const client = new StillframeClient({ nodes: [node.url], userToken: () => "a.b.\u2026" });
+  assert.throws(() => client.observe({ frame: "x", text: "t" }), { code: "bad_token" });
+  client.observe({ frame: "1", text: "t\n" });
+
+  await assert.rejects(client.read("s", "m", 1, { traceparent: "00-\n" }), { code: "bad_token" });
+  assert.deepEqual(node.header("stillframe-token"), ["t?"]);
+});

@@ -88,3 +88,9 @@ test("a Map is refused if two of its keys would be one, and sends a missing valu
 test("a large decimal that arrives as a number goes back as the same decimal", () => {
   assert.equal(stringify(parse("123456789000000000000.00")), "123456789000000000000");
 });
+
+test("a large whole number is sent with its exact digits, also as a key", () => {
+  assert.equal(stringify([-(2 ** 60), new Map([[2 ** 60, 1]])]), '[-1152921504606846976,{"1152921504606846976":1}]');
+  assert.equal(stringify(parse("1.23456789E+20")), "123456789000000000000");
+  assert.equal(parse("1.23456789E20"), 1.23456789e20);
+});

@@ -4,7 +4,7 @@ import { StillframeClient as InBrowser } from "../src/browser.js";
 import { EventParser } from "../src/events.js";
 import { StillframeClient as InNode, type Live } from "../src/index.js";
 import { sleep } from "../src/platform.js";
-import { dozing, hangUp, MockStream, mockNode, refuse, type Step, streams } from "./mock.js";
+import { dozing, hangUp, MockStream, mockNode, refuse, type Step, streams, verdict } from "./mock.js";
 
 const brief = ({ result, error, stale }: Live<unknown>) => `${error?.message ?? result}${stale ? ", stale" : ""}`;
 const next = async (watch: AsyncIterator<Live<unknown>>) => brief((await watch.next()).value);
@@ -103,6 +103,19 @@ for (const [name, StillframeClient] of Object.entries({ "in Node": InNode, "with
       void last.answers(6, ["newer"]);
       assert.equal(await next(watch), "newer");
       assert.deepEqual(node.header("stillframe-token"), [undefined, "t5", "t5", "t5"]);
+    });
+
+    test("goes on when another watch of its stream comes to need the admin key", async (t) => {
+      const both = new MockStream();
+      const error = { code: "unauthorized", message: "shop.margin needs the admin key" };
+      const { client } = await start(t, both.step, verdict({ error }, 403), streams(2, "newer"));
+      const [stock, margin] = [client.watch("shop", "stock"), client.watch("shop", "margin")];
+      void both.answers(1, ["ink", 30]);
+      await Promise.all([stock.next(), margin.next()]);
+      await both.send("error", { error });
+
+      await assert.rejects(margin.next(), { code: "unauthorized" });
+      assert.equal(await next(stock), "newer");
     });
 
     test("leaves a silent node for another", async (t) => {

@@ -75,8 +75,7 @@ final class Settlement {
         return refusal.status() != 0 && refusal.code() != Code.OUTCOME_UNKNOWN;
     }
 
-    /** Nodes may differ on a key while it is added or revoked, but not on whether one is needed. A node that was shown a
-     * key refuses the settle request in other words. */
+    /** If any node may have let an earlier try in, the settle request is refused in other words. */
     private boolean holdsForEveryTry(Attempt.Refused refusal, Attempt.Refused reply) {
         return reply.message().equals(refusal.message())
                 && (reply.code() == Code.UNAUTHORIZED ? !hasKey : MALFORMED.contains(reply.status()));

@@ -245,8 +245,13 @@ public final class Access {
         return name -> caller.mayCall(name) || caller.mayCall(catalog.serviceNameOf(name));
     }
 
+    /** Whether a node may once have let in a caller who is now refused. Without TLS, a cluster may not always have needed a key. */
+    boolean mayHaveAdmitted(HttpHeaders headers) {
+        return headers.contains(HttpHeaderNames.AUTHORIZATION) || (!tls && !keyless);
+    }
+
     /**
-     * What a settle request that bears a key is told in place of a refusal. A client takes an update's own refusal, given again,
+     * What the settle request of such a caller is told in place of a refusal. A client takes an update's own refusal, given again,
      * to hold for every try. That is untrue of a key, which other nodes may accept, and which a proxy may have added.
      */
     static Reply forSettling(Reply refusal) {

@@ -10,7 +10,6 @@ import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
 import dev.stillframe.server.lane.HttpLane;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Objects;
@@ -87,7 +86,7 @@ public final class Routes implements Function<HttpRequest, Route> {
         try {
             return post(head, calls.route(CallRoute.Kind.SETTLE, target, head.headers()));
         } catch (Refusal e) {
-            throw head.headers().contains(HttpHeaderNames.AUTHORIZATION) ? e.reworded(Access::forSettling) : e;
+            throw access.mayHaveAdmitted(head.headers()) ? e.reworded(Access::forSettling) : e;
         }
     }
 

@@ -1,0 +1,8 @@
+# 1370: The TypeScript client sent a large `number` with other digits
+
+- **Found by** the tester of the clients (a model).
+- **How it showed.** `2 ** 60` was stored as 1152921504606847000.
+- **Cause.** `JSON.stringify` prints the shortest digits and pads them with zeros. So did the keys of a `Map`.
+- **Fix.** A whole number between 2^53 and 10^21 is sent with its exact digits. A decimal of that size which no number holds exactly now arrives as a `bigint`, so that it still goes back unchanged.
+- **Test.** The test of exact digits in `json.test.ts` was seen to fail without the fix, and to pass with it.
+- **Cost.** From 10^21 on, which is beyond any `long`, a number is still sent as its shortest decimal, with an exponent.
