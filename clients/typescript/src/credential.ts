@@ -100,11 +100,11 @@ function bearing(secret: string): Headers {
   return { Authorization: `Bearer ${forHeader(secret.trim())}` };
 }
 
-/** Undefined for what is no JWT, which every node refuses. */
+/** Undefined for what is no JWT, which every node refuses. Another audience may mean another key, and so another user. */
 function userOf(token: string): string | undefined {
   try {
-    const { iss, sub } = JSON.parse(atob(`${token.split(".")[1]}`.replaceAll("-", "+").replaceAll("_", "/")));
-    return JSON.stringify([iss, sub]);
+    const { iss, aud, sub } = JSON.parse(atob(`${token.split(".")[1]}`.replaceAll("-", "+").replaceAll("_", "/")));
+    return JSON.stringify([iss, [aud].flat().sort(), sub]);
   } catch {
     return undefined;
   }

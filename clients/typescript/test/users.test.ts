@@ -5,8 +5,8 @@ import { answer, hangUp, MockStream, mockNode, type Step, streams, verdict } fro
 
 const EXPIRED = { error: { code: "unauthorized", message: "the token has expired" } };
 const expired = verdict(EXPIRED, 401);
-const jwt = (sub: string, signature: unknown) =>
-  `e30.${Buffer.from(JSON.stringify({ sub })).toString("base64url")}.${signature}`;
+const jwt = (sub: string, signature: unknown, aud?: unknown) =>
+  `e30.${Buffer.from(JSON.stringify({ sub, aud })).toString("base64url")}.${signature}`;
 
 function renewing(): UserToken {
   let renewals = 0;
@@ -59,6 +59,15 @@ test("an update in doubt is not sent again as another user", async (t) => {
 
   await assert.rejects(started.client.update("shop", "buy"), { code: "outcome_unknown", reason: /another user/ });
   assert.equal(started.node.seen.length, 1);
+});
+
+test("nor for another audience, which may be another key's", async (t) => {
+  const audiences = ["shop", ["shop"], "shop-2"];
+  const token = (): string => jwt("ann", 0, audiences[started.node.seen.length]);
+  const started = await start(t, token, hangUp, hangUp, answer(1, "1"));
+
+  await assert.rejects(started.client.update("shop", "buy"), { code: "outcome_unknown", reason: /another user/ });
+  assert.equal(started.node.seen.length, 2);
 });
 
 test("nothing is sent for a user who has signed out, or whose token does not come", async (t) => {
