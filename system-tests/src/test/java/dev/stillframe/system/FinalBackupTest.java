@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FinalBackupTest {
     private static final String APPEND = "update/cell-0/append";
     private static final String ENTRY = "{\"key\": \"a\", \"value\": \"x\"}";
+    private static final String OTHER = "{\"key\": \"b\", \"value\": \"x\"}";
     private static final String KEY = "Idempotency-Key";
 
     @Test
@@ -28,6 +29,11 @@ class FinalBackupTest {
             assertThat(Cli.run("backup", "--final", old, "--cluster", old).complaint())
                     .contains("already holds a cluster");
             cluster.succeed(0, APPEND, ENTRY, KEY, "first");
+            TestCluster.eventually(
+                    "a keyless update succeeds",
+                    () -> cluster.callWithoutKey(0, APPEND, OTHER, KEY, "keyless")
+                                    .status()
+                            == 200);
 
             Cli.run("backup", "--final", backup, "--cluster", old).output();
             assertThat(Cli.run("backup", "--final", backup, "--cluster", old).complaint())
@@ -67,7 +73,7 @@ class FinalBackupTest {
         String bearer =
                 "Bearer " + Files.readString(secured.resolve("anonymous.key")).strip();
         try (TestCluster cluster = TestCluster.start(ClusterFolder.open(secured))) {
-            assertThat(resultOf(cluster.succeed(0, APPEND, ENTRY, KEY, "first", "Authorization", bearer)))
+            assertThat(resultOf(cluster.succeed(0, APPEND, OTHER, KEY, "keyless", "Authorization", bearer)))
                     .isEqualTo("x");
         }
     }

@@ -136,6 +136,12 @@ final class TestCluster implements AutoCloseable {
         return Result.of(post(node, call, argument, headers));
     }
 
+    Result callWithoutKey(int node, String call, String argument, String... headers) {
+        var keyless = HttpRequest.newBuilder(
+                client.request(node, "/v1/" + call).build().uri());
+        return Result.of(send(node, keyless.POST(HttpRequest.BodyPublishers.ofString(argument)), headers));
+    }
+
     HttpResponse<byte[]> post(int node, String call, String argument, String... headers) {
         return send(
                 node, client.request(node, "/v1/" + call).POST(HttpRequest.BodyPublishers.ofString(argument)), headers);
