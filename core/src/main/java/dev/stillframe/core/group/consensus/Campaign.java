@@ -58,7 +58,7 @@ final class Campaign implements Role {
     @Override
     public boolean hasExpired() {
         // While its own vote is being written, the others are likely still writing theirs.
-        return member.nowMicros() >= expiresMicros && member.log.isVoteDurable();
+        return member.nowMicros() >= expiresMicros && member.log.isVoteDurable() && !isWon();
     }
 
     void receive(int replica, Ballot ballot) {

@@ -256,6 +256,17 @@ class ElectionTest {
     }
 
     @Test
+    void aCandidateWhoseOwnVoteIsTheLastToBeSavedWinsThatTerm() {
+        Group group = Group.running(3);
+        long term = group.raft(0).term();
+        group.machine(0).syncMicros = 250_000;
+        group.machine(0).input(raft -> raft.standAgain(false));
+        group.millisToCommit();
+        assertThat(group.leaderIndex()).isZero();
+        assertThat(group.raft(0).term()).isEqualTo(term + 1);
+    }
+
+    @Test
     void aHandoverIsQuickAndLosesNoProposal() {
         Group group = Group.running(5);
         group.work(100);
