@@ -48,16 +48,16 @@ import org.jspecify.annotations.Nullable;
 final class Rerun implements Source {
     private final Settings settings;
     private final Map<Integer, ProvenGroup> groups;
-    private final int format;
+    private final boolean strict;
     private final Map<Deployment, Catalog> catalogs = new LinkedHashMap<>();
     private final Set<String> missingJars = new TreeSet<>();
     private Catalog opening = Catalog.EMPTY;
     private @Nullable String gap;
 
     /** {@code settings} are those of the node that answered, without its secrets. */
-    Rerun(Settings settings, Map<Integer, ProvenGroup> groups, Releases releases, int format) throws InvalidProof {
+    Rerun(Settings settings, Map<Integer, ProvenGroup> groups, Releases releases, boolean strict) throws InvalidProof {
         this.settings = settings;
-        this.format = format;
+        this.strict = strict;
         this.groups = groups;
         for (Map.Entry<Integer, ProvenGroup> group : groups.entrySet()) {
             Deployment deployment = deploymentOf(group.getKey(), group.getValue());
@@ -181,12 +181,7 @@ final class Rerun implements Source {
 
     @Override
     public boolean isStrict() {
-        return format >= Proof.FORMAT_WITH_EPOCHS;
-    }
-
-    @Override
-    public boolean allowsPartialScans() {
-        return format <= Proof.FORMAT_WITH_EPOCHS;
+        return strict;
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.codec.Version4;
 import dev.stillframe.core.reads.chain.Chain;
 import dev.stillframe.core.reads.proof.Evidence;
 import dev.stillframe.core.reads.proof.Proof;
@@ -62,7 +63,9 @@ public final class Verifier {
         CompletableFuture<Verified> outcome = new CompletableFuture<>();
         Thread.ofPlatform().name("verifier").stackSize(STACK_BYTES).start(() -> {
             try {
-                outcome.complete(check(SavedAnswer.parse(answer, keys.topology())));
+                SavedAnswer saved = SavedAnswer.parse(answer, keys.topology());
+                outcome.complete(
+                        saved.proof().format() < Proof.FORMAT ? Version4.rerun(() -> check(saved)) : check(saved));
             } catch (Throwable e) {
                 outcome.completeExceptionally(e);
             }
@@ -82,7 +85,7 @@ public final class Verifier {
         Settings node = new Settings(keys.topology(), proof.node(), limits, new byte[0], new byte[0], Long.MAX_VALUE);
         boolean older = proof.format() < Proof.FORMAT_WITH_EPOCHS;
         // The releases that wrote older formats answered some reads that a node now refuses.
-        Chain chain = new Rerun(node, provenGroups(answer), releases, proof.format()).run(proof.call(), answer.frame());
+        Chain chain = new Rerun(node, provenGroups(answer), releases, !older).run(proof.call(), answer.frame());
         JsonValue result = resultOf(chain);
         if (!result.sameAs(answer.result())) {
             throw new InvalidProof("the result is not what the code computes from the proven rows");

@@ -23,7 +23,15 @@ class RefusedReadsTest {
             record Look(@ShardKey Integer via, int owner) {}
             record Dated(int day, int owner) {}
             record Note(String text FIELD) {}
+            record Name(String text) {
+                @Override public boolean equals(Object other) { return other instanceof Name that && that.text.equalsIgnoreCase(text); }
+                @Override public int hashCode() { return 0; }
+            }
+            record Post(String html, Set<Integer> tags) { Post { html += "!"; } }
             @Service(name = "front") class Front {
+                @Exposed public static Post post(Read cx, Set<Name> names) {
+                    return names.isEmpty() ? null : new Post("" + names.contains(new Name("ANN")), new LinkedHashSet<>(List.of(1, 2)).reversed());
+                }
                 @Exposed public static String pass(Read cx, Note note) { return "EDITION " + cx.askShard(1, Bills::edition, note).get(); }
             }
             @Service(name = "bills", shards = 2) class Bills {
@@ -78,6 +86,21 @@ class RefusedReadsTest {
 
         assertThat(verifier.verify(forger.inFormat3(answer)).result()).isEqualTo("0");
         assertHoldsOnlyInTheOlderFormat(answer, "0", "wrong shard");
+    }
+
+    @Test
+    void soDoValuesThatChangedOnTheirWay() throws InvalidProof {
+        ObjectNode answer = prove("front", "post", "[]");
+        answer.withObject("/proof/call").put("argument", "[{\"text\": \"Ann\"}, {\"text\": \"ann\"}]");
+        answer.putObject("result")
+                .put("html", "false!!")
+                .putArray("tags")
+                .add(1)
+                .add(2);
+        String result = answer.get("result").toString();
+
+        assertThat(verifier.verify(forger.inFormat3(answer)).result()).isEqualTo(result);
+        assertHoldsOnlyInTheOlderFormat(answer, result, "takes this call");
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.stillframe.core.codec.BadValueException;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.Evolution;
+import dev.stillframe.core.codec.Version4;
 import dev.stillframe.core.sandbox.ApiCalls;
 import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Sandbox;
@@ -184,7 +185,7 @@ public final class Program {
      * @throws BadValueException if a constructor would make another value of them
      */
     public byte[] requireFaithful(Codec codec, byte[] bytes) {
-        if (mayAlter(codec) && !Arrays.equals(bytes, codec.toBytes(codec.fromBytes(bytes)))) {
+        if (mayAlter(codec) && !Version4.rulesApply() && !Arrays.equals(bytes, codec.toBytes(codec.fromBytes(bytes)))) {
             List<String> suspects = Evolution.recordsIn(
                     codec,
                     evolution.givesBytesToAConstructor(codec) ? sandbox::hasOwnConstructor : sandbox::altersArguments);

@@ -1,8 +1,8 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.core.codec.Codecs;
+import dev.stillframe.core.codec.KeyBounds;
 import dev.stillframe.core.codec.KeyCodec;
-import dev.stillframe.core.codec.KeyRange;
 import dev.stillframe.core.codec.UnsupportedTypeException;
 import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
@@ -161,7 +161,7 @@ public final class RowOwner {
     }
 
     /** The same of all the rows that a range has room for. They must have one shard key, since others share a shard by chance. */
-    public @Nullable String whyNotAllIn(KeyRange range, int shard, int shards) {
+    public @Nullable String whyNotAllIn(KeyBounds range, int shard, int shards) {
         Object bound = range.boundThatFixes(field, table.key());
         if (bound == null) {
             return "the rows in this range" + lieEverywhere();

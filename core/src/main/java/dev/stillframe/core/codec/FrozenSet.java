@@ -90,7 +90,7 @@ final class FrozenSet extends AbstractSet<@Nullable Object> {
             return -1;
         }
         int position = positionOfBytes(member);
-        return position >= 0 || ownEquals == null || Version1.isReplaying()
+        return position >= 0 || ownEquals == null || Version4.rulesApply()
                 ? position
                 : positionsBy(ownEquals).getOrDefault(member, -1);
     }
@@ -98,7 +98,7 @@ final class FrozenSet extends AbstractSet<@Nullable Object> {
     /** For a set that a client has sent. One that is stored must stay readable, whatever its members' {@code equals} has become. */
     FrozenSet requireUnequalMembers() {
         if (ownEquals != null
-                && !Version1.isReplaying()
+                && !Version4.rulesApply()
                 && positionsBy(ownEquals).size() < size()) {
             throw new BadValueException("duplicate key");
         }

@@ -159,7 +159,7 @@ final class RecordCodec extends Codec {
     /** Makes a record again from copies of its fields. Its constructor must leave those as they are, an array's bytes too. */
     private Object copyOf(Object original, @Nullable Object[] components, int inside) {
         Object copy = construct(components, inside);
-        if (hasOwnConstructor) {
+        if (hasOwnConstructor && !Version4.rulesApply()) {
             for (Component field : fields) {
                 Codec codec = field.codec();
                 Object kept = access.get(copy, field.index());

@@ -42,7 +42,7 @@ final class SetCodec extends Codec {
             return frozen.members;
         }
         List<?> given = Arrays.asList(items.toArray());
-        if (set.spliterator().hasCharacteristics(Spliterator.ORDERED) || (sandboxed && !Version1.isReplaying())) {
+        if (set.spliterator().hasCharacteristics(Spliterator.ORDERED) || (sandboxed && !Version4.rulesApply())) {
             return given;
         }
         byte[][] keys = set.stream().map(key::toBytes).toArray(byte[][]::new);

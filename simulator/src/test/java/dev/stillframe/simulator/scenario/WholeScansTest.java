@@ -51,6 +51,7 @@ class WholeScansTest {
                         case "into next" -> cx.scan(ROWS, at(1, 5), at(2, 5), 99);
                         case "back from within next" -> cx.scanBackward(ROWS, at(1, 5), at(2, 1), 3);
                         case "negatives of next" -> cx.scan(ROWS, at(1, -5), at(2, 0), 99);
+                        case "back from negatives of next" -> cx.scanBackward(ROWS, at(1, -5), at(2, 0), 3);
                         case "over next" -> cx.scan(ROWS, at(1, 0), at(3, 0), 99);
                         case "one too many" -> cx.scan(ROWS, at(1, 2), null, 9);
                         case "one too many back" -> cx.scanBackward(ROWS, null, at(1, 5), 6);
@@ -91,6 +92,7 @@ class WholeScansTest {
                 "into next",
                 "back from within next",
                 "negatives of next",
+                "back from negatives of next",
                 "over next",
                 "one too many",
                 "one too many back",

@@ -3,7 +3,7 @@ package dev.stillframe.core.group.run;
 import dev.stillframe.api.Row;
 import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.TableType;
-import dev.stillframe.core.codec.KeyRange;
+import dev.stillframe.core.codec.KeyBounds;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import java.util.List;
@@ -45,12 +45,12 @@ public final class RowPlaces {
         if (owner == null || shard.count() == 1 || range.isEmpty()) {
             return null;
         }
-        String reason = owner.whyNotAllIn(new KeyRange(from, to, false), shard.index(), shard.count());
+        String reason = owner.whyNotAllIn(new KeyBounds(from, to, false), shard.index(), shard.count());
         if (reason == null || found.size() < range.limit()) {
             return reason;
         }
         Object last = found.getLast().key();
-        KeyRange seen = range.backward() ? new KeyRange(last, to, false) : new KeyRange(from, last, true);
+        KeyBounds seen = range.backward() ? new KeyBounds(last, to, false, from) : new KeyBounds(from, last, true);
         return owner.whyNotAllIn(seen, shard.index(), shard.count());
     }
 

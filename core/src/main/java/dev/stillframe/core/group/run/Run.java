@@ -10,6 +10,7 @@ import dev.stillframe.api.Table;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.codec.Version4;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.runtime.call.Code;
@@ -70,11 +71,6 @@ public abstract class Run {
 
     /** Whether its caller named this shard, as {@code askAll} does, and so expects only the rows that lie here. */
     protected abstract boolean wasCalledByNumber();
-
-    /** Whether it repeats a run of release 0.4.0, in which a range could reach beyond its shard key. */
-    protected boolean mayScanInPart() {
-        return false;
-    }
 
     /** Makes a failure the outcome of the whole request, whatever service code catches. The run must then halt. */
     protected abstract void refuse(Failure failure);
@@ -145,7 +141,7 @@ public abstract class Run {
         TableType type = Tables.own(shard, table);
         List<?> rows = scan(type, Tables.prefixed(shard, type, components, limit));
         return cast(
-                isHeldToItsShard(rows) && (components.length > 0 || !mayScanInPart())
+                isHeldToItsShard(rows) && (components.length > 0 || !Version4.rulesApply())
                         ? unless(WrongShard.SCAN, type, RowPlaces.whyNotPrefixed(shard, type, components), rows)
                         : rows);
     }
@@ -229,7 +225,7 @@ public abstract class Run {
             TableType table, @Nullable Object from, @Nullable Object to, int limit, boolean backward) {
         Range range = Tables.range(shard, table, from, to, limit, backward);
         List<? extends Row<?, ?>> rows = scan(table, range);
-        return isHeldToItsShard(rows) && !mayScanInPart()
+        return isHeldToItsShard(rows) && !Version4.rulesApply()
                 ? unless(WrongShard.SCAN, table, RowPlaces.whyNotScanned(shard, table, range, from, to, rows), rows)
                 : rows;
     }

@@ -364,11 +364,6 @@ final class ReadRun extends Run implements Read, Call.Asker {
     }
 
     @Override
-    protected boolean mayScanInPart() {
-        return host.source.allowsPartialScans();
-    }
-
-    @Override
     protected void refuse(Failure failure) {
         chain.refuse(failure);
     }

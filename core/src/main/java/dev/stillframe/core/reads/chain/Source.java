@@ -91,11 +91,6 @@ public interface Source {
         return true;
     }
 
-    /** Whether a routed call's scan may reach beyond its shard key. Only the check of an answer of release 0.4.0 needs that. */
-    default boolean allowsPartialScans() {
-        return false;
-    }
-
     /** Why a group is not answering, if it is not. */
     @Nullable
     String trouble(int group);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups one for each of the answer's heights
  */
 public record Proof(int format, byte[] cluster, int node, Call call, List<Evidence> groups) {
-    /** It has the fields of the one before, and says that every scan of the answer was whole. */
+    /** It has the fields of the one before, but its read ran without the faults of cluster version 4. */
     public static final int FORMAT = 4;
 
     /** The first whose signatures name an epoch. */

@@ -4,6 +4,7 @@ import dev.stillframe.api.IndexPage;
 import dev.stillframe.api.Outcome;
 import dev.stillframe.api.Row;
 import dev.stillframe.core.codec.ClassNames;
+import dev.stillframe.core.codec.Version4;
 import dev.stillframe.core.sandbox.Meter;
 import dev.stillframe.core.sandbox.Sandbox;
 import java.lang.reflect.Array;
@@ -107,7 +108,7 @@ public final class Values {
             case Optional<?> optional
             when optional.isPresent() -> list("Optional[", optional.stream().toList(), "]");
             case Row<?, ?> _ -> textRecord(value, "key;value");
-            case IndexPage<?, ?> _ -> textRecord(value, "rows;next");
+            case IndexPage<?, ?> _ when !Version4.rulesApply() -> textRecord(value, "rows;next");
             case Outcome.Done<?> _ -> textRecord(value, "value");
             case Class<?> type -> getName(type);
             case IntSummaryStatistics of ->
@@ -173,7 +174,7 @@ public final class Values {
             case Map.Entry<?, ?> entry -> Arrays.asList(entry.getKey(), entry.getValue());
             case Optional<?> optional -> Collections.singleton(optional.orElse(null));
             case Row<?, ?> row -> Arrays.asList(row.key(), row.value());
-            case IndexPage<?, ?> page -> Arrays.asList(page.rows(), page.next());
+            case IndexPage<?, ?> page when !Version4.rulesApply() -> Arrays.asList(page.rows(), page.next());
             case Outcome.Done<?> done -> Collections.singleton(done.value());
             case Object[] array -> Arrays.asList(array);
             default -> null;

@@ -4,8 +4,20 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The keys from {@code low} up to {@code high}, of which there is at least one. A null bound leaves that end open. */
-public record KeyRange(@Nullable Object low, @Nullable Object high, boolean includesHigh) {
+/**
+ * The keys from {@code low} up to {@code high}, of which there is at least one. A null bound leaves that end open.
+ *
+ * @param askedLow the lower bound that the code gave, which a backward scan may not have reached
+ */
+public record KeyBounds(
+        @Nullable Object low,
+        @Nullable Object high,
+        boolean includesHigh,
+        @Nullable Object askedLow) {
+    public KeyBounds(@Nullable Object low, @Nullable Object high, boolean includesHigh) {
+        this(low, high, includesHigh, low);
+    }
+
     /**
      * A bound whose value of a field is that of every key in the range, or null if the range has room for several values. An
      * empty name stands for the whole key.
@@ -22,7 +34,9 @@ public record KeyRange(@Nullable Object low, @Nullable Object high, boolean incl
         boolean fixed = first.equals(last)
                 || (!includesHigh
                         && areNeighbours(first, last)
-                        && isStartFrom(first.size(), codec.partsOf(low), codec.partsOf(high)));
+                        && isStartFrom(first.size(), codec.partsOf(low), codec.partsOf(high))
+                        && (askedLow == null
+                                || isStartFrom(first.size(), codec.partsOf(askedLow), codec.partsOf(high))));
         return fixed ? low : null;
     }
 

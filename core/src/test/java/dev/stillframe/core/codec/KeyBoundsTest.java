@@ -8,7 +8,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-class KeyRangeTest {
+class KeyBoundsTest {
     private enum Size {
         SMALL,
         MEDIUM,
@@ -33,10 +33,11 @@ class KeyRangeTest {
         KeyCodec key = codecs.keyOf(Shirt.class);
         var plain = new Shirt(false, Size.LARGE, true);
 
-        assertThat(new KeyRange(null, plain, false).boundThatFixes("striped", key))
+        assertThat(new KeyBounds(null, plain, false).boundThatFixes("striped", key))
                 .isEqualTo(plain);
-        assertThat(new KeyRange(null, plain, false).boundThatFixes("size", key)).isNull();
-        assertThat(new KeyRange(null, null, false).boundThatFixes("striped", key))
+        assertThat(new KeyBounds(null, plain, false).boundThatFixes("size", key))
+                .isNull();
+        assertThat(new KeyBounds(null, null, false).boundThatFixes("striped", key))
                 .isNull();
     }
 
@@ -47,7 +48,7 @@ class KeyRangeTest {
         var from = new Loan("al", new UUID(0, 0));
 
         assertThat(List.of(new Loan("al\0", least), new Loan("al!", least), new Loan("al\0", new UUID(0, 0))))
-                .map(to -> new KeyRange(from, to, false).boundThatFixes("member", key) != null)
+                .map(to -> new KeyBounds(from, to, false).boundThatFixes("member", key) != null)
                 .containsExactly(true, false, false);
     }
 
@@ -64,7 +65,7 @@ class KeyRangeTest {
                 Shirt beyond = last + 1 < all.size() ? all.get(last + 1) : null;
                 Shirt expected = leading.apply(low).equals(leading.apply(all.get(last))) ? low : null;
 
-                assertThat(List.of(new KeyRange(low, all.get(last), true), new KeyRange(low, beyond, false)))
+                assertThat(List.of(new KeyBounds(low, all.get(last), true), new KeyBounds(low, beyond, false)))
                         .allSatisfy(range ->
                                 assertThat(range.boundThatFixes(field, key)).isEqualTo(expected));
             }
