@@ -43,8 +43,13 @@ class UndecodableValuesTest {
 
     @Test
     void aCallThatMovesRefusesItsWholeRead() {
-        assertThat(stage.read(0, "front.look", "{}").outcome()).isEqualTo("service_error");
-        assertThat(stage.count(Counter.CALLS_MOVED)).isEqualTo(1);
+        Stage.Reply reply = stage.read(0, "front.look", "{}");
+
+        assertThat(reply.outcome()).isEqualTo("service_error");
+        // Only a move rebuilds the argument, and it does so before the call leaves.
+        assertThat(reply.message()).contains("it is loud already");
+        assertThat(stage.count(Counter.CALLS_MOVED)).isZero();
+        assertThat(stage.read(3, "front.look", "{}").outcome()).isEqualTo("50");
     }
 
     @Test
