@@ -24,7 +24,7 @@ public record Preparation(
         List<String> filled,
         List<String> obstacles,
         List<String> undeclared) {
-    public static final Preparation EMPTY = new Preparation(true, 0, 0, List.of(), List.of(), List.of(), List.of());
+    public static final Preparation EMPTY = ofKeptFiles(true);
 
     /** The path at which a waiting node is told to go on. */
     public static final String GO_ON = "/v1/admin/upgrade";
@@ -35,6 +35,11 @@ public record Preparation(
 
     private static final String PREPARING = "preparing";
     private static final String PREPARED = "prepared";
+
+    /** For files that this release takes as they are, and so has not replayed. */
+    public static Preparation ofKeptFiles(boolean empty) {
+        return new Preparation(empty, 0, 0, List.of(), List.of(), List.of(), List.of());
+    }
 
     /** A waiting node's answer to {@code GET /v1/admin/status}. {@code prepared} is null while it is at work. */
     public static String status(String id, long epoch, @Nullable Preparation prepared) {
@@ -63,11 +68,16 @@ public record Preparation(
 
     /** Whether a node runs this cluster version on a disk of an earlier one, and so serves nothing. */
     public static boolean isWaiting(NodeStatus node) {
-        return isDone(node) || node.role().equals(PREPARING);
+        return isDone(node) || hasRole(node, PREPARING);
     }
 
     static boolean isDone(NodeStatus node) {
-        return node.role().equals(PREPARED);
+        return hasRole(node, PREPARED);
+    }
+
+    /** A node of an earlier release may be waiting for that release's upgrade. */
+    private static boolean hasRole(NodeStatus node, String role) {
+        return node.newestVersion() == Version.CURRENT && node.role().equals(role);
     }
 
     static Preparation of(NodeStatus node) {

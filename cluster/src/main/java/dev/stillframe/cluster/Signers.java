@@ -32,7 +32,7 @@ public record Signers(
 
     public static final Signers NONE = new Signers(List.of(), Map.of(), Map.of(), 0, List.of());
 
-    private static final int FIRST_VERSION_WITH_EPOCHS = 4;
+    static final int FIRST_VERSION_WITH_EPOCHS = 4;
     private static final String KEY_STARTS = "signed_from";
     private static final String KEY_ENDS = "signed_until";
     private static final String OLD_PROOFS = "old_proofs_until";

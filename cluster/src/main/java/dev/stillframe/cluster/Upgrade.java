@@ -36,13 +36,13 @@ public final class Upgrade {
         this.watch = watch;
     }
 
-    /** Returns once every node is ready, or with false if there was nothing to do. */
+    /** Returns only once every node has said that it has gone on and is ready, and with false if all had already. */
     public static boolean run(ClusterFolder folder, Consent consent, Watch watch) {
         try (var admin = new AdminClient(folder)) {
             var upgrade = new Upgrade(folder, admin, watch);
             if (folder.recordedVersion() < Version.CURRENT) {
                 upgrade.decide(consent);
-            } else if (admin.status().stream().allMatch(node -> hasGoneOn(node) || node.isDown())) {
+            } else if (upgrade.tellTheWaiting().isEmpty()) {
                 return false;
             }
             watch.await("the nodes to go on, and be ready", upgrade::tellTheWaiting);
@@ -65,7 +65,11 @@ public final class Upgrade {
             lastFrame = Math.max(
                     lastFrame, FormerSigners.awaitClocks(config, admin, watch).getMax());
         }
-        ClusterFileText.upgrade(folder, config.with(config.changes().withOldProofsUntil(lastFrame)));
+        ClusterFileText.upgrade(
+                folder,
+                folder.recordedVersion() < Signers.FIRST_VERSION_WITH_EPOCHS
+                        ? config.with(config.changes().withOldProofsUntil(lastFrame))
+                        : config);
         watch.progress()
                 .accept("cluster.toml now has version " + Version.CURRENT + ", and there is no way back. If this"
                         + " command is interrupted, run it again.");
@@ -196,6 +200,6 @@ public final class Upgrade {
         if (Preparation.isWaiting(node) && missedAChange(node)) {
             return " (it has missed a change of nodes: copy this cluster.toml to its host, and restart it)";
         }
-        return runsEarlierVersion(node) ? EARLIER : "";
+        return runsEarlierVersion(node) ? EARLIER : node.isDown() ? " (down)" : "";
     }
 }

@@ -27,6 +27,9 @@ import java.util.Set;
 public final class UpgradeCheck {
     private static final int FIRST_VERSION_THAT_DECLARES = 3;
 
+    /** Its state may not fit in memory, and it has had this release's rules for tables, fields and shard keys. */
+    private static final int FIRST_VERSION_ON_DISK = 4;
+
     private final ClusterFolder folder;
     private final Set<String> findings = new LinkedHashSet<>();
     private final Set<String> notes = new LinkedHashSet<>();
@@ -59,7 +62,8 @@ public final class UpgradeCheck {
 
     private void checkNode(NodeStatus node) {
         Member member = node.member();
-        int group = folder.config().topology().groupOf(member.node());
+        Topology topology = folder.config().topology();
+        int group = topology.groupOf(member.node());
         if (Preparation.isWaiting(node)) {
             findings.add(
                     member.id() + " already runs " + Version.release() + ", which cannot be taken node by node, so it"
@@ -67,11 +71,13 @@ public final class UpgradeCheck {
         } else if (!node.isReady()) {
             findings.add(member.id() + (node.isDown() ? " is down" : " is not ready") + ", and an upgrade needs every"
                     + " node. Start it, and wait until it is ready. If its machine is lost, run `stillframe "
-                    + (group == Topology.NO_GROUP
+                    + (group == Topology.NO_GROUP && !topology.isShared(member.node())
                             ? "reader remove " + member.id()
-                            : "replace " + member.id() + " --host HOST")
+                            : "replace " + folder.config().holderOf(member).id() + " --host HOST")
                     + "`.");
-        } else if (folder.config().tls() && node.certifiedGeneration() < member.generation()) {
+        } else if (folder.config().tls()
+                && !topology.isHeld(member.node())
+                && node.certifiedGeneration() < member.generation()) {
             findings.add(member.id() + " took another machine's place, and its certificate may not say so. Run this"
                     + " release's `stillframe rotate certificates --renamed`, and copy its folder to its host.");
         }
@@ -101,7 +107,7 @@ public final class UpgradeCheck {
             var run = new BackupRun(folder.config(), admin, copy);
             Backup backup = run.copy(run.requireEveryGroup());
             for (int group : backup.topology().groupNumbers()) {
-                checkState(backup.read(group, true).state());
+                checkState(backup.read(group, hasOldRules()).state());
             }
         } catch (ClusterException e) {
             findings.add("The data could not be checked: " + ClusterException.reason(e) + ".");
@@ -110,14 +116,20 @@ public final class UpgradeCheck {
         }
     }
 
+    private boolean hasOldRules() {
+        return folder.recordedVersion() < FIRST_VERSION_ON_DISK;
+    }
+
     private void checkState(Rows state) {
         Deployment deployment = Deployment.of(state.get(Deployment.key()));
         for (Release release : deployment.releases()) {
             try {
                 Program program =
                         Program.loadAccepted(Objects.requireNonNull(state.get(Jars.key(release))), release.spread());
-                int groups = folder.config().topology().foundingGroups();
-                checkApplication(state, new Placement(release, program, groups).with(deployment.homes()));
+                if (hasOldRules()) {
+                    int groups = folder.config().topology().foundingGroups();
+                    checkApplication(state, new Placement(release, program, groups).with(deployment.homes()));
+                }
             } catch (InvalidApplication e) {
                 findings.add(Version.release() + " cannot load " + release.application() + ": " + e.getMessage()
                         + ". Deploy a version without that.");

@@ -86,6 +86,7 @@ final class RealSeats implements NodeHost {
                 }
                 Identity.adopt(folder, data, false);
             }
+            Identity.raiseVersion(data);
             return data;
         } catch (IOException | ClusterException e) {
             data.close();

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -46,6 +47,7 @@ final class UpgradePause implements Inbox {
     private final Transport transport = new Transport();
     private final Conversion conversion;
     private final RosterFile rosterFile;
+    private final ClusterConfig config;
     private final Settings settings;
     private final WaitingRoutes routes;
     private final HttpServer http;
@@ -53,11 +55,12 @@ final class UpgradePause implements Inbox {
     private final List<Integer> peers;
     private long sweptNanos = System.nanoTime();
     private long dialledNanos = sweptNanos;
+    private long readNanos = sweptNanos;
     private int nextPeer;
 
     UpgradePause(Conversion conversion, RosterFile rosterFile, NodeKeys keys, NodeOptions options) throws IOException {
         NodeFolder folder = conversion.folder();
-        ClusterConfig config = rosterFile.peek();
+        this.config = rosterFile.peek();
         Topology topology = config.topology();
         int self = folder.member().node();
         long heapBytes = Runtime.getRuntime().maxMemory();
@@ -89,12 +92,12 @@ final class UpgradePause implements Inbox {
 
     /** Never returns. It throws if this release cannot take the data, which is then as it was. */
     void run() throws IOException {
-        LOG.info("this disk is not of cluster version {}: preparing new files beside the old", Version.CURRENT);
+        LOG.info("this disk is not of cluster version {}: preparing for the upgrade", Version.CURRENT);
         routes.prepared(prepare());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> Halt.with(0), "stop"));
         if (!conversion.isDecided()) {
             LOG.info("{}", Preparation.WAITING);
-            serveUntil(() -> routes.wasToldToGoOn() || reachesAPeer());
+            serveUntil(() -> routes.wasToldToGoOn() || reachesAPeer() || hasTheNewFile());
         }
         try {
             conversion.vouch();
@@ -106,16 +109,16 @@ final class UpgradePause implements Inbox {
         Restart.now();
     }
 
-    private Preparation prepare() throws IOException {
+    private Map<String, Preparation> prepare() throws IOException {
         boolean carriesOver = !rosterFile.isOutgrown();
-        var prepared = new CompletableFuture<Preparation>();
+        var prepared = new CompletableFuture<Map<String, Preparation>>();
         Thread.ofPlatform()
                 .name("prepare")
                 .daemon()
                 .stackSize(NodeLoop.STACK_BYTES)
                 .start(() -> {
                     try {
-                        prepared.complete(conversion.prepare(settings, carriesOver));
+                        prepared.complete(conversion.prepare(config, settings, carriesOver));
                     } catch (IOException | MalformedException | ClusterException e) {
                         prepared.completeExceptionally(e);
                     }
@@ -137,6 +140,18 @@ final class UpgradePause implements Inbox {
                 http.sweep();
                 links.sweep();
             }
+        }
+    }
+
+    private boolean hasTheNewFile() {
+        if (System.nanoTime() - readNanos < SWEEP_NANOS) {
+            return false;
+        }
+        readNanos = System.nanoTime();
+        try {
+            return conversion.isDecided();
+        } catch (ClusterException _) {
+            return false; // It may be half copied.
         }
     }
 

@@ -9,6 +9,7 @@ import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.Identity;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.cluster.Preparation;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Sha256;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -145,7 +146,7 @@ class ConversionTest {
             assertHoldsEverything(cluster, Recording.FIRST_RELEASE);
             assertThat(data.resolve("prepared")).doesNotExist();
             assertThat(data.resolve("converted")).doesNotExist();
-            assertThat(data.resolve("identity.toml")).content().contains("version = 4");
+            assertThat(data.resolve("identity.toml")).content().contains("version = " + Version.CURRENT);
         }
     }
 
@@ -158,7 +159,7 @@ class ConversionTest {
             startAndAwaitPrepared(cluster, 1);
             assertThat(Cli.run("upgrade", "--declare-later", "--wait-s", 60, "--cluster", folder.path())
                             .output())
-                    .contains("now at version 4");
+                    .contains("now at version " + Version.CURRENT);
             assertThat(Cli.run("upgrade", "--wait-s", 60, "--cluster", folder.path())
                             .output())
                     .contains("already");
@@ -170,7 +171,7 @@ class ConversionTest {
                     NodeStatus status = host.admin().status(1);
                     return !status.isDown() && !Preparation.isWaiting(status);
                 });
-                assertThat(late.resolve("g1-r0/data/roster.toml")).content().contains("version = 4");
+                assertThat(late.resolve("g1-r0/data/roster.toml")).content().contains("version = " + Version.CURRENT);
             }
         }
     }
@@ -216,18 +217,18 @@ class ConversionTest {
         }
     }
 
-    private static void startAndAwaitPrepared(TestCluster cluster, int node) {
+    static void startAndAwaitPrepared(TestCluster cluster, int node) {
         cluster.nodes.start(node);
         eventually("it has prepared", () -> cluster.admin().status(node).role().equals("prepared"));
     }
 
-    private static void assertHoldsEverything(TestCluster cluster, Recording recording) throws IOException {
+    static void assertHoldsEverything(TestCluster cluster, Recording recording) throws IOException {
         assertThat(cluster.succeed(1, "read/desk/everything", "null").body().path("result"))
                 .isEqualTo(recording.saved("answer.json").required("result"));
     }
 
     /** The hash of each file that the earlier release reads. */
-    private static Map<String, String> oldFiles(ClusterFolder folder) throws IOException {
+    static Map<String, String> oldFiles(ClusterFolder folder) throws IOException {
         var hashes = new TreeMap<String, String>();
         for (Path file : Stream.of(
                         filesOf(folder.path(), ClusterFile.NAME),

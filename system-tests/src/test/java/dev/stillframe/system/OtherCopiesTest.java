@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.LocalCluster;
+import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ class OtherCopiesTest {
                     .contains("lacks g1", "cell-0");
 
             Path older = deskOf(folder, "older");
-            edit(older.resolve(ClusterFile.NAME), text -> text.replace("version = 4", "version = 3"));
+            edit(older.resolve(ClusterFile.NAME), text -> text.replace("version = " + Version.CURRENT, "version = 3"));
             assertThat(Cli.run("backup", dir.resolve("unfit"), "--cluster", older)
                             .complaint())
                     .contains("from before `stillframe upgrade`");

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 record Recording(String commit) {
     static final Recording FIRST_RELEASE = new Recording("e6bc0b3");
     static final Recording THIRD_RELEASE = new Recording("0b03404");
+    static final Recording FOURTH_RELEASE = new Recording("cb5cb69");
 
     Path resolve(String name) {
         return Path.of("src/test/released", commit, name).toAbsolutePath();

@@ -13,6 +13,7 @@ import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.ShardMover;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.group.checkpoint.StateFiles;
 import dev.stillframe.core.replica.LoneHost;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Answer;
@@ -35,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a release stored must open, whole, in every later one. Each {@link Recording} is of one release. */
 @ParameterizedClass
-@ValueSource(strings = {"e6bc0b3", "798790a", "80882e4", "0b03404"})
+@ValueSource(strings = {"e6bc0b3", "798790a", "80882e4", "0b03404", "cb5cb69"})
 class ReleasedFormatsTest {
     private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -165,8 +166,12 @@ class ReleasedFormatsTest {
                 1 << 30);
         var responses = new ArrayList<Response>();
         try (DataFolder old = DataFolder.lock(node.data());
-                DataFolder data = DataFolder.lock(dir.resolve("converted"))) {
-            FileFormats.convert(old, data);
+                DataFolder converted = DataFolder.lock(dir.resolve("converted"))) {
+            DataFolder data = old;
+            if (StateFiles.lastIsWhole(old)) {
+                FileFormats.convert(old, converted);
+                data = converted;
+            }
             long frame = Backup.open(released.resolve("backup")).frame();
             var host = new LoneHost(data, frame);
             Replica replica = Replica.start(settings, host);

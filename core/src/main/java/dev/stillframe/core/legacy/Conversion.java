@@ -52,7 +52,8 @@ public final class Conversion {
         this.ledger = ledger;
         this.raft = raft;
         this.logged = logged;
-        this.steps = List.of(new OldElection(node, ledger), new OldRetirement(node), new OldReceipts(node.group()));
+        this.steps = List.of(
+                new OldElection(node, ledger), new OldRetirement(node), new OldReceipts(node.group()), new OldIds());
     }
 
     /** Whether a height's state may have rows in an earlier version's form. A new group's has none. */

@@ -106,6 +106,11 @@ public final class Replica {
                         .isPresent();
     }
 
+    /** Whether a disk holds nothing of its group. It changes nothing. */
+    public static boolean isEmpty(Disk disk) throws IOException {
+        return StateFiles.checkpointNames(disk).isEmpty() && Log.isEmpty(disk);
+    }
+
     /** Recovers what the host's disk holds. */
     public static Replica start(Settings settings, Host host) throws IOException {
         return new Replica(Node.of(settings, host));

@@ -1,5 +1,6 @@
 package dev.stillframe.server.conversion;
 
+import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.DataFolder;
@@ -10,15 +11,21 @@ import dev.stillframe.cluster.Roster;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.checkpoint.StateFiles;
+import dev.stillframe.core.replica.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * One disk's way to this cluster version. It has three steps, and a kill may come anywhere:
  *
  * <ol>
- *   <li>{@link #prepare} writes the new files in {@code data/prepared}, and leaves the old ones as they are.
+ *   <li>{@link #prepare} leaves the old files as they are. If their formats are not this release's, it writes new ones in
+ *       {@code data/prepared}.
  *   <li>The node {@linkplain #vouch vouches} for those files, and <em>goes on</em> by one atomic write: a roster of this version,
  *       which every earlier release refuses.
  *   <li>{@link #finish}, at the next start, puts the new files in the place of the old.
@@ -37,6 +44,8 @@ public record Conversion(NodeFolder folder, DataFolder data) {
     /** An empty file, which says that the prepared files supersede the old. No replica runs while it exists. */
     private static final String VOUCHER = "converting";
 
+    private static final int FIRST_VERSION_WITH_PAGES = 4;
+
     /** An empty disk beside an old cluster file waits too, since the cluster may yet go back to the old release. */
     public boolean isDue() throws IOException {
         return !hasGoneOn()
@@ -44,29 +53,73 @@ public record Conversion(NodeFolder folder, DataFolder data) {
                 && (!data.list().isEmpty() || !isDecided());
     }
 
-    /** Whether this node's cluster file is from after {@code stillframe upgrade}. */
+    /** Whether this node's cluster file is, by now, from after {@code stillframe upgrade}, and still this cluster's. */
     public boolean isDecided() {
-        return new ClusterFolder(folder.path().resolveSibling(""), folder.config()).recordedVersion()
-                == Version.CURRENT;
+        ClusterFolder cluster = ClusterFolder.open(folder.path().resolveSibling(""));
+        return cluster.recordedVersion() == Version.CURRENT
+                && cluster.config().everyMember().stream()
+                        .anyMatch(member -> Arrays.equals(
+                                member.publicKey(), folder.member().publicKey()));
     }
 
     private boolean hasGoneOn() throws IOException {
+        return rosterVersion() >= Version.CURRENT;
+    }
+
+    private int rosterVersion() throws IOException {
         String roster = data.readText(Roster.FILE);
-        return roster != null && Roster.versionOf(roster) >= Version.CURRENT;
+        return roster == null ? 0 : Roster.versionOf(roster);
     }
 
     /**
      * Blocks. If it refuses the data, it leaves nothing behind.
      *
      * @param carriesOver false if the old files are of no use, so that the replica is to begin blank
+     * @return by name, what it has found of each of the node's replicas that has files
      */
-    public Preparation prepare(Settings settings, boolean carriesOver) throws IOException {
+    public Map<String, Preparation> prepare(ClusterConfig config, Settings settings, boolean carriesOver)
+            throws IOException {
+        // A whole checkpoint may also be one that was copied over a converted disk.
+        boolean keepsFiles = Math.max(rosterVersion(), Identity.versionOf(data)) >= FIRST_VERSION_WITH_PAGES
+                && !StateFiles.lastIsWhole(data);
+        if (keepsFiles) {
+            requireNoFilesIn(PREPARED);
+            requireNoFilesIn(CONVERTED);
+        }
         deleteVoucher();
         discard(PREPARED);
         discard(CONVERTED);
-        if (!carriesOver || !settings.hasGroup() || FileFormats.oldFiles(data).isEmpty()) {
-            return Preparation.EMPTY;
+        var found = new HashMap<String, Preparation>();
+        for (int seat : config.topology().heldBy(settings.self())) {
+            NodeFolder held = folder.replica(config, seat);
+            if (Files.isDirectory(held.data())) {
+                try (DataFolder kept = DataFolder.lock(held.data())) {
+                    found.put(held.member().id(), Preparation.ofKeptFiles(Replica.isEmpty(kept)));
+                }
+            }
         }
+        if (carriesOver && settings.hasGroup() && !FileFormats.oldFiles(data).isEmpty()) {
+            found.put(
+                    folder.member().id(),
+                    keepsFiles ? Preparation.ofKeptFiles(Replica.isEmpty(data)) : writeNewFiles(settings));
+        }
+        return found;
+    }
+
+    /** Release 0.4.0 did not vouch for what it prepared, so only the operator can tell whether that is stale, or the only copy. */
+    private void requireNoFilesIn(String name) throws IOException {
+        if (Files.isDirectory(path(name))) {
+            try (DataFolder left = DataFolder.lock(path(name))) {
+                if (!left.list().isEmpty()) {
+                    throw new ClusterException(
+                            path(name) + " is left from the upgrade to 0.4.0. If this node has served calls on"
+                                    + " 0.4.0, delete that folder. Otherwise start the node once on 0.4.0, which finishes that upgrade");
+                }
+            }
+        }
+    }
+
+    private Preparation writeNewFiles(Settings settings) throws IOException {
         try (DataFolder fresh = DataFolder.lock(path(PREPARED))) {
             FileFormats.convert(data, fresh);
             return Inspection.of(folder, data, fresh, settings);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's {@link Routes}, and under {@code /replicas/NAME} those that concern one replica that it holds. */
 public final class ReplicaRoutes implements Function<HttpRequest, Route> {
     private static final String PREFIX = "/replicas/";
-    private static final Pattern PATH = Pattern.compile(PREFIX + "([a-z0-9-]+)(/.*)");
+    static final Pattern PATH = Pattern.compile(PREFIX + "([a-z0-9-]+)(/.*)");
     private static final Pattern OF_REPLICA = Pattern.compile("/(v1/admin/|v1/ready|metrics).*");
 
     private final Routes own;

@@ -6,7 +6,9 @@ import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 
 /** All that a node serves until it has gone on: its health, its status, and the word to go on. One thread owns it. */
@@ -14,7 +16,7 @@ public final class WaitingRoutes implements Function<HttpRequest, Route> {
     private final Access access;
     private final String id;
     private final long epoch;
-    private @Nullable Preparation prepared;
+    private @Nullable Map<String, Preparation> prepared;
     private boolean told;
 
     public WaitingRoutes(Access access, String id, long epoch) {
@@ -23,8 +25,9 @@ public final class WaitingRoutes implements Function<HttpRequest, Route> {
         this.epoch = epoch;
     }
 
-    public void prepared(Preparation preparation) {
-        prepared = preparation;
+    /** A replica that is not named is empty. */
+    public void prepared(Map<String, Preparation> byReplica) {
+        prepared = byReplica;
     }
 
     public boolean wasToldToGoOn() {
@@ -35,11 +38,13 @@ public final class WaitingRoutes implements Function<HttpRequest, Route> {
     public Route apply(HttpRequest head) {
         access.refuseOtherOrigins(head.headers());
         access.refuseOtherClusters(head.headers());
-        return switch (head.uri()) {
+        Matcher held = ReplicaRoutes.PATH.matcher(head.uri());
+        String name = held.matches() ? held.group(1) : id;
+        return switch (held.matches() ? held.group(2) : head.uri()) {
             case "/v1/health" -> Heads.get(head, (_, done) -> done.accept(Reply.OK));
             case "/v1/admin/status" -> {
                 access.requireAdmin(head.headers());
-                yield Heads.get(head, (_, done) -> done.accept(Reply.json(Preparation.status(id, epoch, prepared))));
+                yield Heads.get(head, (_, done) -> done.accept(Reply.json(statusOf(name))));
             }
             case Preparation.GO_ON -> {
                 access.requireAdmin(head.headers());
@@ -51,5 +56,10 @@ public final class WaitingRoutes implements Function<HttpRequest, Route> {
             default ->
                 throw new Refusal(Code.UNAVAILABLE, id + " serves nothing until `stillframe upgrade` has finished");
         };
+    }
+
+    private String statusOf(String name) {
+        return Preparation.status(
+                name, epoch, prepared == null ? null : prepared.getOrDefault(name, Preparation.EMPTY));
     }
 }

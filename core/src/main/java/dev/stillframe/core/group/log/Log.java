@@ -54,6 +54,12 @@ public final class Log {
                 && !(VoteFile.isFirst(disk) && Segment.list(disk).equals(List.of(Segments.FIRST)));
     }
 
+    /** Whether a disk has no entry, and no vote of a replica that belongs to its group. It changes nothing. */
+    public static boolean isEmpty(Disk disk) throws IOException {
+        return VoteFile.read(disk).map(Vote::blank).orElse(!disk.list().contains(Vote.FIRST_FILE))
+                && lastPayloads(disk).isEmpty();
+    }
+
     /** The entries of the last segment that has any. It changes nothing. */
     public static List<byte[]> lastPayloads(Disk disk) throws IOException {
         for (long number : Segment.list(disk).reversed()) {
