@@ -17,10 +17,12 @@ import dev.stillframe.simulator.diaries.Diary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,11 @@ final class Diarists {
             new Author("web", "bob"));
     private final List<WatchingClient> watchers = new ArrayList<>();
     private int busy;
+
+    /** Those who have settled others' calls until their share of the room was spent. */
+    private final Set<String> spent = new HashSet<>();
+
+    private final Set<String> meddlers = new HashSet<>();
     private boolean stopped;
 
     Diarists(SimulatedCluster cluster, Coverage coverage, Dice dice) {
@@ -159,9 +166,17 @@ final class Diarists {
 
         /** A user who has written nothing settles this author's last call, or a later one. */
         private void meddle() {
-            var stranger = new Author(key, "eve");
+            var stranger = new Author(key, spent.isEmpty() ? "eve" : "eve " + spent.size());
             stranger.updates = updates + dice.between(0, 2);
-            send(() -> stranger.entry().settling(), response -> {
+            Predicate<Failure> isAtLimit = failure ->
+                    meddlers.contains(stranger.subject) && failure.message().contains("has settled too many calls");
+            send(() -> stranger.entry().settling(), isAtLimit, response -> {
+                if (response instanceof Failure failure && isAtLimit.test(failure)) {
+                    spent.add(stranger.subject);
+                    meddle();
+                    return;
+                }
+                meddlers.add(stranger.subject);
                 stranger.expect(
                         response instanceof Answer answer && Arrays.equals(answer.json(), Settlement.NOT_RUN.json()),
                         "settling of another's call",
@@ -225,9 +240,13 @@ final class Diarists {
     }
 
     private void send(Supplier<Request> request, Consumer<Response> done) {
+        send(request, _ -> false, done);
+    }
+
+    private void send(Supplier<Request> request, Predicate<Failure> lasts, Consumer<Response> done) {
         cluster.submit(dice.pick(cluster.machines()).node(), request.get(), response -> {
-            if (response instanceof Failure failure && PASSING.contains(failure.code())) {
-                cluster.timeline().after(dice.duration(5, 200), () -> send(request, done));
+            if (response instanceof Failure failure && PASSING.contains(failure.code()) && !lasts.test(failure)) {
+                cluster.timeline().after(dice.duration(5, 200), () -> send(request, lasts, done));
             } else {
                 done.accept(response);
             }
