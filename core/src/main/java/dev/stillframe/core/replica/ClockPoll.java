@@ -7,6 +7,7 @@ import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.time.AgreedTime;
 import dev.stillframe.core.runtime.time.WallReading;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -115,6 +116,7 @@ final class ClockPoll {
         if (!time.isConfirmed()) {
             // The log may not have been replayed when the term began.
             time.doubt(lastVouchedMicros());
+            keepPastWhatHasCome();
         }
         boolean lacking = !time.isKnown()
                 || (!isSoleVoter() && round.size() < node.topology().majority());
@@ -209,9 +211,13 @@ final class ClockPoll {
         }
         List<Integer> groups = topology.groupNumbers();
         int own = groups.indexOf(node.group());
-        return IntStream.range(0, Math.min(groups.size(), 1 + GROUPS_A_SOLE_VOTER_ASKS))
-                .mapToObj(i -> i == 0 ? node.self() : topology.node(groups.get((own + i) % groups.size()), 0))
-                .toList();
+        // The groups of one shared node have one clock.
+        Map<Integer, Integer> byHolder = new LinkedHashMap<>(Map.of(topology.holderOf(node.self()), node.self()));
+        for (int i = 1; i < groups.size() && byHolder.size() <= GROUPS_A_SOLE_VOTER_ASKS; i++) {
+            int voter = topology.node(groups.get((own + i) % groups.size()), 0);
+            byHolder.putIfAbsent(topology.holderOf(voter), voter);
+        }
+        return List.copyOf(byHolder.values());
     }
 
     private void beginRound() {
@@ -260,6 +266,13 @@ final class ClockPoll {
         }
     }
 
+    /** No outage makes the time earlier than the log's, so only a majority may set it back so far. */
+    private void keepPastWhatHasCome() {
+        if (time.isKnown() && !time.isConfirmed() && time.now() < time.surelyCome() - TOLERANCE_MICROS) {
+            time.set(time.surelyCome());
+        }
+    }
+
     private void note(int peer, Lead lead) {
         round.put(peer, lead);
         heard.put(peer, lead);
@@ -286,6 +299,7 @@ final class ClockPoll {
                 weighSoleVotersTime(guessing, majority > panel.size() / 2, agreed, earliest);
             }
             time.set(Math.clamp(guessing ? firstGuess(agreed) : time.now(), earliest, latest));
+            keepPastWhatHasCome();
             if (agreed) {
                 behind.removeAll(round.keySet());
                 noteBehind(earliest);

@@ -291,6 +291,33 @@ class WallClockTest {
     }
 
     @Test
+    void aGroupOfOneThatStartsAloneWithASlowClockSetsNoTimerInThePast() {
+        begin(new Topology(3, 1), 1);
+        int near = stage.cluster.machine(0).replica().status().services().get("near");
+        machines().forEach(Machine::kill);
+        stage.cluster.machine(near).clocks().misset(-2 * HOUR_MICROS);
+        stage.cluster.machine(near).start();
+        stage.runFor(5_000);
+        assertThat(stage.update(near, "near.set", 3_600_000).code()).isEqualTo("ok");
+
+        machines().forEach(Machine::start);
+        stage.runFor(10_000);
+        assertThat(stage.read(near, "near.rang", 3_600_000).outcome()).isEqualTo("false");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aSharedNodesClockCountsOnce(int fast) {
+        begin(new Topology(7, 1).onSharedNodes(3), 1);
+        Topology topology = stage.cluster.topology();
+        stage.cluster.machine(topology.sharedNodes().get(fast)).clocks().misset(2 * HOUR_MICROS);
+        stage.runFor(10_000);
+        assertThat(stage.warnings())
+                .anyMatch(text -> text.contains("ahead of the time"))
+                .noneMatch(text -> text.contains("behind the time"));
+    }
+
+    @Test
     void theTimersOfAGroupOfOneThatStartsAloneAreLateByItsDowntimeUntilOthersAnswer() {
         begin(new Topology(3, 1), 1);
         int near = stage.cluster.machine(0).replica().status().services().get("near");
