@@ -17,7 +17,6 @@ import dev.stillframe.simulator.diaries.Diary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Diarists {
     private static final int BOOKS = 3;
+
+    /** Each of a user's shares of the room, for keys and for settled calls, holds at least so many, in the smallest heap. */
+    private static final int SURELY_HELD = 10;
+
     private static final String CALL = "call";
     private static final Set<Code> PASSING =
             EnumSet.of(Code.UNAVAILABLE, Code.DEADLINE, Code.OVERLOADED, Code.OUTCOME_UNKNOWN);
@@ -49,11 +52,7 @@ final class Diarists {
             new Author("web", "bob"));
     private final List<WatchingClient> watchers = new ArrayList<>();
     private int busy;
-
-    /** Those who have settled others' calls until their share of the room was spent. */
-    private final Set<String> spent = new HashSet<>();
-
-    private final Set<String> meddlers = new HashSet<>();
+    private int meddled;
     private boolean stopped;
 
     Diarists(SimulatedCluster cluster, Coverage coverage, Dice dice) {
@@ -92,6 +91,7 @@ final class Diarists {
         private final @Nullable String subject;
         private int updates;
         private int login;
+        private boolean full;
         private @Nullable String token;
 
         Author(String key, @Nullable String subject) {
@@ -127,9 +127,20 @@ final class Diarists {
         }
 
         void write() {
+            if (full) {
+                busy--;
+                return;
+            }
             updates++;
             int firstLogin = subject == null ? 0 : login + 1;
-            send(this::entry, response -> {
+            Predicate<Failure> isAtLimit = failure ->
+                    updates > SURELY_HELD && failure.message().contains("this user holds too many idempotency keys");
+            send(this::entry, isAtLimit, response -> {
+                if (response instanceof Failure failure && isAtLimit.test(failure)) {
+                    full = true;
+                    busy--;
+                    return;
+                }
                 expectOwnPage("write", response, firstLogin, login);
                 coverage.add("updates_of_users", 1);
                 repeat(firstLogin, login);
@@ -166,19 +177,17 @@ final class Diarists {
 
         /** A user who has written nothing settles this author's last call, or a later one. */
         private void meddle() {
-            var stranger = new Author(key, spent.isEmpty() ? "eve" : "eve " + spent.size());
+            var stranger = new Author(key, "eve");
             stranger.updates = updates + dice.between(0, 2);
-            Predicate<Failure> isAtLimit = failure ->
-                    meddlers.contains(stranger.subject) && failure.message().contains("has settled too many calls");
+            Predicate<Failure> isAtLimit =
+                    failure -> meddled >= SURELY_HELD && failure.message().contains("has settled too many calls");
             send(() -> stranger.entry().settling(), isAtLimit, response -> {
-                if (response instanceof Failure failure && isAtLimit.test(failure)) {
-                    spent.add(stranger.subject);
-                    meddle();
-                    return;
-                }
-                meddlers.add(stranger.subject);
+                boolean limited = response instanceof Failure failure && isAtLimit.test(failure);
+                meddled++;
                 stranger.expect(
-                        response instanceof Answer answer && Arrays.equals(answer.json(), Settlement.NOT_RUN.json()),
+                        limited
+                                || (response instanceof Answer answer
+                                        && Arrays.equals(answer.json(), Settlement.NOT_RUN.json())),
                         "settling of another's call",
                         response);
                 if (stopped || !violations.isEmpty()) {
