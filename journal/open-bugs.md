@@ -1,14 +1,30 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 1300.
+A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 1500.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
-| 1164 | **A wrong answer.** During a forced election, a reader gave a resumed watch a lost value, at a frame 40 s old, and called it fresh. `bad_token` followed 0.9 s later. Ordinary reads choose frames by the same code | [Its likely cause](bugs/bug-1164-lost-frame-called-fresh.md) is fixed, which only a unit test shows | None |
+| 1164 | **A wrong answer.** After a forced election with one slow wall clock, a lost update's token is taken, and a reader can call a lost value fresh | A lost history is told from the new one by clocks and heights. [The first fix](bugs/bug-1164-lost-frame-called-fresh.md) rests on a clock. A name for each history has not been tried | `slow-clock-hides-lost-updates`, `slow-clock-makes-lost-value-fresh` |
+| 1460 | **A wrong answer.** A routed scan from `(n, 0)` to `(n + 1, 0)` misses the negative keys of `n + 1` in another shard | The manual allows that range, and asking the other group would break P8. See bug 1383 | `zero-bound-misses-negative-keys` |
+| 24 | **A wrong answer.** A group that starts on old copies of all its disks takes newer tokens, and gives ids again | It does not compare its log with what other groups have seen. No fix was tried | `old-disks-serve-newer-token` |
+| 44 | **A wrong answer.** After a lost majority, a client is not told that another client's token is of the lost history | It sends only the later of the two tokens. No fix was tried | `observed-lost-token-is-dropped` |
+| 56 | **A wrong answer.** A try that a proxy holds for longer than `idempotency_ms` runs though it was settled. So can one in a cluster that was restored from before its bar | A try does not say how old it is, or for which cluster. A reading of the cluster's clock from the call's start would do, and needs a request before a first or idle call. No fix was tried | `settled-update-runs-after-long-hold` |
+| 1413 | **A revoked key works** on a node that has lost its disk and has an old `cluster.toml`. `status` names the node | Nodes do not tell each other of revocations. See bug 1411 | `empty-disk-forgets-revocation` |
+| 1461 | Replicas run out of heap or disk on large batches, replays and searches, some at each restart | Work is sized by its rows, while it holds their pages | `returning-replica-outgrows-heap`, `power-cut-ends-majority`, `scattered-update-outgrows-heap`, `split-multiplies-deletes`, `large-timers-stop-all-timers`, `snapshot-window-fills-the-disk` |
+| 1462 | One call or jar within the limits ends several nodes | Its memory is not charged to the ledger | `atomic-reads-of-long-keys-end-lender`, `atomic-reads-of-short-keys-end-lender`, `map-multi-ends-shared-nodes`, `constants-end-smaller-nodes`, `failing-replica-fills-shared-heap` |
+| 1463 | A hung or damaged disk stops a group that has a sound majority, or sound copies of every page | Not every wait on a disk is timed, and only a whole state repairs another | `leader-with-hung-saves-keeps-its-place`, `leader-with-hung-reads-keeps-its-place`, `pair-never-repairs-after-restart`, `differently-damaged-replicas-stay-down` |
+| 1464 | In a full group, a queue waits for a unique index's fill, which waits for the room that the queue would free | Caused by the fix of bug 1321, which stays since that bug was worse. Found by the tester of that fix (a model). No fix was tried | `full-groups-fill-jams-queue` |
+| 1465 | One caller can take the room or the time of all others | Nobody is charged what they take of it | `one-user-takes-all-watch-memory`, `bad-tokens-lock-out-new-users`, `dead-watches-hold-users-limit`, `full-user-locks-out-strangers-updates`, `new-leader-forgets-users-key-share`, `large-watches-end-small-one`, `keyless-requests-lock-out-operator`, `one-users-watches-stall-all-watchers` |
+| 275 | Long scans starve updates | Reads probably starve consensus | `long-scans-starve-updates` |
+| 1466 | A shared node is ready while one of its replicas is blank | No fix was tried | `shared-node-ready-with-blank-replica` |
+| 1467 | An update that is sent behind a watch on one connection runs, and gets no reply | No fix was tried | `update-behind-watch-runs-unanswered` |
+| 1468 | A CSV export does not guard a formula after a semicolon | No fix was tried | `csv-formula-after-semicolon` |
+| 1469 | The manual's nginx file keeps a node's old address | nginx resolves an upstream's names once | `nginx-keeps-old-address` |
+| 1470 | The generated TypeScript types pass some wrong arguments of `watchAll`, and wrong enum keys | Found by the tester of the clients (a model). No fix was tried | `types-pass-wrong-arguments` |
 | 743 | The whole drill fails P8 on shared nodes, mostly in its first seconds. No answer was wrong | Cold nodes on busy cores: see [its file](bugs/bug-743-drill-on-shared-nodes.md) | `drill-on-shared-nodes` |
 | 812 | Under scattered writes of about 110,000 rows a second, a starved reader loses track of groups and copies them again | Probably a replica serves the feed only from its window of snapshots. No fix was tried | `reader-keeps-up-with-feed`, with `WIDTH=12 NODES=2 RATE=210000 SPAN=22 HEAP=2500m` on four cores |
 | 408 | A `throw` that is never reached counts as allocation in each round of its loop, as in 0.2.0 | A loop's whole body is paid for. Found by the tester of the second fixes to types (a model). No fix was tried | `untaken-throw-is-charged` |
@@ -29,17 +45,21 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 |--:|---|
 | 18 | An added group's `cx.now()` ran 250 ms ahead, which is the manual's limit. With two groups of one replica, a new group's fast clock may stay ahead |
 | 24 | Old copies of all of a group's disks are outside the promises, and show only when a message crosses the loss. Ids can then repeat, tokens are taken, and a lost move, resharding or deployment is not mended. After a snapshot with memory, an outcome that is still on its way can reach the callback of a message that its sender has forgotten. [No rule can decide every message](bugs/bug-570-message-swallowed-after-a-snapshot.md#what-no-rule-can-do) |
-| 44 | After a lost majority, a client may not be told that its token is of the lost history, if it got the token from another client or makes concurrent calls |
 | 530 | After an `--erase` that was cut short, the values that other groups still hold cannot be kept. Only finishing the erasure is accepted |
 | 580 | A jar that is refused for a stored enum constant is given no remedy. The advice for an erasure whose jar no longer fits was tried only in the simulator |
 | 540 to 542 | `upgrade` does not look for stored fields that the running jar lacks, as `upgrade --check` does. From an old copy of `cluster.toml` it misses an unfinished command, and can wake a grown group's old sole disk |
 | 40, 480 | In a cluster that outgrew a size under 0.3.0 or earlier, hosts that go back to their old disks, their old `cluster.toml` and the old release serve alone while no peer reaches them. No code of this release runs there. A final backup and a restore end that |
-| 134 | A majority of one epoch's keys can forge that epoch's frames. A key that `replace --force` retires while no node answers ends only with the next change. Frames from before the upgrade keep the old rule |
+| 134 | A majority of one epoch's keys can forge that epoch's frames. Frames from before the upgrade keep the old rule |
 | 393 | If a service returned and was removed again in the lost updates, the group rejoins with its mark, and the service can return only after a `drop` |
-| 500 | A node believes its own `cluster.toml`, so an old file brings a revoked key back there. `status` names the node, from a folder with the newer file. A copy of the folder that has never reached a node looks never started, so a key command there succeeds if no node is in reach, and says that the cluster is not running |
-| 275 | With 16 lanes on four cores and 100 long scans a second, replicas now live, but only about 200 of 4,500 updates were acknowledged. Reads probably starve consensus, which breaks P11 |
 | 560 | After an unfinished `backup --final`, a group that loses its majority cannot rejoin if it needs a jar that a stopped group does not run. It must have lost a move of a removed service, or a deployment's node must have died just as the groups stopped. Only an earlier backup helps |
-| 56 | A try that a proxy holds for longer than `idempotency_ms` outlives its bar. A bar does not reach a restored cluster if it was made after the backup, nor a new group if its service is not deployed |
+| 1324 | An index that 0.4.0 damaged answers wrongly, and can give a key twice, until its one check reaches the damage |
+| 1361, 1426 | A group of one that starts alone with a wrong clock tells that clock's time until a majority answers, though never a time before its log's. Rows that it takes meanwhile can expire early by its downtime |
+| 1373 | By the code, a key for users that is added again under another name lets their retries run again |
+| 1348 | By the code, a timer that 0.4.0 set before a split can be overtaken if it falls due during the deployment that removes or brings back only its handler |
+| 1363 | A watch does not count the journey of its quickest event, which may take up to 1 s |
+| 1370 | A TypeScript `number` of 10^21 or more is sent as its shortest decimal |
+| 1360 | Between 3 and 5 replicas on three hosts, one host briefly holds 2 of 4 votes |
+| 1329, 1334 | A wrong guess borrows up to 8 MiB in vain. A timer's id as a key can lose every try if a loan takes over half of `hold_ms` |
 | 300, 320 | A queue that must grow before it shrinks stops at a sixteenth of the disk, and a multiplying ring at three quarters of the queues' room |
 | 870 | A replica with over 100 damaged ranges copies beside its uncleaned files. A full group under heavy overwrites may have every backup given up |
 | 960 | With no leader and hundreds of calls at once on a starved machine, the TypeScript client ends an eighth of them in `outcome_unknown` |
@@ -82,12 +102,12 @@ None of these is known to lose data or to answer wrongly.
 | Order | With no fault, a page with a new token is slower than under the hold, and so is an update that calls reads. While a group is in trouble, unrelated pages with a new token take about twice as long |
 | Order, 603 | A detour to the timekeepers has one step, so eras still change repeatedly in 6 of 48 partial partitions. No page failed |
 | Atomic updates, 890 to 893 | A forced election that loses an atomic update may leave its other half in other groups. `stillframe torn` names the rows, and nothing mends them. A callee cannot send messages or set timers. Lent rows wait while the one link between two leaders is cut. A follower gets a borrowed row's change twice |
-| Atomic updates, 954 and 955 | Using a new timer's id as a key in another group may run into the deadline. In a callee's shard, `cx.now()` need not be in order with other updates |
+| Atomic updates, 954 and 955 | In a callee's shard, `cx.now()` need not be in order with other updates |
 | Atomic updates, 1020 | Past saturation, transfers lose throughput: on four cores, 10,000 offered gave 6,349, then 3,938 and 3,541 a second. The cause is not known |
 | Indexes, 1001 and 1002 | A new unique key needs every group of its service, and costs about eight plain writes. Every deployment rereads the indexed tables |
 | Indexes, 1006 and 1007 | A fill may take the last of a group's room. It does not rest between steps, and can double the median update's time |
 | Watches, 1162 and 1163 | A TypeScript client's watches wait for each other. Each that begins or ends reopens the others, which counts against the user's rate. Watches cost as much CPU as polling, and floods of them were not tried |
-| End users | Nothing caps all users' calls or watches together. Revoking the last key for users makes a cluster without TLS keyless again. A node that restarts while the issuer is down refuses users |
+| End users | Nothing caps all users' calls or watches together. A node that restarts while the issuer is down refuses users |
 | Backfills | One advances only while its command runs, and `status` does not list it |
 | Elections, 1122 | If three leaders in a row fall silent within about 2 s, replacing the third can take over a second |
 | P11, large clusters | With no reader left, voters must open links before they serve pages. On 120 groups of crowded machines, P11 is not met |
@@ -112,7 +132,11 @@ None of these is known to lose data or to answer wrongly.
 | | A replica that reaches too few of its leader's followers serves no proofs, and the simulator excuses those |
 | | A read that stays in one group, sent to a voter of it, can fail while the only reader is overloaded, since it is relayed (seen once) |
 | | On a saturated machine, `follow-starved-by-dead-group` once had a follower wait 12 s, and `relayed-overload-leaves-doubt` left 18 of 4,000 updates in doubt, as in bug 386. Each passed one run on quiet cores, as 0.3.0 did. The cause of the first is not known |
-| | With bugs planted in the conversion of files, the system tests' `ConversionTest` hung instead of failing, so three such bugs have no verdict |
+| | `drop` deletes other services' timers for the dropped one, and a service is not told of an operator's cancel. During a deployment, one answer can mix two versions' code |
+| | `deploy` does not notice a new `equals` under which a stored set has equal members. Service code may still catch a platform's `RuntimeException` inside a call of `cx` |
+| | A deployment may run while a move or resharding purges, and `VisitedRows.bequeath` does not skip purging copies. `Timer.microsOf` misorders times before 1970. Fields' tags of 24 bits might collide across versions |
+| | `replace` takes no lock against a rotation. `key add` takes the names `anonymous` and `rehearsal`. `key_taken` shows a user a hidden callee's index key. `Bars.newest` outlives a discarded block |
+| | Seed 291 of the simulator failed P8 at `6508ec3e`, with one update that was not answered in time. It was not traced |
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused |
 | | A deployment may get no answer from a group that is apart and cannot elect again. |
 | | Each follower of a table has its own ration of retries, and only the replica that is asked keeps a followed table's longer past |
