@@ -34,7 +34,6 @@ public record Identity(
         boolean inferred) {
     public static final String NAME = "identity.toml";
     private static final String OWN_NAME = "identity-[0-9a-f]+-.*\\.toml";
-    private static final String START_AFRESH = "Move data/ away, and then copy this node's folder here again";
     private static final int FORMAT = 1;
     private static final int FINGERPRINT_BYTES = 8;
 
@@ -66,7 +65,7 @@ public record Identity(
         List<String> marks = marksIn(data);
         for (String mark : marks) {
             try {
-                read(data, mark).requireFits(told);
+                read(data, mark).requireFits(told, folder);
             } catch (ClusterException e) {
                 throw ClusterException.of(folder.data().resolve(mark).toString(), e);
             }
@@ -77,7 +76,7 @@ public record Identity(
         String used = marks.contains(NAME) ? NAME : told.usedName();
         if (!marks.contains(used) && Log.isUsed(data)) {
             throw new ClusterException(folder.data() + " has been used, but has no " + NAME + " or " + used
-                    + ", so a new folder may have been copied over another cluster's data. " + START_AFRESH
+                    + ", so a new folder may have been copied over another cluster's data. " + startAfresh(folder)
                     + ". If it has only lost that file, copy " + told.ownName() + " to the second name");
         }
         // A node that joined later may have copied such blocks from its group.
@@ -87,7 +86,7 @@ public record Identity(
                 && Replica.holdsFirstFormat(data)) {
             throw new ClusterException(
                     folder.data() + " holds files of 0.1.0, which this cluster has never run, so it was"
-                            + " copied over another cluster's data. " + START_AFRESH);
+                            + " copied over another cluster's data. " + startAfresh(folder));
         }
         for (String name : List.of(used, told.ownName())) {
             if (!marks.contains(name)) {
@@ -198,14 +197,14 @@ public record Identity(
         return identity;
     }
 
-    private void requireFits(Identity told) {
+    private void requireFits(Identity told, NodeFolder folder) {
         if (version > told.version) {
             throw new ClusterException("this data is of cluster version " + version + ", and Stillframe "
                     + Version.release() + " runs only under " + told.version);
         }
         if (!cluster.equals(told.cluster)) {
             throw new ClusterException(
-                    "this data was written by another cluster, whose cluster.key differs." + " " + START_AFRESH
+                    "this data was written by another cluster, whose cluster.key differs." + " " + startAfresh(folder)
                             + ". To bring data into a new cluster, use `stillframe backup` and `stillframe restore`");
         }
         if (!node.equals(told.node)) {
@@ -221,6 +220,13 @@ public record Identity(
                             ? ". If the file was wrong when this node was upgraded, and is right now, correct both identity files"
                             : ""));
         }
+    }
+
+    /** A shared node's data/ also has the folders of its other replicas. */
+    private static String startAfresh(NodeFolder folder) {
+        return folder.config().topology().isHeld(folder.member().node())
+                ? "Move " + folder.data() + " away, and the node copies that group's state"
+                : "Move data/ away, and then copy this node's folder here again";
     }
 
     private String shape() {

@@ -2,6 +2,7 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.group.state.DamagedPage;
+import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import java.io.IOException;
 import java.util.Objects;
@@ -114,6 +115,12 @@ public final class HostedReplica {
 
     boolean hasServiceJobSince(long micros) {
         return seatHost != null && seatHost.hasServiceJobSince(micros);
+    }
+
+    /** Null if it could not be opened. */
+    @Nullable
+    Disk folder() {
+        return seatHost == null ? null : seatHost.disk();
     }
 
     long startedAt() {

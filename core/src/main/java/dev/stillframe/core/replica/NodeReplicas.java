@@ -100,12 +100,22 @@ public final class NodeReplicas {
             return LogWriter.single(host.logWorker());
         }
         List<Disk> disks = new ArrayList<>();
-        for (int seat : settings.topology().heldBy(settings.self())) {
-            disks.add(nodeHost.hostOf(seat).disk());
+        List<Integer> seats = settings.topology().heldBy(settings.self());
+        for (int seat : seats) {
+            try {
+                disks.add(nodeHost.hostOf(seat).disk());
+            } catch (IOException | RuntimeException _) {
+                // Its launch tries again, and reports the failure.
+            }
         }
         long segmentBytes = JOURNAL_SEGMENT_UNITS * settings.logUnitBytes();
         return LogWriter.shared(
-                host.logWorker(), host.disk(), disks, host.random().nextLong(), segmentBytes);
+                host.logWorker(),
+                host.disk(),
+                disks,
+                disks.size() == seats.size(),
+                host.random().nextLong(),
+                segmentBytes);
     }
 
     public HostedReplica own() {
@@ -357,8 +367,10 @@ public final class NodeReplicas {
                 lives.add(life);
                 continue;
             }
-            Disk folder = nodeHost.hostOf(life.seat()).disk();
-            if (holds(life.seat())) {
+            Disk folder = life.folder();
+            if (folder == null) {
+                bySeat[life.seat()] = null;
+            } else if (holds(life.seat())) {
                 logs.release(folder, () -> {
                     nodeHost.closeFiles(life.seat());
                     bySeat[life.seat()] = null;

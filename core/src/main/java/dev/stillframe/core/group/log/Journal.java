@@ -43,6 +43,10 @@ final class Journal {
         return run;
     }
 
+    Disk disk() {
+        return files.disk();
+    }
+
     /** Writes a slice to its log. It is durable after the next {@link #sync}. */
     void append(Segments log, Slice slice, long logSegmentBytes) throws IOException {
         if (!log.isMarked()) {

@@ -4,34 +4,72 @@ import dev.stillframe.core.group.log.Segment.Contents;
 import dev.stillframe.core.runtime.host.Disk;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** Puts the batches of a stopped node's {@link Journal} back into their logs. A crash at any point leaves it to be done again. */
 final class JournalReplay {
     private JournalReplay() {}
 
-    static void run(Disk own, Collection<? extends Disk> replicas) throws IOException {
+    /**
+     * A folder that fails is left for {@link #runLate}, as are those that are not given.
+     *
+     * @param all whether those are all of the node's folders
+     */
+    static void run(Disk own, Collection<? extends Disk> replicas, boolean all) throws IOException {
         own.syncFolder();
         List<Contents> found = Recovery.readSegments(own);
         Recovery.deleteUnused(own, found);
+        Set<JournalMark> replayed = new HashSet<>();
+        boolean complete = all;
         for (Disk replica : replicas) {
-            replica.syncFolder();
-            Optional<JournalMark> mark = JournalMark.read(replica);
-            if (mark.isPresent()) {
-                replay(own, found, replica, mark.get());
+            try {
+                replay(own, found, replica).ifPresent(replayed::add);
+            } catch (IOException e) {
+                LoggerFactory.getLogger(JournalReplay.class)
+                        .warn("Keeping a log's part of the journal for later: {}", e.toString());
+                complete = false;
+            }
+        }
+        if (complete) {
+            KeptBatches.deleteAll(own);
+            return;
+        }
+        for (long run : found.stream().map(Contents::salt).distinct().toList()) {
+            List<Contents> journal = ofRun(found, run);
+            if (isWhole(own, journal)) {
+                KeptBatches.write(
+                        own,
+                        run,
+                        batchesOf(journal).stream()
+                                .filter(each -> !replayed.contains(new JournalMark(run, each.log())))
+                                .toList());
             }
         }
     }
 
-    private static void replay(Disk own, List<Contents> found, Disk replica, JournalMark mark) throws IOException {
-        List<Contents> journal =
-                found.stream().filter(each -> each.salt() == mark.run()).toList();
-        List<Placed> batches = Recovery.slicesOf(journal).stream()
-                .flatMap(round -> Stream.of(round.payloads()))
-                .map(Placed::decode)
-                .filter(each -> each.log() == mark.log())
+    /** Before a log is opened, gives it what has been kept for it, if anything. */
+    static void runLate(Disk own, Disk replica) throws IOException {
+        if (KeptBatches.areOn(own)) {
+            var _ = replay(own, List.of(), replica);
+        }
+    }
+
+    /** Returns the mark that the folder had. */
+    private static Optional<JournalMark> replay(Disk own, List<Contents> found, Disk replica) throws IOException {
+        replica.syncFolder();
+        Optional<JournalMark> mark = JournalMark.read(replica);
+        if (mark.isEmpty()) {
+            return mark;
+        }
+        List<Contents> journal = ofRun(found, mark.get().run());
+        Optional<List<Placed>> kept = KeptBatches.read(own, mark.get().run());
+        List<Placed> batches = kept.orElseGet(() -> batchesOf(journal)).stream()
+                .filter(each -> each.log() == mark.get().log())
                 .toList();
         for (long number : Segment.list(replica)) {
             Segment.mend(
@@ -39,9 +77,21 @@ final class JournalReplay {
                     number,
                     batches.stream().filter(each -> each.segment() == number).toList());
         }
-        if (isWhole(own, journal)) {
+        if (kept.isPresent() || isWhole(own, journal)) {
             JournalMark.remove(replica);
         }
+        return mark;
+    }
+
+    private static List<Contents> ofRun(List<Contents> found, long run) {
+        return found.stream().filter(each -> each.salt() == run).toList();
+    }
+
+    private static List<Placed> batchesOf(List<Contents> journal) {
+        return Recovery.slicesOf(journal).stream()
+                .flatMap(round -> Stream.of(round.payloads()))
+                .map(Placed::decode)
+                .toList();
     }
 
     /** Whether it has every round from the first that its last one says is needed. */

@@ -63,20 +63,16 @@ public final class LogWriter {
      * For a node that may hold several replicas. Writes start at {@link #flush}. It blocks, and comes before any of their logs is opened.
      *
      * @param own the node's own folder, which is no replica's
-     * @param replicas the folders of all the replicas that it holds. One that is left out, and is opened later, may start blank
+     * @param replicas the folders of the replicas that it holds
+     * @param all whether none is left out. Otherwise the batches of the rest are kept until their logs are opened
      * @param run a random number, new at each start
      * @param segmentBytes the size of the journal's files
      */
     public static LogWriter shared(
-            Worker worker, Disk own, Collection<? extends Disk> replicas, long run, long segmentBytes)
+            Worker worker, Disk own, Collection<? extends Disk> replicas, boolean all, long run, long segmentBytes)
             throws IOException {
-        settle(own, replicas);
+        JournalReplay.run(own, replicas, all);
         return new LogWriter(worker, Journal.begin(own, run, segmentBytes));
-    }
-
-    /** Makes each folder of a stopped node's replicas whole by itself, so that it can be read or moved. It blocks. */
-    public static void settle(Disk own, Collection<? extends Disk> replicas) throws IOException {
-        JournalReplay.run(own, replicas);
     }
 
     /** Starts a round, unless one is under way or nothing has gathered. Call it at the end of each turn. */
@@ -128,6 +124,13 @@ public final class LogWriter {
         whole.gathered.add(write.followedBy(watch.apply(write.done())));
         if (journal == null) {
             whole.flush();
+        }
+    }
+
+    /** Gives a log the batches that were kept for it while its folder could not be opened. It blocks. */
+    void replayKept(Disk replica) throws IOException {
+        if (journal != null) {
+            JournalReplay.runLate(journal.disk(), replica);
         }
     }
 

@@ -14,6 +14,7 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
     static Recovery run(Disk disk, LogWriter writer, long baseIndex, long baseTerm, long salt, boolean alone)
             throws IOException {
         disk.syncFolder();
+        writer.replayKept(disk);
         VoteFile.spendFirst(disk);
         Optional<Vote> stored = VoteFile.read(disk);
         List<Contents> found = readSegments(disk);

@@ -80,6 +80,36 @@ class JournalTest {
     }
 
     @Test
+    void aFolderThatReturnsAfterSomeStartsHasLostNothing() throws IOException {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var node = busyUntilPowerFails(seed);
+            node.away = node.replicas.removeLast();
+            for (int life = 0; life < 3; life++) {
+                node.stepsLeft = node.random.nextInt(150);
+                try {
+                    node.start();
+                    node.work(Integer.MAX_VALUE);
+                } catch (FusedDisk.Blown | UncheckedIOException _) {
+                    node.losePower();
+                }
+            }
+            node.stepsLeft = Long.MAX_VALUE;
+            node.start();
+            if (seed % 2 == 0) {
+                node.open(node.away);
+            }
+            node.replicas.add(node.away);
+            node.away = null;
+            node.losePower();
+
+            node.start();
+
+            assertThat(node.replicas).as("seed %d", seed).allMatch(each -> each.isWhole() && !each.isBlank());
+            assertThat(KeptBatches.areOn(node.own)).isFalse();
+        }
+    }
+
+    @Test
     void aReplicaCanBeOpenedAgainWhileItsNodeRuns() throws IOException {
         var node = new Machine(1, 4);
         node.start();
@@ -177,6 +207,7 @@ class JournalTest {
         long syncs;
         LogWriter writer;
         Disk closed;
+        Held away;
 
         Machine(int seed, int count) throws IOException {
             random = new SplittableRandom(seed);
@@ -188,7 +219,7 @@ class JournalTest {
 
         void start() throws IOException {
             List<Disk> disks = replicas.stream().map(each -> fused(each.disk)).toList();
-            writer = LogWriter.shared(AT_ONCE, fused(own), disks, random.nextLong(), segmentBytes);
+            writer = LogWriter.shared(AT_ONCE, fused(own), disks, away == null, random.nextLong(), segmentBytes);
             for (Held each : replicas) {
                 open(each);
             }
