@@ -210,8 +210,13 @@ public final class TypeHistory {
     }
 
     private void add(String slot, Stream<TypeShape> newest) {
-        shapes.put(
-                slot, Stream.concat(newest, shapesOf(slot).stream()).distinct().toList());
+        List<TypeShape> all = new ArrayList<>();
+        Stream.concat(newest, shapesOf(slot).stream()).forEachOrdered(shape -> {
+            if (all.stream().noneMatch(shape::isSameAs)) {
+                all.add(shape);
+            }
+        });
+        shapes.put(slot, List.copyOf(all));
     }
 
     private List<TypeShape> shapesOf(String slot) {

@@ -93,9 +93,18 @@ public final class Erasure {
 
     /** The value without the field. That is the same array if it does not hold the field, or is not of this type. */
     public byte[] strip(byte[] value) {
+        return without(value, false);
+    }
+
+    /** Whether a value holds the field anywhere, even in a set's member or a map's key, which are never stripped. */
+    public boolean isHeldIn(byte[] value) {
+        return without(value, true).length < value.length;
+    }
+
+    private byte[] without(byte[] value, boolean inKeys) {
         var out = new Encoder(value.length);
         try {
-            copy(shape.root(), new Decoder(value), out, 0);
+            copy(shape.root(), new Decoder(value), out, 0, inKeys);
         } catch (MalformedException | BadValueException _) {
             return value;
         }
@@ -103,7 +112,7 @@ public final class Erasure {
     }
 
     /** {@code place} is null for a part that is newer than the shape, and so never had the field. */
-    private void copy(@Nullable Place place, Decoder in, Encoder out, int depth) {
+    private void copy(@Nullable Place place, Decoder in, Encoder out, int depth, boolean inKeys) {
         int length = Codec.decodeLength(in);
         if (place == null || length <= 0) {
             out.optionalBytes(length < 0 ? null : in.raw(length));
@@ -113,16 +122,19 @@ public final class Erasure {
         out.optionalBytes(
                 switch (place.kind()) {
                     case "record" ->
-                        copyFields(place, in, end, new Encoder(length), depth).toBytes();
-                    case "sealed" -> variant(place, in, length, depth);
-                    case String kind when kind.startsWith("Optional<") -> content(place, in, depth);
-                    case String kind when kind.startsWith("List<") -> items(place, in, depth);
-                    case String kind when kind.startsWith("Map<") -> entries(place, in, depth);
+                        copyFields(place, in, end, new Encoder(length), depth, inKeys)
+                                .toBytes();
+                    case "sealed" -> variant(place, in, length, depth, inKeys);
+                    case String kind when kind.startsWith("Optional<") -> content(place, in, depth, inKeys);
+                    case String kind
+                    when kind.startsWith("List<") || (inKeys && kind.startsWith("Set<")) ->
+                        items(place.part(TypeShape.CONTENT), in, depth, inKeys);
+                    case String kind when kind.startsWith("Map<") -> entries(place, in, depth, inKeys);
                     default -> in.raw(length);
                 });
     }
 
-    private Encoder copyFields(Place record, Decoder in, int end, Encoder out, int depth) {
+    private Encoder copyFields(Place record, Decoder in, int end, Encoder out, int depth, boolean inKeys) {
         Map<Integer, Place> known = fields.computeIfAbsent(record.index(), _ -> record.fieldsByTag());
         while (in.position() < end) {
             int tag = StoredFields.readTag(in);
@@ -130,40 +142,42 @@ public final class Erasure {
                 in.skip(Math.max(0, Codec.decodeLength(in)));
             } else {
                 IntegerCodec.writeLowBytes(tag, Component.TAG_BYTES, out);
-                copy(known.get(tag), in, out, Walk.inside(depth));
+                copy(known.get(tag), in, out, Walk.inside(depth), inKeys);
             }
         }
         return out;
     }
 
-    private byte[] variant(Place sealed, Decoder in, int length, int depth) {
+    private byte[] variant(Place sealed, Decoder in, int length, int depth, boolean inKeys) {
         int end = in.position() + length;
         byte[] subtype = in.bytes();
         Place record = sealed.part(Cesu8.read(new Decoder(subtype), subtype.length));
         Encoder out = new Encoder(length).bytes(subtype);
-        return (record == null ? out.raw(in.raw(end - in.position())) : copyFields(record, in, end, out, depth))
+        return (record == null ? out.raw(in.raw(end - in.position())) : copyFields(record, in, end, out, depth, inKeys))
                 .toBytes();
     }
 
-    private byte[] content(Place optional, Decoder in, int depth) {
+    private byte[] content(Place optional, Decoder in, int depth, boolean inKeys) {
         var out = new Encoder();
-        copy(optional.part(TypeShape.CONTENT), in, out, depth);
+        copy(optional.part(TypeShape.CONTENT), in, out, depth, inKeys);
         return out.toBytes();
     }
 
-    /** The keys stay as they are, like a set's members, since their fields never change. */
-    private byte[] entries(Place map, Decoder in, int depth) {
-        var out = new Encoder();
-        copy(null, in, out, depth);
+    private byte[] entries(Place map, Decoder in, int depth, boolean inKeys) {
+        int keyBytes = Codec.decodeLength(in);
+        Encoder out = new Encoder()
+                .optionalBytes(
+                        inKeys ? items(map.part(TypeShape.KEYS), in, depth, true) : in.raw(Math.max(0, keyBytes)));
         Codec.decodeLength(in);
-        return out.optionalBytes(items(map, in, depth)).toBytes();
+        return out.optionalBytes(items(map.part(TypeShape.CONTENT), in, depth, inKeys))
+                .toBytes();
     }
 
-    private byte[] items(Place container, Decoder in, int depth) {
+    private byte[] items(@Nullable Place item, Decoder in, int depth, boolean inKeys) {
         int count = in.count();
         Encoder out = new Encoder().varint(count);
         for (int left = count; left > 0; left--) {
-            copy(container.part(TypeShape.CONTENT), in, out, Walk.inside(depth));
+            copy(item, in, out, Walk.inside(depth), inKeys);
         }
         return out.toBytes();
     }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,24 +43,40 @@ public final class FormerFields {
         UNKNOWN
     }
 
+    /**
+     * The classes that have been in one record's places, itself among them.
+     *
+     * @param lastHolders by a field's name, those that were the last to have it in some stored type
+     */
+    private record Lineage(Set<String> classes, Map<String, Set<String>> lastHolders) {
+        static Lineage of(RecordCodec record) {
+            return new Lineage(new HashSet<>(Set.of(record.type.getName())), new HashMap<>());
+        }
+    }
+
     private final Map<RecordCodec, Map<Integer, Former>> byTag = new HashMap<>();
 
-    /** By this version's name of a record, what other versions have called the records in its places. */
-    private final Map<String, Set<String>> formerNames = new HashMap<>();
+    /** Each of this version's records, with those that other versions have had in its places. */
+    private final Map<RecordCodec, Lineage> lineages = new HashMap<>();
 
-    private final Set<RecordCodec> records = new HashSet<>();
-
-    /** Takes in the types that other versions have stored where this one has {@code reader}. */
+    /** Takes in the types that other versions have stored where this one has {@code reader}, newest first. */
     public void add(Codec reader, List<TypeShape> writers) {
         TypeShape.codecsIn(reader).stream()
                 .filter(RecordCodec.class::isInstance)
-                .forEach(record -> records.add((RecordCodec) record));
+                .forEach(record -> lineages.computeIfAbsent((RecordCodec) record, Lineage::of));
+        Map<List<Object>, TypeShape> lastWriters = new HashMap<>();
         for (TypeShape writer : writers) {
             writer.pairRecords(reader, (place, record) -> {
-                formerNames
-                        .computeIfAbsent(record.type.getSimpleName(), _ -> new HashSet<>())
-                        .add(place.recordName());
+                Lineage lineage = lineages.computeIfAbsent(record, Lineage::of);
+                lineage.classes().add(place.recordName());
                 for (String name : place.names()) {
+                    if (lastWriters
+                            .computeIfAbsent(List.of(record, name), _ -> writer)
+                            .isSameAs(writer)) {
+                        lineage.lastHolders()
+                                .computeIfAbsent(name, _ -> new HashSet<>())
+                                .add(place.recordName());
+                    }
                     String kind = Objects.requireNonNull(place.part(name)).kind();
                     int tag = Component.tagOf(name, kind);
                     if (record.fieldAt(tag) == null) {
@@ -87,45 +104,77 @@ public final class FormerFields {
      * @param shapes its types, newest first
      */
     public @Nullable Erasure erasureFromLeft(List<TypeShape> shapes, String name) {
-        return erasureFrom(shapes, name, Kinship.SAME);
+        TypeShape last = lastWith(shapes, name);
+        return last == null ? null : erasureFrom(last, last.records(), name, Set.of(Kinship.SAME));
     }
 
-    /** The same for its records that may or may not be the named one. It only serves to find their data. */
-    public @Nullable Erasure doubtfulErasureFromLeft(List<TypeShape> shapes, String name) {
-        return erasureFrom(shapes, name, Kinship.UNKNOWN);
+    /**
+     * What finds a field wherever this version has no code to look for it, in each record that may be the named one. They erase nothing.
+     *
+     * @param reader this version's type in the place of {@code shapes}, if it has the table or the method
+     */
+    public List<Erasure> searches(@Nullable Codec reader, List<TypeShape> shapes, String name) {
+        TypeShape last = reader != null ? TypeShape.of(reader) : lastWith(shapes, name);
+        if (last == null) {
+            return List.of();
+        }
+        return shapes.stream()
+                .flatMap(shape -> Stream.ofNullable(erasureFrom(
+                        shape,
+                        reader == null && shape.isSameAs(last) ? shape.records() : shape.recordsBeyond(last),
+                        name,
+                        Set.of(Kinship.SAME, Kinship.UNKNOWN))))
+                .toList();
     }
 
-    private @Nullable Erasure erasureFrom(List<TypeShape> shapes, String name, Kinship wanted) {
+    private static @Nullable TypeShape lastWith(List<TypeShape> shapes, String name) {
+        return shapes.stream()
+                .filter(shape -> shape.records().stream().anyMatch(record -> record.part(fieldOf(name)) != null))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private @Nullable Erasure erasureFrom(
+            TypeShape shape, List<TypeShape.Place> records, String name, Set<Kinship> wanted) {
         String field = fieldOf(name);
-        for (TypeShape shape : shapes) {
-            List<TypeShape.Place> holders = shape.records().stream()
-                    .filter(record -> record.part(field) != null)
-                    .toList();
-            if (!holders.isEmpty()) {
-                List<TypeShape.Place> picked = holders.stream()
-                        .filter(record -> kinship(record.recordName(), name) == wanted)
-                        .toList();
-                return picked.isEmpty() ? null : Erasure.of(name, shape, picked, field);
+        List<TypeShape.Place> picked = records.stream()
+                .filter(record -> record.part(field) != null && wanted.contains(kinship(record.recordName(), name)))
+                .toList();
+        return picked.isEmpty() ? null : Erasure.of(name, shape, picked, field);
+    }
+
+    /**
+     * A class is the named record only if it is that record's own, or the last that had the field in its place, and if no record that
+     * keeps the field stems from it. An earlier class in that place, or one with the same simple name, may be it or not.
+     */
+    private Kinship kinship(String className, String name) {
+        String field = fieldOf(name);
+        boolean same = false;
+        boolean related = className.isEmpty();
+        boolean namesake = false;
+        boolean livesOn = false;
+        for (Map.Entry<RecordCodec, Lineage> each : lineages.entrySet()) {
+            RecordCodec record = each.getKey();
+            Lineage lineage = each.getValue();
+            if (has(record, field)) {
+                livesOn |= lineage.classes().contains(className);
+            } else if (isOf(record, name)) {
+                same |= record.type.getName().equals(className)
+                        || lineage.lastHolders().getOrDefault(field, Set.of()).contains(className);
+                related |= lineage.classes().contains(className);
+                namesake |= lineage.classes().stream()
+                        .map(FormerFields::simpleNameOf)
+                        .anyMatch(simpleNameOf(className)::equals);
             }
         }
-        return null;
+        if (same && !livesOn && !className.isEmpty()) {
+            return Kinship.SAME;
+        }
+        return related || (namesake && !livesOn) ? Kinship.UNKNOWN : Kinship.OTHER;
     }
 
-    private Kinship kinship(String recordName, String name) {
-        if (recordName.isEmpty()) {
-            return Kinship.UNKNOWN;
-        }
-        String named = name.substring(0, name.indexOf('.'));
-        if (!recordName.equals(named)
-                && !formerNames.getOrDefault(named, Set.of()).contains(recordName)) {
-            return Kinship.OTHER;
-        }
-        boolean mayLiveOn = records.stream()
-                .filter(record -> has(record, fieldOf(name)))
-                .map(record -> record.type.getSimpleName())
-                .anyMatch(keeper -> keeper.equals(recordName)
-                        || formerNames.getOrDefault(keeper, Set.of()).contains(recordName));
-        return mayLiveOn ? Kinship.UNKNOWN : Kinship.SAME;
+    private static String simpleNameOf(String className) {
+        return className.substring(Math.max(className.lastIndexOf('.'), className.lastIndexOf('$')) + 1);
     }
 
     /** Why a name cannot be that of a field to erase, whatever other versions have had. {@code stored} are all of a jar's stored types. */

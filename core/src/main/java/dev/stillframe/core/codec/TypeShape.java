@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -31,7 +32,7 @@ public final class TypeShape {
             return shape.nodes.get(index).kind();
         }
 
-        /** A record's simple name. Empty for any other type, and in a shape from before cluster version 5. */
+        /** The binary name of a record's class. Empty for any other type, and in a shape from before cluster version 5. */
         String recordName() {
             return shape.recordNames.get(index);
         }
@@ -58,6 +59,8 @@ public final class TypeShape {
         }
     }
 
+    private record Counterparts(Place own, @Nullable Place other) {}
+
     /** The first is the type itself. */
     private final List<Node> nodes;
 
@@ -82,7 +85,7 @@ public final class TypeShape {
         return new TypeShape(
                 nodes,
                 codecs.stream()
-                        .map(codec -> codec instanceof RecordCodec ? codec.type.getSimpleName() : "")
+                        .map(codec -> codec instanceof RecordCodec ? codec.type.getName() : "")
                         .toList());
     }
 
@@ -144,6 +147,29 @@ public final class TypeShape {
                 .mapToObj(index -> new Place(this, index))
                 .filter(place -> place.kind().equals("record"))
                 .toList();
+    }
+
+    /** Those of its records that can lie where another version of the type has nothing, as in a subtype which that lacks. */
+    List<Place> recordsBeyond(TypeShape other) {
+        Set<Counterparts> all = new HashSet<>();
+        match(root(), other.root(), all);
+        return records().stream()
+                .filter(record -> all.contains(new Counterparts(record, null)))
+                .toList();
+    }
+
+    private static void match(Place own, @Nullable Place other, Set<Counterparts> all) {
+        Place alike = other != null && other.kind().equals(own.kind()) ? other : null;
+        if (all.add(new Counterparts(own, alike))) {
+            for (String name : own.names()) {
+                match(Objects.requireNonNull(own.part(name)), alike == null ? null : alike.part(name), all);
+            }
+        }
+    }
+
+    /** Whether it is equal to another, and its records have the same names too. */
+    public boolean isSameAs(TypeShape other) {
+        return equals(other) && recordNames.equals(other.recordNames);
     }
 
     /** Visits each of its records with the record that another version of the type has in its place. */

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.group.catalog.Consent;
+import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.updates.submit.Command;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An erasure also reaches the tables, timers and failed messages that rollbacks leave without code. */
 class ErasedLeftoversTest {
@@ -44,6 +48,7 @@ class ErasedLeftoversTest {
                 public static User user(Read cx, @ShardKey int id) { return cx.get(BOXES, id).get().users().getFirst(); }
             }
             """;
+    private static final String ANN = "new User(\"ann\", \"secret\")";
     private static final byte[] OLD = TestJars.compile(CORE.formatted("", "", ""));
     private static final byte[] BETWEEN = TestJars.compile(CORE.formatted("", ", String passport", ""));
     private static final byte[] NEW = TestJars.compile(WHOLE);
@@ -71,6 +76,87 @@ class ErasedLeftoversTest {
         byte[] renamed = TestJars.compile(WHOLE.replaceAll("\\bUser\\b", "Customer"));
         enrolUnder(renamed);
         eraseAndReturnTo(renamed);
+    }
+
+    @Test
+    void aLeftRecordThatOnlyHasTheSameSimpleNameKeepsItsField() {
+        byte[] jar = archiving(
+                "Other.User",
+                "new Other.User(7, \"secret\")",
+                "class Other { record User(int id, String passport) {} }");
+        enrolUnder(jar);
+        assertRefusedAndKept(OLD, "User.passport", jar);
+    }
+
+    @Test
+    void anErasureIsRefusedIfTheRecordWasRenamedSinceItsTableWasLeft() {
+        byte[] jar = archiving("User", ANN, "");
+        stage.cluster.deploy(BETWEEN, 1);
+        enrolUnder(jar);
+        stage.cluster.deploy(BETWEEN, 1);
+        String renamed = CORE.replaceAll("\\bUser\\b", "Customer");
+        stage.cluster.deploy(TestJars.compile(renamed.formatted("", ", String passport", "")), 1);
+        assertRefusedAndKept(TestJars.compile(renamed.formatted("", "", "")), "Customer.passport", jar);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"Set<User>|Set.of(%s)", "Map<User, Integer>|Map.of(%s, 1)"})
+    void orIfALeftTableHasTheFieldInAKey(String type, String value) {
+        byte[] jar =
+                archiving("Team", "new Team(" + value.formatted(ANN) + ")", "record Team(" + type + " members) {}");
+        enrolUnder(jar);
+        assertRefusedAndKept(OLD, "User.passport", jar);
+    }
+
+    @Test
+    void orWhileATimerHasItInASubtypeThatTheJarLacks() {
+        String jobs = "sealed interface Job {} record Tidy(User user) implements Job {}";
+        String run = "public static void run(Update cx, Job job) {}";
+        byte[] old = TestJars.compile(CORE.formatted("", "", run) + jobs);
+        stage.cluster.deploy(old, 1);
+        enrolUnder(TestJars.compile(CORE.formatted("", ", String passport", run + """
+                @Exposed public static void enrol(Update cx) {
+                    cx.<Job>sendAt(cx.now().plusSeconds(20), Users::run, new Welcome(new User("ann", "secret")));
+                    cx.<Job>sendAt(cx.now().plusSeconds(900), Users::run, new Welcome(new User("bob", null)));
+                    cx.<Job>sendAt(cx.now().plusSeconds(900), Users::run, new Tidy(new User("ann", "secret")));
+                }
+                """) + jobs
+                + "record Welcome(User user) implements Job {}"));
+        assertThat(stage.cluster.tryDeploy(0, old, 1, "User.passport"))
+                .asString()
+                .contains("users.run: holds data that may be User.passport");
+        stage.runFor(21_000);
+        stage.cluster.deploy(old, 1, "User.passport");
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void norCanSuchARowBeStoredOnceAGroupHasAgreed() {
+        stage.cluster.deploy(
+                archiving("Team", "new Team(Set.of(" + ANN + "))", "record Team(Set<User> members) {}"), 1);
+        var install = new Command.Install(
+                new Release("shop", Release.versionOf(OLD), 1), OLD, Consent.toErase("User.passport"));
+        assertThat(stage.administer(0, 0, install).code()).isEqualTo("ok");
+        assertThat(stage.update(0, "users.enrol", "{}").code()).isEqualTo("unavailable");
+    }
+
+    private static byte[] archiving(String type, String value, String declarations) {
+        return TestJars.compile(CORE.formatted("", ", String passport", """
+                static final Table<Integer, %1$s> ARCHIVE = Table.of("archive", Integer.class, %1$s.class);
+                @Exposed public static void enrol(Update cx) { cx.put(ARCHIVE, 0, %2$s); }
+                @Exposed public static String all(Read cx) { return "" + cx.get(ARCHIVE, 0).get(); }
+                """.formatted(type, value)) + declarations);
+    }
+
+    private void assertRefusedAndKept(byte[] erasing, String field, byte[] archiving) {
+        assertThat(stage.cluster.tryDeploy(0, erasing, 1, field))
+                .asString()
+                .contains("users.archive: holds data that may be " + field);
+        stage.cluster.deploy(archiving, 1);
+        assertThat(stage.read(0, "users.all", "{}").outcome()).contains("secret");
+        stage.assertUnharmed();
     }
 
     private void enrolUnder(byte[] jar) {

@@ -1,7 +1,9 @@
 package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.StoredType;
+import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.Erasure;
@@ -70,7 +72,13 @@ public final class Erasures {
      */
     public static Erasures named(List<String> names, Program program, Rows state, @Nullable Program running) {
         FormerFields former = FieldHistory.lackedBy(program, state, running);
-        List<Entry> entries = inLeft(names, program, state, running, former::erasureFromLeft);
+        List<Entry> entries = inLeft(
+                names,
+                program,
+                state,
+                running,
+                (shapes, name) ->
+                        Stream.ofNullable(former.erasureFromLeft(shapes, name)).toList());
         StoredType.allOf(program).forEach(type -> {
             for (String name : names) {
                 Erasure erasure = former.erasure(type.codec(), name);
@@ -82,18 +90,26 @@ public final class Erasures {
         return new Erasures(0, entries);
     }
 
-    /** The fields of what is left behind for which the names may stand or not. Those are never erased, so none may hold data. */
+    /**
+     * Every field for which the names may stand where a program has no code: in what is left behind, and in the parts of a message that
+     * its method's type lacks. None may hold data once the {@linkplain #named named} ones are stripped, since that data could return.
+     */
     public static Erasures doubtful(List<String> names, Program program, Rows state, @Nullable Program running) {
-        return new Erasures(
-                0,
-                names.isEmpty()
-                        ? List.of()
-                        : inLeft(
-                                names,
-                                program,
-                                state,
-                                running,
-                                FieldHistory.lackedBy(program, state, running)::doubtfulErasureFromLeft));
+        if (names.isEmpty()) {
+            return new Erasures(0, List.of());
+        }
+        FormerFields former = FieldHistory.lackedBy(program, state, running);
+        List<Entry> entries =
+                inLeft(names, program, state, running, (shapes, name) -> former.searches(null, shapes, name));
+        for (ServiceType service : program.services()) {
+            TypeHistory history = PastTypes.of(state, program.name(), service.name(), running);
+            StoredType.allOf(service)
+                    .filter(type -> !StoredType.isOfTable(type.slot()))
+                    .forEach(type -> names.stream()
+                            .flatMap(name -> former.searches(type.codec(), history.shapesOf(type), name).stream())
+                            .forEach(search -> entries.add(new Entry(type.service(), type.slot(), search, 0))));
+        }
+        return new Erasures(0, entries);
     }
 
     private static List<Entry> inLeft(
@@ -101,15 +117,14 @@ public final class Erasures {
             Program program,
             Rows state,
             @Nullable Program running,
-            BiFunction<List<TypeShape>, String, @Nullable Erasure> erasureOf) {
+            BiFunction<List<TypeShape>, String, List<Erasure>> erasuresOf) {
         List<Entry> entries = new ArrayList<>();
         for (String service : PastTypes.services(state, program.name(), running)) {
             PastTypes.of(state, program.name(), service, running)
                     .shapesLackedBy(program.service(service))
                     .forEach((slot, shapes) -> {
                         for (String name : names) {
-                            Erasure erasure = erasureOf.apply(shapes, name);
-                            if (erasure != null) {
+                            for (Erasure erasure : erasuresOf.apply(shapes, name)) {
                                 entries.add(new Entry(service, slot, erasure, 0));
                             }
                         }
@@ -220,7 +235,7 @@ public final class Erasures {
     /** The name of one of their fields that a stored value still holds, if there is one. */
     public @Nullable String heldIn(String service, String slot, byte[] value) {
         for (Entry entry : entries) {
-            if (entry.isOf(service, slot) && entry.erasure().strip(value).length < value.length) {
+            if (entry.isOf(service, slot) && entry.erasure().isHeldIn(value)) {
                 return entry.erasure().name();
             }
         }

@@ -149,10 +149,8 @@ public final class Fences {
         AtomicRows atomic = transaction.atomicRows();
         for (Shard each : atomic == null ? Set.of(shard) : atomic.shards()) {
             Shard heir = next.shard(each.name());
-            if (heir != null) {
-                for (byte[] key : transaction.writtenKeys()) {
-                    tryRow(next, heir, key, transaction.peek(key));
-                }
+            for (byte[] key : transaction.writtenKeys()) {
+                tryRow(next, each, heir, key, transaction.peek(key));
             }
         }
         transaction.postings().forEach(posting -> next.tryLetter(posting.channel(), posting.letter()));
@@ -165,11 +163,26 @@ public final class Fences {
         return next.obstacles();
     }
 
-    private static void tryRow(StoredDataCheck next, Shard shard, byte[] key, byte @Nullable [] value) {
+    private static void tryRow(
+            StoredDataCheck next, Shard shard, @Nullable Shard heir, byte[] key, byte @Nullable [] value) {
+        if (value == null) {
+            return;
+        }
+        TableType kept = heir == null ? null : tableOf(heir, key);
+        TableType left = tableOf(shard, key);
+        if (heir != null && kept != null) {
+            next.tryRow(heir, kept, new Entry(key, value));
+        } else if (left != null) {
+            next.tryLeft(shard.service().name(), left.identity(), value);
+        }
+    }
+
+    private static @Nullable TableType tableOf(Shard shard, byte[] key) {
         for (TableType table : shard.service().tables()) {
-            if (value != null && shard.prefixOf(table) == StateKeys.tableOf(key)) {
-                next.tryRow(shard, table, new Entry(key, value));
+            if (shard.prefixOf(table) == StateKeys.tableOf(key)) {
+                return table;
             }
         }
+        return null;
     }
 }

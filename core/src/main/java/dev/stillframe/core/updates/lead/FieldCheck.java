@@ -59,24 +59,31 @@ public final class FieldCheck {
                     false));
         }
         if (StoredFields.holdsUnknown(type.codec(), value)) {
-            if (former == null || standing == null) {
-                former = FieldHistory.lackedBy(next, state, running);
-                standing = Erasures.of(state, next.name())
-                        .standingUnder(next)
-                        .plus(Erasures.named(erased, next, state, running));
-            }
-            for (FormerFields.Lacked field : former.lackedIn(type.codec(), standing.strip(type, value))) {
+            former = former != null ? former : FieldHistory.lackedBy(next, state, running);
+            for (FormerFields.Lacked field :
+                    former.lackedIn(type.codec(), standing().strip(type, value))) {
                 findings.add(new Finding(field.name(), field.name() + reasonOf(field), field.whyKept() == null));
             }
         }
         return findings;
     }
 
-    /** The name of a {@linkplain Erasures#doubtful doubtful} field that a value holds, if there is one. */
+    /** The name of a {@linkplain Erasures#doubtful doubtful} field that a value would still hold after the erasure, if there is one. */
     @Nullable
     String doubtfulIn(String service, String slot, byte[] value) {
         doubtful = doubtful != null ? doubtful : Erasures.doubtful(erased, next, state, running);
-        return doubtful.heldIn(service, slot, value);
+        return doubtful.isEmpty()
+                ? null
+                : doubtful.heldIn(service, slot, standing().strip(service, slot, value));
+    }
+
+    private Erasures standing() {
+        if (standing == null) {
+            standing = Erasures.of(state, next.name())
+                    .standingUnder(next)
+                    .plus(Erasures.named(erased, next, state, running));
+        }
+        return standing;
     }
 
     /** What to do about some findings, if anything is to be said. */

@@ -404,15 +404,16 @@ public final class StoredDataCheck {
         }
     }
 
-    /** Judges a value if it is in a table, or for a method, that the release lacks. */
+    /** Judges those parts of a value for which the release has no code, by what it erases. */
     public void tryLeft(String service, String slot, byte[] value) {
         String field = fieldCheck.doubtfulIn(service, slot, value);
         if (field != null) {
             String owner = service + "." + StoredType.nameIn(slot);
             obstacles.putIfAbsent(
                     owner + " " + field,
-                    owner + ": was left behind with data that may be " + field
-                            + ", and no record says whether it is. First deploy a version that has " + owner
+                    owner + ": holds data that may be " + field
+                            + ", which cannot be erased safely without its code. First erase the field with a version that can read all of "
+                            + owner
                             + ", or delete what is left of it, with `stillframe "
                             + (StoredType.isOfTable(slot)
                                     ? "drop " + owner

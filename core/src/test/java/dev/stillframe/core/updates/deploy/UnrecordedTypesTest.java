@@ -84,7 +84,7 @@ class UnrecordedTypesTest {
         var shape = new Encoder();
         TypeShape.of(all.value()).write(shape);
         int nameBytes = new Encoder()
-                .list(List.of("Account", ""), (name, out) -> out.string(name))
+                .list(List.of("shop.Account", ""), (name, out) -> out.string(name))
                 .size();
         state.put(
                 StateKeys.Space.PAST_RELEASES.key().string("").string("bank").toBytes(),
