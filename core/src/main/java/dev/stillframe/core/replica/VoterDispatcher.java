@@ -99,7 +99,7 @@ final class VoterDispatcher {
                 }
             }
             case LOAN -> {
-                if (proposer != null && !proposer.rejoiner().isApart()) {
+                if (proposer != null && proposer.rejoiner().mayGiveBack()) {
                     proposer.receive(topology.groupOf(from), LoanNote.read(in));
                 }
             }

@@ -149,6 +149,33 @@ class LostMajorityTest {
         assertThat(stage.warnings()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 4})
+    void soIsOneThatALostDeleteHadMadeWayFor(int shards) {
+        cluster.deploy(TestJars.compile(SOURCE.formatted(1).replace("class Counts {", """
+                class Counts {
+                    static final Table<Integer, Integer> OWN = Table.of("own", Integer.class, Integer.class).perShard();
+                    @Exposed public static void note(Update cx, @ShardKey int key) { cx.put(OWN, 0, 7); }
+                    @Exposed public static void tidy(Update cx, @ShardKey int key) { cx.delete(OWN, 0); }
+                    @Exposed public static int noted(Read cx) { return cx.get(OWN, 0).orElse(0); }
+                """)), 1);
+        move("counts-1", 1, 0);
+        forEachKey("counts.add");
+        forEachKey("counts.note");
+        lose(
+                () -> {
+                    forEachKey("counts.tidy");
+                    IntStream.of(shards == 3 ? 6 : shards, shards).distinct().forEach(this::reshard);
+                },
+                0);
+        force(0);
+        startAll();
+
+        assertThat(counts()).containsOnly("1");
+        assertThat(fresh(CALLER, "counts-0.noted", "{}")).isEqualTo("7");
+        assertThat(stage.warnings()).isEmpty();
+    }
+
     /** g1 has lost nothing, or only the resharding, but is apart as well. */
     @ParameterizedTest
     @CsvSource({"4, false", "1, false", "4, true", "1, true"})
@@ -362,7 +389,7 @@ class LostMajorityTest {
     }
 
     @Test
-    void aGroupThatKeepsPartOfARemovedServiceAsksForItsCode() {
+    void aGroupThatKeepsPartOfARemovedServiceNeedsNoneOfItsCode() {
         byte[] larger = largerJar();
         cluster.deploy(larger, 1);
         move("pair-0", 0, 1);
@@ -377,11 +404,14 @@ class LostMajorityTest {
         force(1);
         assertThat(cluster.tryDeploy(CALLER, JAR, 1)).isInstanceOf(Answer.class);
         stage.runFor(5_000);
-        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("a version that has pair"));
-
-        assertThat(cluster.tryDeploy(CALLER, larger, 1)).isInstanceOf(Answer.class);
+        assertThat(stage.warnings()).noneMatch(warning -> warning.contains("may have lost updates"));
         startAll();
+
+        cluster.deploy(larger, 1);
         assertThat(counts("pair")).containsOnly("1", "2");
+        forEachKey("pair.forget");
+        move("pair-0", 0, 1);
+        assertThat(counts("pair")).as("no row of the old copy returns").containsOnly("0");
         assertThat(stage.warnings()).isEmpty();
     }
 
@@ -728,6 +758,7 @@ class LostMajorityTest {
                 @Service(name = "pair", shards = 2) class Pair {
                     @Exposed public static void order(Update cx, @ShardKey int key) { cx.send(Pair::add, key, Pair::added, key); }
                     public static void added(Update cx, Integer key, Outcome<Integer> outcome) { cx.sendAt(cx.now().plusSeconds(3600), Pair::add, key); }
+                    @Exposed public static void forget(Update cx, @ShardKey int key) { cx.delete(N, key); }
                     @Exposed public static boolean stop(Update cx, @ShardKey int key) { return cx.cancel(key); }
                     static final Table<Integer, Integer> N = Table.of("n", Integer.class, Integer.class).shardedByKey();
                     @Exposed public static int add(Update cx, @ShardKey int key) { cx.put(N, key, cx.get(N, key).orElse(0) + 1); return key; }

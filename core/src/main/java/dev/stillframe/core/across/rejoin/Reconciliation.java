@@ -11,6 +11,7 @@ import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.IndexFills;
 import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Tally;
 import dev.stillframe.core.runtime.call.Refusal;
@@ -302,31 +303,33 @@ final class Reconciliation {
         return false;
     }
 
-    /** Only a service's code can tell which of its tables here are which shard's. */
     private void evictRemoved(String service, List<String> shards, boolean keepsSome, Homes homes) throws Obstacle {
-        if (shards.isEmpty()) {
-            return;
-        }
         Leftovers leftovers = Leftovers.of(edit.state());
         List<Leftovers.Table> tables = leftovers.tables().stream()
                 .filter(table -> table.service().equals(service))
                 .toList();
-        if (keepsSome && !tables.isEmpty()) {
+        if (keepsSome
+                && !shards.isEmpty()
+                && !tables.stream().allMatch(table -> table.dropped() || PastTypes.hasTable(edit.state(), table))) {
+            // Stillframe 0.2.0 or earlier removed it, and left no record of its types.
             throw new Obstacle("it has lost a move of " + shards.getFirst()
                     + ": `stillframe deploy` a version that has " + service);
         }
-        List<Long> prefixes = tables.stream().map(Leftovers.Table::prefix).toList();
         for (String shard : shards) {
+            List<Long> its = PastTypes.tablePrefixes(edit.state(), service, shard);
+            List<Leftovers.Table> leaving = tables.stream()
+                    .filter(table -> !keepsSome || its.contains(table.prefix()))
+                    .toList();
             LostMoves.evict(
                     edit.state(),
                     shard,
-                    prefixes,
+                    leaving.stream().map(Leftovers.Table::prefix).toList(),
                     Objects.requireNonNull(homes.moved().get(shard)));
+            for (Leftovers.Table table : leaving) {
+                leftovers = leftovers.without(table);
+            }
+            leftovers.store(edit.state());
         }
-        for (Leftovers.Table table : tables) {
-            leftovers = leftovers.without(table);
-        }
-        leftovers.store(edit.state());
     }
 
     private static Obstacle unsettled(String shard) {

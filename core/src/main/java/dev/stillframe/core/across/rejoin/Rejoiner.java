@@ -55,6 +55,7 @@ public final class Rejoiner {
     private final long begunAt;
     private final boolean apart;
     private final Map<Integer, Ties> answers = new TreeMap<>();
+    private boolean heardByAll;
     private long askAt;
     private long seenHeight = -1;
     private @Nullable String obstacle;
@@ -84,6 +85,14 @@ public final class Rejoiner {
     /** Whether this term must take no update, message, move or resharding. */
     public boolean isApart() {
         return apart;
+    }
+
+    /**
+     * Whether this term may give back borrowed rows. A group that is apart must, since it may need a deployment that waits for them. But
+     * each lender must first have heard of the loss, while it can still tell which of its tables that concerns.
+     */
+    public boolean mayGiveBack() {
+        return !apart || heardByAll;
     }
 
     /** Whether this term is about to end, so that the next can serve. */
@@ -220,6 +229,11 @@ public final class Rejoiner {
             obstacle = null;
         } catch (Reconciliation.Obstacle e) {
             obstacle = e.getMessage();
+            heardByAll |= notice.isHeardBy(
+                    others,
+                    edit.state(),
+                    HistoryLoss.of(state).noticedAt(),
+                    node.clock().now());
             answers.clear();
         }
     }

@@ -296,7 +296,7 @@ final class Participant {
         for (Sorter.Put put : sorted.puts()) {
             if (put.value() == null) {
                 edit.state().delete(put.key());
-            } else {
+            } else if (!put.stray() || edit.state().get(put.key()) == null) {
                 edit.state().put(put.key(), put.value());
             }
         }
@@ -355,11 +355,7 @@ final class Participant {
 
     Sorter sorterOf(Catalog catalog, Plan plan) {
         return new Sorter(
-                plan,
-                Objects.requireNonNull(catalog.service(plan.service())),
-                catalog.homes(),
-                node.group(),
-                node.limits());
+                plan, Objects.requireNonNull(catalog.service(plan.service())), catalog, node.group(), node.limits());
     }
 
     private void tell(ReshardNote.Report report) {

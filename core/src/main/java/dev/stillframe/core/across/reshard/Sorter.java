@@ -8,7 +8,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.IndexFills;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Changes;
@@ -28,8 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Sorts one group's rows of a service into its new shards. Any one thread may use it. */
 final class Sorter {
-    /** A row for a new table, whose value is null if it must not be there. */
-    record Put(byte[] key, byte @Nullable [] value) {}
+    /** A row for a new table, whose value is null if it must not be there. A {@code stray} takes no other row's place. */
+    record Put(byte[] key, byte @Nullable [] value, boolean stray) {
+        Put(byte[] key, byte @Nullable [] value) {
+            this(key, value, false);
+        }
+    }
 
     /** An old shard's row of idempotency keys, the other shards that may need some, and who owns a shard key's hash. */
     record Keys(Entry row, List<String> heirs, LongFunction<String> ownerOf) {}
@@ -44,20 +48,30 @@ final class Sorter {
         }
     }
 
+    private static final int NO_HEIR = -1;
+
     private final Plan plan;
+
+    /** Whether the other groups have made the change already, so that no row can stop it. */
+    private final boolean repeated;
+
     private final Limits limits;
     private final List<Shard> all;
     private final List<Shard> own;
     private final List<Shard> next;
     private final Map<Long, Source> sources = new LinkedHashMap<>();
 
-    Sorter(Plan plan, List<Shard> shards, Homes homes, int group, Limits limits) {
+    Sorter(Plan plan, List<Shard> shards, Catalog catalog, int group, Limits limits) {
         ServiceType service = shards.getFirst().service();
         this.plan = plan;
+        this.repeated = catalog.isApart();
         this.limits = limits;
         this.all = shards;
         this.own = shards.stream().filter(shard -> shard.group() == group).toList();
-        this.next = shards.getFirst().placement().with(plan.appliedTo(homes)).shardsOf(service);
+        this.next = shards.getFirst()
+                .placement()
+                .with(plan.appliedTo(catalog.homes()))
+                .shardsOf(service);
         for (TableType table : service.tables()) {
             own.forEach(shard -> sources.put(shard.prefixOf(table), new Source(shard, table)));
         }
@@ -108,7 +122,9 @@ final class Sorter {
                 continue;
             }
             try {
-                puts.add(new Put(keyIn(next.get(heirOf(source, row)), source.table(), row.key()), row.value()));
+                int heir = heirOf(source, row);
+                Shard home = next.get(heir == NO_HEIR ? source.shard().index() % plan.shards() : heir);
+                puts.add(new Put(keyIn(home, source.table(), row.key()), row.value(), heir == NO_HEIR));
             } catch (Refusal e) {
                 return new Sorted(List.of(), List.of(), e.getMessage());
             }
@@ -136,7 +152,10 @@ final class Sorter {
                                 .name())));
     }
 
-    /** A row in the wrong shard stops the change, since it could take the place of the right one. */
+    /**
+     * A row in the wrong shard stops the change, since it could take the place of the right one. If the change is repeated, such a row
+     * stays with its shard's number. A lost update deleted it, but any copy which that update made is lost too.
+     */
     private int heirOf(Source source, Entry row) throws Refusal {
         IndexType index = source.table().hiddenBy();
         // An index's entry goes where its row does.
@@ -144,6 +163,9 @@ final class Sorter {
         Shard shard = source.shard();
         RowOwner owner = table.owner();
         if (owner == null) {
+            if (repeated && !table.isUndeclared()) {
+                return NO_HEIR;
+            }
             throw new Refusal(Code.BAD_REQUEST, Obstacles.perShardRows(table));
         }
         return Arguments.convert(shard, limits, Code.BAD_REQUEST, () -> {
@@ -154,6 +176,9 @@ final class Sorter {
                                     : index.readEntry(row.key(), row.value()).rowKey());
             String misplaced = owner.whyNotIn(key, shard.index(), shard.count());
             if (misplaced != null) {
+                if (repeated) {
+                    return NO_HEIR;
+                }
                 throw new IllegalArgumentException(misplaced + ". Delete it there first");
             }
             return owner.shardOf(key, plan.shards());

@@ -2,6 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.app.StoredType;
 import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -90,6 +91,24 @@ public final class PastTypes {
             running.services().forEach(service -> services.add(service.name()));
         }
         return services;
+    }
+
+    /** The prefixes in one shard of all the tables that a service is known to have had. It needs none of that service's code. */
+    public static List<Long> tablePrefixes(Rows state, String service, String shard) {
+        long generation = Homes.of(state).generationOf(service);
+        return tableSlots(state, service)
+                .map(slot -> Shard.prefixOf(shard, generation, slot))
+                .toList();
+    }
+
+    public static boolean hasTable(Rows state, Leftovers.Table table) {
+        return tableSlots(state, table.service()).map(StoredType::nameIn).anyMatch(table.name()::equals);
+    }
+
+    private static Stream<String> tableSlots(Rows state, String service) {
+        return Stream.ofNullable(read(state, service, true))
+                .flatMap(TypeHistory::slots)
+                .filter(StoredType::isOfTable);
     }
 
     /** Null unless it is known to end with the last version that was replaced. */

@@ -82,6 +82,16 @@ public record LoanNote(long stamp, boolean asking, List<Part> parts) implements 
         return new LoanNote(in.i64(), in.bool(), in.list(LoanNote::readPart));
     }
 
+    /** Only what concerns the rows that its receiver must give back. */
+    LoanNote aboutDebts() {
+        return new LoanNote(
+                stamp,
+                asking,
+                parts.stream()
+                        .filter(part -> part instanceof Recall || part instanceof Taken)
+                        .toList());
+    }
+
     /** Whether it brings what other groups' updates have written. It must then be put in order as a message is. */
     public boolean bringsRows() {
         return parts.stream().anyMatch(part -> part instanceof Grant || part instanceof Return);

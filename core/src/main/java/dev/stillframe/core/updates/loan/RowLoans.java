@@ -47,6 +47,10 @@ public final class RowLoans {
     private record Arrival(int group, LoanNote note) {}
 
     private final Node node;
+
+    /** A term that is apart lends nothing and takes nothing back, since it does not know yet which shards are its own. */
+    private final boolean onlyGivesBack;
+
     private final Correspondence notes;
     private final OwnTables tables;
     private final Lendings lendings;
@@ -77,7 +81,8 @@ public final class RowLoans {
     private volatile Set<Integer> silentBorrowers = Set.of();
 
     /** {@code state} is what earlier terms have left, and {@code random} is this term's own. */
-    public RowLoans(Node node, Rows state, long random) {
+    public RowLoans(Node node, Rows state, long random, boolean apart) {
+        this.onlyGivesBack = apart;
         this.node = node;
         this.notes = new Correspondence(node);
         this.tables = new OwnTables(node);
@@ -118,8 +123,13 @@ public final class RowLoans {
     }
 
     public void receive(int group, LoanNote note) {
+        LoanNote wanted = onlyGivesBack ? note.aboutDebts() : note;
+        if (onlyGivesBack && wanted.parts().isEmpty()) {
+            // To those that would borrow from it, it is a silent group.
+            return;
+        }
         if (arrivals.size() < MOST_ARRIVALS) {
-            arrivals.add(new Arrival(group, note));
+            arrivals.add(new Arrival(group, wanted));
         }
         soughtUntil = node.now() + SOUGHT_MICROS;
         busy = true;
@@ -147,7 +157,9 @@ public final class RowLoans {
         tables.beginBlock();
         follow(block.catalog());
         if (!loaded) {
-            lendings.load(block.state());
+            if (!onlyGivesBack) {
+                lendings.load(block.state());
+            }
             debts.load(block.state());
             loaded = true;
         }

@@ -194,7 +194,7 @@ public final class Proposer {
                 courier,
                 new Acknowledgements(rides),
                 new RecentWrites(),
-                new RowLoans(node, ledger.tip().state(), courier.run()),
+                new RowLoans(node, ledger.tip().state(), courier.run(), HistoryLoss.keepsApart(ledger.certified())),
                 parts.leaders(),
                 node.memory().pool(Memory.Holder.JOBS),
                 new StateQuota(node, parts.room(), repairs),
@@ -535,7 +535,7 @@ public final class Proposer {
     }
 
     private boolean hasLoans() {
-        return leading.loans().isBusy() && !rejoiner.isApart();
+        return leading.loans().isBusy() && rejoiner.mayGiveBack();
     }
 
     private void add(Job job) {
