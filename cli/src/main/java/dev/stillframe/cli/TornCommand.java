@@ -34,10 +34,10 @@ final class TornCommand implements Callable<Integer> {
             TornUpdates torn =
                     TornUpdates.of(admin, folder.config(), folder.config().group(group));
             torn.rows().forEach(row -> System.out.writeBytes((row + "\n").getBytes(UTF_8)));
-            if (!torn.unsure().isEmpty()) {
-                throw new ClusterException("there may be more rows: no replica of " + String.join(" or ", torn.unsure())
-                        + " that answers remembers all of the time that " + group + " lost. Check every rule that spans"
-                        + " those groups, or restore a backup");
+            if (!torn.doubts().isEmpty()) {
+                throw new ClusterException("there may be more rows: " + String.join("; ", torn.doubts())
+                        + ". Check every rule that spans those shards and the ones of " + group
+                        + ", or restore a backup");
             }
             System.err.println(
                     torn.hasLostTime()

@@ -3,46 +3,72 @@ package dev.stillframe.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * What the other groups remember of the atomic updates that a group may have lost its part of.
  *
  * @param rows a JSON object for each
- * @param unsure the groups of which no replica that answers remembers all of that time
+ * @param doubts the reasons for which there may be more
  */
-public record TornUpdates(boolean hasLostTime, Set<String> rows, Set<String> unsure) {
+public record TornUpdates(boolean hasLostTime, Set<String> rows, Set<String> doubts) {
     public static TornUpdates of(AdminClient admin, ClusterConfig config, int group) throws IOException {
         JsonNode times = admin.get(admin.anyReady(config.membersOf(group)).node(), "/v1/admin/lost")
                 .path("lost");
         var torn = new TornUpdates(!times.isEmpty(), new LinkedHashSet<>(), new LinkedHashSet<>());
+        List<Integer> groups = config.topology().groupNumbers();
         for (JsonNode time : times) {
             String path = "/v1/admin/torn?group=" + group + "&after="
                     + time.path(0).asLong() + "&until=" + time.path(1).asLong();
-            for (int other : config.topology().groupNumbers()) {
-                if (other != group && !torn.gather(admin, config.membersOf(other), path)) {
-                    torn.unsure.add(Topology.groupName(other));
+            for (int other : groups) {
+                // A group that is alone is the only one to know when the others were removed.
+                if (other != group || (groups.size() == 1 && hasHadOthers(config.topology()))) {
+                    torn.doubts.addAll(torn.gather(admin, config, other, path));
                 }
             }
         }
         return torn;
     }
 
-    /** Asks replicas until one knows all, and returns whether any did. */
-    private boolean gather(AdminClient admin, List<Member> replicas, String path) throws IOException {
-        for (Member replica : replicas) {
+    private static boolean hasHadOthers(Topology topology) {
+        return IntStream.range(0, Topology.MOST_GROUPS).anyMatch(topology::hasRemoved);
+    }
+
+    /** Asks a group's replicas until one knows all, and returns the doubts of the one that has the fewest. */
+    private List<String> gather(AdminClient admin, ClusterConfig config, int group, String path) throws IOException {
+        String name = Topology.groupName(group);
+        List<List<String>> answers = new ArrayList<>();
+        for (Member replica : config.membersOf(group)) {
             try {
+                List<String> its = new ArrayList<>();
+                if (admin.status(replica.node()).epoch() != config.topology().epoch()) {
+                    its.add(name + " has another list of groups than this copy of cluster.toml");
+                }
                 JsonNode answer = admin.get(replica.node(), path);
                 answer.path("rows").forEach(row -> rows.add(row.asText()));
-                if (answer.path("complete").asBoolean()) {
-                    return true;
+                if (answer.path("forgotten").asBoolean()) {
+                    its.add("no replica of " + name + " that answers remembers all of the lost time");
                 }
+                answer.path("moved")
+                        .forEach(shard ->
+                                its.add(shard.asText() + " moved in the lost time, so any of its rows may be torn"));
+                answer.path("removed")
+                        .forEach(gone -> its.add(gone.asText() + " was removed, and may have known of some"));
+                if (its.isEmpty()) {
+                    return its;
+                }
+                answers.add(its);
             } catch (ClusterException _) {
                 // Another may answer.
             }
         }
-        return false;
+        return answers.stream()
+                .min(Comparator.comparingInt(List::size))
+                .orElse(List.of("no replica of " + name + " answers"));
     }
 }

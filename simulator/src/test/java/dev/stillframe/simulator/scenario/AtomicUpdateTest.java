@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.catalog.Release;
@@ -28,6 +29,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** P12, on three groups. The owners {@code a}, {@code b} and {@code c} lie in the groups 0, 1 and 2. */
 class AtomicUpdateTest {
@@ -214,6 +217,42 @@ class AtomicUpdateTest {
             assertThat(tornAt(3 + replica)).isEqualTo(torn("purse-1", b, "kept"));
             assertThat(tornAt(6 + replica)).isEqualTo(torn("purse-0", a, "lost"));
         }
+    }
+
+    @Test
+    void theyCannotNameTheRowsOfAShardThatLeftInTheLostTime() {
+        move("purse-1", 1, 0);
+        cluster.machine(2).kill();
+        stage.runFor(2_000);
+        update("pay", pair(a, b));
+        move("purse-1", 0, 1);
+        move("purse-2", 2, 1);
+        cluster.group(0).forEach(Machine::kill);
+        stage.forceElectionOn(2);
+
+        assertThat(fresh("both", pair(a, b)).outcome()).isEqualTo("[0,1]");
+        assertThat(tornAt(3)).isEqualTo("{complete:false,moved:[purse-1],rows:[]}");
+        assertThat(tornAt(6)).isEqualTo("{complete:true,rows:[]}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norThoseOfAGroupThatWasRemovedAfterThatTimeBegan(boolean after) {
+        if (after) {
+            cluster.machine(2).kill();
+            stage.runFor(2_000);
+        }
+        update("pay", pair(a, c));
+        move("purse-2", 2, 1);
+        List<Machine> leaving = cluster.group(2);
+        cluster.begin(NextEpoch.removeGroup(cluster.topology(), 2));
+        leaving.forEach(Machine::kill);
+        cluster.machines().stream().filter(Machine::isUp).forEach(machine -> machine.hear(cluster.topology()));
+        stage.runFor(3_000);
+        cluster.group(0).forEach(Machine::kill);
+        stage.forceElectionOn(2);
+
+        assertThat(tornAt(3)).isEqualTo(after ? "{complete:false,removed:[g2],rows:[]}" : "{complete:true,rows:[]}");
     }
 
     @Test

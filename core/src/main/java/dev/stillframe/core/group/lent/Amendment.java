@@ -35,10 +35,14 @@ public record Amendment(byte[] row, int lender, long number, long stamp, byte @N
                 .toBytes();
     }
 
+    public static byte[] rowOf(byte[] key) {
+        return Arrays.copyOfRange(key, PREFIX.length, key.length - Long.BYTES);
+    }
+
     public static Amendment of(byte[] key, Decoder in) {
         int rowEnd = key.length - Long.BYTES;
         return new Amendment(
-                Arrays.copyOfRange(key, PREFIX.length, rowEnd),
+                rowOf(key),
                 in.below(Topology.MOST_GROUPS),
                 in.i64(),
                 new Decoder(key, rowEnd, Long.BYTES).i64(),

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.export;
 
+import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.wire.Decoder;
@@ -7,6 +8,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -67,6 +69,7 @@ final class ChangeLog {
     /** Null if the jars of the last block's code are gone. */
     private @Nullable Catalog code;
 
+    private Homes homes = Homes.NONE;
     private @Nullable Header last;
     private long bytes;
 
@@ -141,6 +144,7 @@ final class ChangeLog {
         tables = Map.of();
         owners = Map.of();
         bytes = 0;
+        homes = Homes.of(base.state());
         borrowings.clear();
         borrowings.addAll(Borrowers.all(base.state()));
         last = layOut(base.state().get(deploymentKey), base.stamp()) ? base.header() : null;
@@ -161,6 +165,7 @@ final class ChangeLog {
                 if (!layOut(row.isDelete() ? null : row.value(), block.stamp())) {
                     return false;
                 }
+                noteMoves(block);
             } else if (Borrowers.isKeyAt(row.buffer(), row.keyOffset())) {
                 note(Borrowers.Borrowing.of(row.key()), row.isDelete(), block.stamp());
             } else if (row.keyLength() >= Long.BYTES) {
@@ -184,6 +189,17 @@ final class ChangeLog {
         sorted.clear();
         makeRoom(block.stamp());
         return true;
+    }
+
+    /** A move's row outlasts the block that gives its shard another home. */
+    private void noteMoves(AppliedBlock block) {
+        Homes before = homes;
+        homes = Homes.of(block.state());
+        for (Move move : Move.all(block.state())) {
+            if (homes.epochOf(move.shard()) != before.epochOf(move.shard())) {
+                loans.moved(move.shard(), move.peer(), block.stamp());
+            }
+        }
     }
 
     /** A shard that the block gave up was this group's for a part of it. */

@@ -80,6 +80,9 @@ public final class ExportServer {
         if (own.serving().getAsBoolean()
                 && ledger.oldest().height() <= ledger.certified().height()) {
             log.catchUp();
+            if (node.clock().isSet()) {
+                log.loans().noteRemovals(node.topology(), node.clock().now());
+            }
         }
     }
 

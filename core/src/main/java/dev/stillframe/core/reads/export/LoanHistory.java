@@ -1,10 +1,13 @@
 package dev.stillframe.core.reads.export;
 
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
+import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.lent.Amendment;
+import dev.stillframe.core.group.lent.Borrowers;
 import dev.stillframe.core.group.lent.Loan;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -12,10 +15,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -27,8 +34,8 @@ import java.util.stream.Stream;
 final class LoanHistory {
     private static final int ROW_OVERHEAD_BYTES = 64;
 
-    /** It does not see the loans from before its first block. Unless a group is down, they have long ended after this. */
-    private static final long EARLIER_LOANS_MICROS = 10_000_000;
+    /** Stands for the lender of an amendment from before its first block, which may be any group. */
+    private static final int UNKNOWN_PEER = Topology.NO_GROUP;
 
     /**
      * A changed row. The other group committed or took in its value in a block between the two stamps.
@@ -42,6 +49,11 @@ final class LoanHistory {
                     || (backAt > lost.after() && backAt <= lost.until());
         }
     }
+
+    private record MovedShard(int peer, String shard) {}
+
+    /** The stamps of a shard's first and last move to or from one group. */
+    private record Span(long first, long last) {}
 
     private record Open(int peer, byte[] row, long lentAt) {}
 
@@ -58,6 +70,14 @@ final class LoanHistory {
     private final Map<ByteBuffer, Open> marks = new HashMap<>();
     private final Map<ByteBuffer, Open> amendments = new HashMap<>();
 
+    /** The borrowings that have lasted since before its first block. Their marks may lie on disk, so it does not read them. */
+    private final Set<Borrowers.Borrowing> unseen = new HashSet<>();
+
+    private final Map<MovedShard, Span> moves = new HashMap<>();
+
+    /** When this replica first knew each removed group to be gone. That group's own history went with it. */
+    private final Map<Integer, Long> goneAt = new TreeMap<>();
+
     private long since = Long.MAX_VALUE;
     private long bytes;
 
@@ -69,12 +89,23 @@ final class LoanHistory {
     void startAt(AppliedBlock base) {
         marks.clear();
         amendments.clear();
-        since = base.height() == 0 ? 0 : base.stamp() + EARLIER_LOANS_MICROS;
+        unseen.clear();
+        unseen.addAll(Borrowers.all(base.state()));
+        since = base.height() == 0 ? 0 : base.stamp();
+    }
+
+    /** A shard takes along its half of each atomic update that ran within one group, for which no row was lent. */
+    void moved(String shard, int peer, long stamp) {
+        moves.merge(new MovedShard(peer, shard), new Span(stamp, stamp), (old, _) -> new Span(old.first(), stamp));
+    }
+
+    void noteRemovals(Topology topology, long now) {
+        removedFrom(topology).forEach(group -> goneAt.putIfAbsent(group, now));
     }
 
     /** Takes each block that has a mark or an amendment. */
     void add(AppliedBlock block) {
-        Map<ByteBuffer, Open> returned = new HashMap<>();
+        Map<ByteBuffer, List<Open>> returned = new HashMap<>();
         for (Changes.Cursor row = block.changes().cursor(); row.next(); ) {
             long table =
                     row.keyLength() < Long.BYTES ? 0 : new Decoder(row.buffer(), row.keyOffset(), Long.BYTES).i64();
@@ -82,14 +113,16 @@ final class LoanHistory {
                 // A row may come back and be lent again in one block.
                 ByteBuffer key = ByteBuffer.wrap(row.key());
                 Open ended = row.isDelete() ? marks.remove(key) : marks.put(key, markOf(key.array(), row));
-                if (ended != null) {
-                    returned.put(ByteBuffer.wrap(ended.row()), ended);
+                List<Open> loans = ended != null ? List.of(ended) : unseenLoansAt(key.array());
+                if (!loans.isEmpty()) {
+                    returned.put(ByteBuffer.wrap(loans.getFirst().row()), loans);
                 }
             } else if (table == Amendment.TABLE && row.isDelete()) {
                 Open taken = amendments.remove(ByteBuffer.wrap(row.key()));
-                if (taken != null) {
-                    keep(taken, false, block.stamp());
-                }
+                keep(
+                        taken != null ? taken : new Open(UNKNOWN_PEER, Amendment.rowOf(row.key()), since),
+                        false,
+                        block.stamp());
             } else if (table == Amendment.TABLE) {
                 byte[] key = row.key();
                 Amendment made = Amendment.of(key, valueOf(row));
@@ -97,26 +130,67 @@ final class LoanHistory {
             }
         }
         for (Changes.Cursor row = block.changes().cursor(); !returned.isEmpty() && row.next(); ) {
-            Open changed = returned.remove(ByteBuffer.wrap(row.key()));
-            if (changed != null) {
+            for (Open changed :
+                    Objects.requireNonNullElse(returned.remove(ByteBuffer.wrap(row.key())), List.<Open>of())) {
                 keep(changed, true, block.stamp());
             }
+        }
+        if (!unseen.isEmpty()) {
+            unseen.retainAll(Borrowers.all(block.state()));
         }
         makeRoom();
     }
 
     /** Whether it has seen, and still remembers, all of a group's lost time. */
     boolean covers(int group, LostTime lost) {
-        Peer peer = peers.get(group);
-        return since <= lost.after() && (peer == null || peer.forgottenUntil <= lost.after());
+        return since <= lost.after() && peersFor(group).allMatch(peer -> peer.forgottenUntil <= lost.after());
+    }
+
+    /** The shards that may have moved between this group and another in its lost time. */
+    List<String> movedIn(int group, LostTime lost) {
+        return moves.entrySet().stream()
+                .filter(move -> move.getKey().peer() == group
+                        && move.getValue().last() > lost.after()
+                        && move.getValue().first() <= lost.until())
+                .map(move -> move.getKey().shard())
+                .sorted()
+                .toList();
+    }
+
+    /** The removed groups that are not known to have been gone before a lost time. */
+    List<String> removedSince(LostTime lost, Topology topology) {
+        return removedFrom(topology)
+                .filter(group -> goneAt.getOrDefault(group, Long.MAX_VALUE) >= lost.after())
+                .mapToObj(Topology::groupName)
+                .toList();
     }
 
     List<Crossing> tornBy(int group, LostTime lost) {
         Stream<Crossing> owed = amendments.values().stream()
                 .filter(open -> open.peer() == group)
                 .map(open -> new Crossing(open.row(), false, open.lentAt(), Long.MAX_VALUE));
-        return Stream.concat(peers.getOrDefault(group, new Peer()).crossings.stream(), owed)
+        return Stream.concat(peersFor(group).flatMap(peer -> peer.crossings.stream()), owed)
                 .filter(crossing -> crossing.mayBeTornBy(lost))
+                .toList();
+    }
+
+    private Stream<Peer> peersFor(int group) {
+        return Stream.of(group, UNKNOWN_PEER).flatMap(peer -> Stream.ofNullable(peers.get(peer)));
+    }
+
+    private static IntStream removedFrom(Topology topology) {
+        return IntStream.range(0, topology.groupBound()).filter(topology::hasRemoved);
+    }
+
+    /** The loans that a mark's key may have held since before the first block. */
+    private List<Open> unseenLoansAt(byte[] key) {
+        if (unseen.isEmpty()) {
+            return List.of();
+        }
+        byte[] row = Arrays.copyOfRange(key, Long.BYTES, key.length);
+        return unseen.stream()
+                .filter(borrowing -> borrowing.table() == StateKeys.tableOf(row))
+                .map(borrowing -> new Open(borrowing.group(), row, since))
                 .toList();
     }
 

@@ -34,6 +34,25 @@ import org.jspecify.annotations.Nullable;
 public final class TornRows {
     private record Place(Shard shard, TableType table) {}
 
+    /** Why there may be more rows than it names. */
+    private record Gaps(boolean forgotten, List<String> movedShards, List<String> removedGroups) {
+        void write(JsonGenerator out) throws IOException {
+            out.writeBooleanField("complete", !forgotten && movedShards.isEmpty() && removedGroups.isEmpty());
+            if (forgotten) {
+                out.writeBooleanField("forgotten", true);
+            }
+            writeAny("moved", movedShards, out);
+            writeAny("removed", removedGroups, out);
+        }
+
+        private static void writeAny(String field, List<String> names, JsonGenerator out) throws IOException {
+            if (!names.isEmpty()) {
+                out.writeFieldName(field);
+                out.writeArray(names.toArray(String[]::new), 0, names.size());
+            }
+        }
+    }
+
     private final Node node;
     private final Ledger ledger;
     private final ChangeLog log;
@@ -62,14 +81,16 @@ public final class TornRows {
     /** The rows that crossed between this group and another in a time which that one has lost. A worker decodes their keys. */
     public void list(int group, LostTime lost, Consumer<Response> done) {
         List<LoanHistory.Crossing> crossings = log.loans().tornBy(group, lost);
-        boolean complete = log.loans().covers(group, lost) && log.reached() >= lost.until();
+        var gaps = new Gaps(
+                !log.loans().covers(group, lost) || log.reached() < lost.until(),
+                log.loans().movedIn(group, lost),
+                log.loans().removedSince(lost, node.topology()));
         Catalog code = Objects.requireNonNullElse(log.code(), Catalog.EMPTY);
         Limits limits = node.limits();
-        node.host().proofWorker().submit(() -> answer(crossings, complete, code, limits), done);
+        node.host().proofWorker().submit(() -> answer(crossings, gaps, code, limits), done);
     }
 
-    private static Response answer(
-            List<LoanHistory.Crossing> crossings, boolean complete, Catalog code, Limits limits) {
+    private static Response answer(List<LoanHistory.Crossing> crossings, Gaps gaps, Catalog code, Limits limits) {
         Map<Long, Place> places = new HashMap<>();
         for (Shard shard : code.shards()) {
             shard.service().tables().forEach(table -> places.put(shard.prefixOf(table), new Place(shard, table)));
@@ -82,7 +103,7 @@ public final class TornRows {
             return place != null && place.table().hiddenBy() != null;
         });
         return new Answer(Json.object(out -> {
-            out.writeBooleanField("complete", complete);
+            gaps.write(out);
             out.writeArrayFieldStart("rows");
             for (Map.Entry<byte[], Boolean> row : rows.entrySet()) {
                 // As text, which the command prints without parsing a user's key.

@@ -1,0 +1,119 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Consent;
+import dev.stillframe.core.group.catalog.LostTime;
+import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A group loses its majority around the time at which g0 has borrowed a row of g1. */
+class LostLoanTest {
+    private static final String SOURCE = """
+            @Application(name = "shop", services = {Till.class, Vault.class}) class Shop {}
+            @Service(name = "till") class Till {
+                @Exposed @Atomic public static void pay(Update cx, int key) { cx.update(Vault::add, key); }
+            }
+            @Service(name = "vault") class Vault {
+                record Held(int coins%s) {}
+                static final Table<Integer, Held> HELD = Table.of("held", Integer.class, Held.class);
+                public static void add(Update cx, int key) { cx.put(HELD, key, new Held(cx.get(HELD, key).map(Held::coins).orElse(0) + 1%s)); }
+                @Exposed public static int get(Read cx, int key) { return cx.get(HELD, key).map(Held::coins).orElse(0); }
+            }
+            """;
+    private static final String FIRST = SOURCE.formatted(", int note", ", 7");
+
+    private final Stage stage = new Stage(
+            TestJars.compile(FIRST),
+            new Topology(2, 3),
+            Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 1 << 10),
+            256 << 20,
+            1);
+    private final SimulatedCluster cluster = stage.cluster;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBorrowerThatIsApartGivesBackTheRowThatItsDeploymentWaitsFor(boolean erasing) {
+        byte[] jar = TestJars.compile(erasing ? SOURCE.formatted("", "") : FIRST.replace(", 7", ", 8"));
+        Consent consent = erasing ? Consent.toErase("Held.note") : Consent.NONE;
+        var release = new Release("shop", Release.versionOf(jar), 1);
+        stage.update(0, "till.pay", 1).body();
+        cluster.administer(3, 1, new Command.Install(release, jar, consent), _ -> {});
+        assertThat(stage.administer(0, 0, new Command.Install(release, jar, consent))
+                        .code())
+                .isEqualTo("ok");
+        payWithNoWayBack();
+        assertThat(stage.administer(0, 0, new Command.Activate(release, true, consent))
+                        .code())
+                .isEqualTo("ok");
+        stage.runFor(500);
+        cluster.group(0).forEach(Machine::kill);
+        stage.runFor(500);
+        cluster.network().heal();
+        List.of(0, 1).forEach(node -> cluster.machine(node).drive().insert(new MemoryDisk()));
+        cluster.group(0).forEach(Machine::start);
+        cluster.await(
+                "the advice", () -> stage.warnings().stream().anyMatch(text -> text.contains("lost a deployment")));
+
+        assertThat(cluster.tryDeploy(3, jar, 1, consent)).isInstanceOf(Answer.class);
+        cluster.awaitReady();
+        stage.runFor(3_000);
+        stage.update(0, "till.pay", 1).body();
+        assertThat(stage.read(3, "vault.get", 1, Consistency.FRESH, false).outcome())
+                .isEqualTo("3");
+        stage.assertUnharmed();
+    }
+
+    /** The row comes back in the time that one of the two groups then loses. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aReplicaThatStartedWhileTheRowWasLentNamesItAsTorn(int loser) {
+        payWithNoWayBack();
+        Machine witness = cluster.machine(
+                3 * (1 - loser) + (cluster.awaitLeader(1 - loser).node() + 1) % 3);
+        stage.runFor(30_000);
+        witness.kill();
+        witness.start();
+        stage.runFor(15_000);
+        cluster.machine(3 * loser + 2).kill();
+        cluster.network().heal();
+        stage.runFor(5_000);
+        cluster.group(loser).stream().filter(Machine::isUp).forEach(Machine::kill);
+        stage.forceElectionOn(3 * loser + 2);
+
+        LostTime lost = LostTime.own(
+                        cluster.awaitLeader(loser).replica().catalog().lost())
+                .getLast();
+        List<Response> heard = new ArrayList<>();
+        witness.replica().tornRows().list(loser, lost, heard::add);
+        cluster.await("the list", () -> !heard.isEmpty());
+        assertThat(new String(((Answer) heard.getFirst()).json(), StandardCharsets.UTF_8))
+                .contains("\"complete\":true", "held");
+    }
+
+    private void payWithNoWayBack() {
+        long paid = stage.count(Counter.ATOMIC_UPDATES);
+        stage.startUpdate(0, "till.pay", 1, null);
+        assertThat(cluster.timeline().runUntil(() -> stage.count(Counter.ATOMIC_UPDATES) > paid, 1_000_000))
+                .isTrue();
+        cluster.network().add(LinkFault.cutOneWay(Set.of(0, 1, 2), Set.of(3, 4, 5)));
+    }
+}
