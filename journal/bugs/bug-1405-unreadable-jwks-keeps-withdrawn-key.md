@@ -16,8 +16,7 @@ The keys end at the first failed read that comes an hour after the last good one
 
 ## Test
 
-`UsersTest.keysThatCannotBeReadEndAfterAnHour` failed without the fix, and passes with it. It has a simulated clock. It replaces
-the script `unreadable-jwks-keeps-withdrawn-key`, whose 100 s would have signed all users out in a short outage of their issuer.
+`UsersTest.keysThatCannotBeReadEndAfterAnHour` failed without the fix, and passes with it. It has a simulated clock. The script of that name moves a real node's clock. Its first form allowed only 100 s.
 
 ## Cost
 

@@ -75,15 +75,17 @@ final class ForceElectionCommand implements Runnable {
                                 + "'s group that answers has an empty disk. Mount the disks, start"
                                 + " a replica that has one, or use `stillframe restore`. For a first start, use `stillframe bootstrap`");
             }
-            requireOneMajority(config, up);
+            requireOneMajority(config, config.topology().groupOf(chosen), up);
         }
     }
 
     /** A successor that has never caught up may be unknown to the replicas that do not answer, which still count its old machine. */
-    private void requireOneMajority(ClusterConfig config, List<NodeStatus> up) {
-        List<String> successors = up.stream()
-                .filter(status -> status.member().generation() > 0 && status.isEmpty())
-                .map(status -> config.holderOf(status.member()).id())
+    private void requireOneMajority(ClusterConfig config, int group, List<NodeStatus> up) {
+        List<String> successors = config.membersOf(group).stream()
+                .filter(member -> member.generation() > 0)
+                .filter(member ->
+                        up.stream().noneMatch(status -> status.member().node() == member.node() && !status.isEmpty()))
+                .map(member -> config.holderOf(member).id())
                 .toList();
         int elsewhere = config.topology().replicas() - up.size() + successors.size();
         if (!oldMachinesGone

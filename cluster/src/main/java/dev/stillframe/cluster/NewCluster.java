@@ -34,7 +34,7 @@ final class NewCluster {
             List<ClientKey> clientKeys = new ArrayList<>(List.of(
                     newClientKey("admin", true, path.resolve(ClusterFolder.ADMIN_KEY)),
                     newClientKey("client", false, path.resolve(ClusterFolder.CLIENT_KEY))));
-            if (seed != null && plan.tls() && !needsKeys) {
+            if (seed != null && (plan.tls() || needsKeys)) {
                 // Only a caller of the same name gets the kept reply of an update that was made without a key.
                 clientKeys.add(newClientKey(Request.ANONYMOUS, false, path.resolve(ClusterFolder.ANONYMOUS_KEY)));
             }

@@ -68,7 +68,7 @@ class EndedAccessTest {
         Path second = dir.resolve("second");
         assertThat(Cli.run("restore", backup, "--dir", second, "--port", FreePorts.find(2))
                         .output())
-                .contains("every call needs a key");
+                .contains("every call needs a key", "anonymous.key");
         try (TestCluster cluster = TestCluster.start(ClusterFolder.open(second))) {
             assertThat(keylessCall(cluster)).isEqualTo("unauthorized");
         }

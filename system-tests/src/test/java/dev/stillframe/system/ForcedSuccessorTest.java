@@ -21,6 +21,8 @@ class ForcedSuccessorTest {
 
         try (TestCluster cluster = TestCluster.of(ClusterFolder.open(dir))) {
             cluster.nodes.start(0);
+            assertThat(Cli.run("force-election", "g0-r0", "--cluster", dir).complaint())
+                    .contains("the old machine of g0-r1");
             cluster.nodes.start(1);
             eventually(
                     "both answer",

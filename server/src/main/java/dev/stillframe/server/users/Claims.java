@@ -37,8 +37,8 @@ final class Claims {
     private static final int MOST_SUBJECT_CHARS = 255;
 
     /** An explicit type (RFC 8725, 3.11), other than those of access and ID tokens. */
-    private static final Pattern OTHER_PURPOSE =
-            Pattern.compile("(?!(.*[/-])?(at|id|id_token)\\+jwt).*\\+jwt", Pattern.CASE_INSENSITIVE);
+    private static final Pattern OTHER_PURPOSE = Pattern.compile(
+            "(?!(.*[/-])?(at|access|access_token|id|id_token)\\+jwt).*\\+jwt", Pattern.CASE_INSENSITIVE);
 
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)

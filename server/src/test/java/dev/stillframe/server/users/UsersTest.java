@@ -154,7 +154,7 @@ class UsersTest {
 
     @Test
     void onlyASignInIsTaken() throws JOSEException {
-        for (String type : List.of("JWT", "at+jwt", "application/at+JWT", "JOSE")) {
+        for (String type : List.of("JWT", "at+jwt", "access+jwt", "application/at+JWT", "JOSE")) {
             assertThat(identify(signAs(type)).ended()).isNull();
         }
         for (String type : List.of("logout+jwt", "application/secevent+JWT")) {

@@ -17,6 +17,7 @@ import dev.stillframe.simulator.diaries.Diary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,7 +53,7 @@ final class Diarists {
             new Author("web", "bob"));
     private final List<WatchingClient> watchers = new ArrayList<>();
     private int busy;
-    private int meddled;
+    private final Map<String, Integer> meddled = new HashMap<>();
     private boolean stopped;
 
     Diarists(SimulatedCluster cluster, Coverage coverage, Dice dice) {
@@ -138,7 +139,8 @@ final class Diarists {
             send(this::entry, isAtLimit, response -> {
                 if (response instanceof Failure failure && isAtLimit.test(failure)) {
                     full = true;
-                    busy--;
+                    updates--;
+                    read();
                     return;
                 }
                 expectOwnPage("write", response, firstLogin, login);
@@ -179,11 +181,11 @@ final class Diarists {
         private void meddle() {
             var stranger = new Author(key, "eve");
             stranger.updates = updates + dice.between(0, 2);
-            Predicate<Failure> isAtLimit =
-                    failure -> meddled >= SURELY_HELD && failure.message().contains("has settled too many calls");
+            Predicate<Failure> isAtLimit = failure -> meddled.getOrDefault(key, 0) >= SURELY_HELD
+                    && failure.message().contains("has settled too many calls");
             send(() -> stranger.entry().settling(), isAtLimit, response -> {
                 boolean limited = response instanceof Failure failure && isAtLimit.test(failure);
-                meddled++;
+                meddled.merge(key, 1, Integer::sum);
                 stranger.expect(
                         limited
                                 || (response instanceof Answer answer
