@@ -30,6 +30,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
@@ -42,6 +43,8 @@ public final class AdminClient implements AutoCloseable {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration DEPLOY_TIMEOUT = Duration.ofMinutes(2);
+    private static final int READY_LOOKS = 25;
+    private static final Duration READY_PAUSE = Duration.ofMillis(200);
     private static final int SIDE_BY_SIDE = 128;
 
     /** What a shared node serves for each of its replicas. */
@@ -166,16 +169,38 @@ public final class AdminClient implements AutoCloseable {
 
     /** The first of these nodes that is ready. */
     public Member anyReady(List<Member> members) {
+        return anyReadyOr(members, _ -> false);
+    }
+
+    /** A node that runs may be unready for a moment, as during an election. */
+    private Member anyReadyOr(List<Member> members, Predicate<NodeStatus> willDo) {
+        for (int look = 0; look < READY_LOOKS; look++) {
+            Optional<Member> ready = firstReady(members);
+            if (ready.isPresent()) {
+                return ready.get();
+            }
+            List<NodeStatus> nodes = survey(members);
+            Optional<NodeStatus> other = nodes.stream().filter(willDo).findFirst();
+            if (other.isPresent()) {
+                return other.get().member();
+            }
+            if (nodes.stream().map(NodeStatus::requireKnown).allMatch(NodeStatus::isDown)) {
+                break;
+            }
+            LockSupport.parkNanos(READY_PAUSE.toNanos());
+        }
+        throw new ClusterException("no node is ready. Is the cluster running? `stillframe status` says what is wrong");
+    }
+
+    private Optional<Member> firstReady(List<Member> members) {
         if (isReady(members.getFirst().node())) {
-            return members.getFirst();
+            return Optional.of(members.getFirst());
         }
         return members.stream()
                 .gather(Gatherers.mapConcurrent(
                         SIDE_BY_SIDE, (Member member) -> Optional.of(member).filter(it -> isReady(it.node()))))
                 .flatMap(Optional::stream)
-                .findFirst()
-                .orElseThrow(() -> new ClusterException(
-                        "no node is ready. Is the cluster running? `stillframe status` says what is wrong"));
+                .findFirst();
     }
 
     /** About a megabyte of the node's certified blocks, one JSON line each. Ask again for more. */
@@ -225,15 +250,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** A node that cannot load an application, or whose group is apart, is not ready, but takes what mends that. */
     private Member anyReadyOr(Predicate<NodeStatus> willDo) {
-        try {
-            return anyReady(config.members());
-        } catch (ClusterException none) {
-            return status().stream()
-                    .filter(willDo)
-                    .findFirst()
-                    .orElseThrow(() -> none)
-                    .member();
-        }
+        return anyReadyOr(config.members(), willDo);
     }
 
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */

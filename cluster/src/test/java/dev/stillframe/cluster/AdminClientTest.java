@@ -9,11 +9,34 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminClientTest {
+    @Test
+    void aCommandOutwaitsAMomentInWhichNoNodeIsReady(@TempDir Path dir) throws IOException {
+        int port = FreePorts.find(2);
+        ClusterFolder folder = ClusterPlan.loopback(1, 1, port).create(dir);
+        var looks = new AtomicInteger();
+        var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
+        server.createContext("/", exchange -> {
+            byte[] body = "{\"id\":\"g0-r0\",\"role\":\"leader\"}".getBytes(UTF_8);
+            boolean unready = exchange.getRequestURI().getPath().equals("/v1/ready") && looks.incrementAndGet() <= 2;
+            exchange.sendResponseHeaders(unready ? 503 : 200, body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        server.start();
+        try (var admin = new AdminClient(folder)) {
+            assertThat(admin.anyReady(folder.config().members()).id()).isEqualTo("g0-r0");
+        } finally {
+            server.stop(0);
+        }
+    }
+
     /** A backup would save that node's group under this one's name, and an election would be forced on it. */
     @ParameterizedTest
     @CsvSource({"g0-r0, false", "g1-r0, true"})
