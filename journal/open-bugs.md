@@ -51,7 +51,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 40, 480 | In a cluster that outgrew a size under 0.3.0 or earlier, hosts that go back to their old disks, their old `cluster.toml` and the old release serve alone while no peer reaches them. No code of this release runs there. A final backup and a restore end that |
 | 134 | A majority of one epoch's keys can forge that epoch's frames. Frames from before the upgrade keep the old rule |
 | 393 | If a service returned and was removed again in the lost updates, the group rejoins with its mark, and the service can return only after a `drop` |
-| 560 | After an unfinished `backup --final`, a group that loses its majority cannot rejoin if it needs a jar that a stopped group does not run. It must have lost a move of a removed service, or a deployment's node must have died just as the groups stopped. Only an earlier backup helps |
+| 560 | After an unfinished `backup --final`, a group that loses its majority cannot rejoin if it needs a jar that a stopped group does not run. By the code, it must have lost a resharding of a removed service, or a deployment's node must have died just as the groups stopped. Only an earlier backup helps |
 | 1324 | An index that 0.4.0 damaged answers wrongly, and can give a key twice, until its one check reaches the damage |
 | 1361, 1426 | A group of one that starts alone with a wrong clock tells that clock's time until a majority answers, though never a time before its log's. Rows that it takes meanwhile can expire early by its downtime |
 | 1373 | By the code, a key for users that is added again under another name lets their retries run again |
@@ -69,7 +69,8 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 96 | A method is refused on a node where three of its calls hang in work that the budget misses |
 | 104, 238 | `BitSet`, `WeekFields`, `TimeUnit` and `newSetFromMap` are refused, and four rare patterns are `over_budget` |
 | 106 | `messages skip` cannot free a queue that is larger than the reserve, and says so |
-| 116 | A lost resharding that cannot be repeated keeps its group apart, and only a backup leads back |
+| 1441 | `status` does not name the deleted rows that a lost resharding brings back |
+| 1429 | A `replace --force` within 10 s after a `force-election` is not asked for `--old-machines-gone` |
 | 130 | Elections under all-to-all messages over 256 shards were not tried again |
 | 201 | A message's argument may take 64 MiB once decoded |
 | 204 | Heavy writes are mostly `overloaded` while a replica copies the state over a slow link |
@@ -90,7 +91,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 390 | A leap of a leader's own clock of just under 300 ms put `cx.now()` up to 384 ms ahead. A larger one may show in a group of one replica |
 | 392 | Under a flood of scans of 100,000 small rows, few are served, and many end in `deadline` |
 
-Rows 116, 220, 305, 342, 360, 18 and 390 were read for a loss or a wrong answer, and have none. The first five end in a refusal or a wait
+Rows 220, 305, 342, 360, 18 and 390 were read for a loss or a wrong answer, and have none. The first four end in a refusal or a wait
 that deletes nothing. The last two put `cx.now()` ahead, which cannot make a timer early.
 
 ## Left by the redesigns
