@@ -78,6 +78,7 @@ export class WatchConnection {
   #patienceMs = FIRST_PATIENCE_MS;
   /** Whether a node has refused the user's token, and none has taken one since. */
   #renews = false;
+  #spoiltStreams = 0;
 
   constructor(client: Watcher) {
     this.#client = client;
@@ -184,8 +185,11 @@ export class WatchConnection {
               throw new Error(`the node went back from the frame ${reached} to ${event.frame}`);
             }
             reached = BigInt(event.frame);
-            this.#deliver(node, watches, event, lateness.hear(event.sent_ms) + event.fresh_ms);
-            if (lateness.behindForMs > silenceMs) {
+            const freshUntil = lateness.hear(event.sent_ms) + event.fresh_ms;
+            this.#deliver(node, watches, event, freshUntil);
+            lateness.renew(freshUntil);
+            this.#spoiltStreams = lateness.spoiltInARow;
+            if (lateness.callsForNewStream(silenceMs)) {
               throw new Error("the stream has fallen behind");
             }
           }
@@ -279,7 +283,7 @@ export class WatchConnection {
       const headers = { ...asked.headers, ...(header && { "Stillframe-Token": header }) };
       const body = `{"watches":[${watches.flatMap((watch) => watch.reads)}]}`;
       allow(this.#patienceMs + Math.floor(body.length / SLOWEST_BYTES_PER_MS));
-      const lateness = new Lateness(body.length);
+      const lateness = new Lateness(body.length, this.#spoiltStreams);
       const stream = await this.#client.open(node.url, withDeadline(headers, this.#patienceMs), body, stop.signal);
       // Only the status 200 is ever an answer.
       return stream.status === 200

@@ -91,6 +91,37 @@ for (const [name, StillframeClient] of Object.entries({ "in Node": InNode, "with
       assert.equal(await next(watch), "nib");
     });
 
+    test("leaves a stream that its late request keeps stale, and bears with the next for longer", async (t) => {
+      const [first, second, prompt] = [new MockStream(), new MockStream(), new MockStream()];
+      const doze = dozing(t);
+      const held =
+        (stream: MockStream): Step =>
+        (response) => {
+          doze(100_000);
+          stream.step(response);
+        };
+      const { client } = await start(t, held(first), held(second), prompt.step);
+      const watch = client.watch("shop", "item");
+      void first.answers(1, ["ink"], 60_000, 0);
+      assert.equal(await next(watch), "ink, stale");
+
+      doze(70_000);
+      void second.answers(3, ["pen"], 60_000, 0);
+      await first.answers(2, [], 60_000, 70_000);
+      assert.equal(await Promise.race([next(watch), sleep(15_000, t.signal)]), "pen, stale");
+
+      doze(70_000);
+      await second.answers(4, ["cap"], 60_000, 80_000);
+      assert.equal(await next(watch), "cap, stale");
+      void prompt.answers(7, ["nib"], 60_000, 0);
+      await second.answers(5, ["pad"], 60_000, 90_000);
+      assert.equal(await next(watch), "pad, stale");
+
+      doze(70_000);
+      await second.answers(6, [], 60_000, 160_000);
+      assert.equal(await next(watch), "nib");
+    });
+
     test("resumes from its newest token, and shows nothing of a node that goes back", async (t) => {
       const [first, last] = [new MockStream(), new MockStream()];
       const { node, client } = await start(t, first.step, hangUp, streams(4, "older"), last.step);

@@ -38,6 +38,7 @@ final class WatchKeeper {
     private final List<Nodes.Node> stalledOn = new ArrayList<>();
     private long patienceMs = Call.FIRST_PATIENCE_MS;
     private long pauseMs = FIRST_PAUSE_MS;
+    private int spoiltStreams;
     private volatile Attempt.Refused lastFailure =
             Attempt.Refused.byClient(Code.DEADLINE, "no answer in " + FIRST_ANSWER_MS + " ms");
 
@@ -88,7 +89,7 @@ final class WatchKeeper {
         Nodes.Node node = nodes.pickAfter(stalledOn.isEmpty() ? null : stalledOn.getLast(), stalledOn);
         long beganNanos = System.nanoTime();
         var stream = new WatchStream(
-                watch, client.tokens().newest().map(Token::frame).orElse(0L), token -> {
+                watch, client.tokens().newest().map(Token::frame).orElse(0L), spoiltStreams, token -> {
                     // Not as the client's own: this stream has not checked the updates that the client has made since
                     // it began.
                     client.tokens().observe(token);
@@ -104,6 +105,7 @@ final class WatchKeeper {
         boolean stalled = !stream.hasFlowed() && msSince(beganNanos) >= Call.STALL_MS;
         if (stream.hasFlowed()) {
             stalledOn.clear();
+            spoiltStreams = stream.spoiltInARow();
             pauseMs = msSince(beganNanos) < STEADY_MS ? pauseMs : FIRST_PAUSE_MS;
         } else if (stalled) {
             stalledOn.remove(node);

@@ -21,18 +21,21 @@ import org.jspecify.annotations.Nullable;
 final class WatchStream {
     private final Watch<?> watch;
     private final Consumer<Token> heard;
+    private final int spoiltBefore;
     private long reachedFrame;
     private String eventName = "";
     private long silenceMs;
     private boolean flowing;
+    private boolean spoilt;
     private boolean givenUp;
 
     private volatile long allowedMs;
     private volatile long heardNanos = System.nanoTime();
 
     /** @param leastFrame that of the token which the request bears */
-    WatchStream(Watch<?> watch, long leastFrame, Consumer<Token> heard) {
+    WatchStream(Watch<?> watch, long leastFrame, int spoiltBefore, Consumer<Token> heard) {
         this.watch = watch;
+        this.spoiltBefore = spoiltBefore;
         this.reachedFrame = leastFrame;
         this.heard = heard;
     }
@@ -40,6 +43,11 @@ final class WatchStream {
     /** Whether it has given its first answers. */
     synchronized boolean hasFlowed() {
         return flowing;
+    }
+
+    /** How many streams in a row, up to this one, {@linkplain Lateness#isSpoilt were spoilt}. */
+    synchronized int spoiltInARow() {
+        return spoilt ? spoiltBefore + 1 : 0;
     }
 
     /** Returns how it failed, after which the watch hears no more of it. An interrupt ends it, and stays set. */
@@ -78,7 +86,7 @@ final class WatchStream {
     private Attempt listen(Connection connection, HttpRequest head, byte[] body, @Nullable SSLContext tls) {
         try {
             connection.connect(head.uri(), tls);
-            var lateness = new Lateness(watch.nowMs(), body.length);
+            var lateness = new Lateness(watch.nowMs(), body.length, spoiltBefore);
             return connection.stream(head, body, () -> heardNanos = System.nanoTime(), line -> onLine(line, lateness));
         } catch (IOException | HttpException e) {
             return new Attempt.Lost(true, false, e.toString());
@@ -131,11 +139,12 @@ final class WatchStream {
         reachedFrame = token.frame();
         allowedMs = silenceMs;
         heard.accept(token);
-        watch.hear(
-                pushed,
-                token,
-                sentAtMs(event, heardMs, lateness) + event.path("fresh_ms").asLong());
-        if (lateness.hasBeenBehindSince(heardMs - silenceMs)) {
+        long freshUntilMs =
+                sentAtMs(event, heardMs, lateness) + event.path("fresh_ms").asLong();
+        watch.hear(pushed, token, freshUntilMs);
+        lateness.renew(freshUntilMs, heardMs);
+        spoilt = lateness.isSpoilt();
+        if (lateness.callsForNewStream(heardMs, silenceMs)) {
             throw new IOException("the stream has fallen behind");
         }
     }

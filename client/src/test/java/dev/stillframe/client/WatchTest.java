@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class WatchTest {
@@ -86,6 +87,39 @@ class WatchTest {
             }
             assertThat(node.seen).hasSize(2);
             assertThat(watch.poll(PATIENCE).orElseThrow().stale()).isFalse();
+        }
+    }
+
+    @Test
+    void aStreamThatItsLateRequestKeepsStaleIsLeft() throws IOException {
+        MockNode.Step held = exchange -> {
+            Thread.sleep(1_300);
+            long beganNanos = System.nanoTime();
+            var stream = new Stream(2_000);
+            Thread.startVirtualThread(() -> {
+                for (int beats = 0; beats < 800; beats++) {
+                    long sentMs = (System.nanoTime() - beganNanos) / 1_000_000;
+                    stream.send(
+                            "answers",
+                            "{\"answers\":{\"0\":{\"result\":1}},\"sent_ms\":" + sentMs + "," + Stream.at(1, 200));
+                    LockSupport.parkNanos(50_000_000);
+                }
+            });
+            stream.run(exchange);
+        };
+        // Each of these doubles the client's patience, so that it waits for the request that is held.
+        MockNode.Step late = MockNode.refuse("deadline");
+        try (var node = node(late, late, late, held, new Stream().result(2, "2"));
+                var client = StillframeClient.builder(node.url()).build()) {
+            var watch = client.watch("shop", "count", null, Integer.class);
+            long endNanos = System.nanoTime() + PATIENCE.toNanos() / 2;
+            Live<Integer> live;
+            do {
+                live = watch.poll(PATIENCE.dividedBy(2)).orElseThrow();
+            } while (live.stale() && System.nanoTime() < endNanos);
+
+            assertThat(live.stale()).isFalse();
+            assertThat(live.result()).isEqualTo(2);
         }
     }
 
