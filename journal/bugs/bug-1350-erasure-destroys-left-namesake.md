@@ -4,6 +4,7 @@
 
 **How it showed:** While a rollback had left the service `invoices` behind, `--erase Item.price`, meant for
 `Catalog.Item`, also deleted every price of `Invoices.Item`. The fix of 1343 caused this, so no release has it.
+The script `erasure-destroys-former-namesake` shows the same through a record's former name.
 
 **Cause:** The history of types had only simple names, and an equal name was taken as proof.
 

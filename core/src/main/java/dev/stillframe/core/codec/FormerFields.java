@@ -47,10 +47,11 @@ public final class FormerFields {
      * The classes that have been in one record's places, itself among them.
      *
      * @param lastHolders by a field's name, those that were the last to have it in some stored type
+     * @param fieldNames those of each version
      */
-    private record Lineage(Set<String> classes, Map<String, Set<String>> lastHolders) {
+    private record Lineage(Set<String> classes, Map<String, Set<String>> lastHolders, Set<Set<String>> fieldNames) {
         static Lineage of(RecordCodec record) {
-            return new Lineage(new HashSet<>(Set.of(record.type.getName())), new HashMap<>());
+            return new Lineage(new HashSet<>(Set.of(record.type.getName())), new HashMap<>(), new HashSet<>());
         }
     }
 
@@ -69,6 +70,7 @@ public final class FormerFields {
             writer.pairRecords(reader, (place, record) -> {
                 Lineage lineage = lineages.computeIfAbsent(record, Lineage::of);
                 lineage.classes().add(place.recordName());
+                lineage.fieldNames().add(Set.copyOf(place.names()));
                 for (String name : place.names()) {
                     if (lastWriters
                             .computeIfAbsent(List.of(record, name), _ -> writer)
@@ -125,6 +127,17 @@ public final class FormerFields {
                         name,
                         Set.of(Kinship.SAME, Kinship.UNKNOWN))))
                 .toList();
+    }
+
+    /** Whether a key may hold a field. Its layout names no class, so any record in it counts whose fields are those of a version of the named one. */
+    public boolean mayBeInKey(String layout, String name) {
+        String field = fieldOf(name);
+        return RecordKey.namesIn(layout)
+                .filter(names -> names.contains(field))
+                .anyMatch(names -> lineages.entrySet().stream()
+                        .anyMatch(each -> isOf(each.getKey(), name)
+                                && !has(each.getKey(), field)
+                                && each.getValue().fieldNames().contains(names)));
     }
 
     private static @Nullable TypeShape lastWith(List<TypeShape> shapes, String name) {

@@ -6,11 +6,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The components in the order of their declaration, with nothing between them. */
 final class RecordKey extends KeyCodec {
     private final RecordAccess access;
+    private static final Pattern NAMES = Pattern.compile("\\[([^\\[\\]]+)]\\[");
+
     private final List<String> names;
     private final KeyCodec[] components;
     private final KeyShape shape;
@@ -100,6 +105,13 @@ final class RecordKey extends KeyCodec {
     @Override
     public String layout() {
         return names + Arrays.stream(components).map(KeyCodec::layout).toList().toString();
+    }
+
+    /** The names of the fields of each record in a {@link #layout}. */
+    static Stream<Set<String>> namesIn(String layout) {
+        return NAMES.matcher(layout)
+                .results()
+                .map(found -> Set.copyOf(Arrays.asList(found.group(1).split(", "))));
     }
 
     @Override

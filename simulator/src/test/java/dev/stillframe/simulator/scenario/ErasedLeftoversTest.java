@@ -111,6 +111,17 @@ class ErasedLeftoversTest {
     }
 
     @Test
+    void orInItsOwnKey() {
+        byte[] jar = TestJars.compile(CORE.formatted("", ", String passport", """
+                static final Table<User, Integer> ARCHIVE = Table.of("archive", User.class, Integer.class);
+                @Exposed public static void enrol(Update cx) { cx.put(ARCHIVE, new User("ann", "secret"), 1); }
+                @Exposed public static String all(Read cx) { return "" + cx.scan(ARCHIVE, null, null, 1); }
+                """));
+        enrolUnder(jar);
+        assertRefusedAndKept(OLD, "User.passport", jar);
+    }
+
+    @Test
     void orWhileATimerHasItInASubtypeThatTheJarLacks() {
         String jobs = "sealed interface Job {} record Tidy(User user) implements Job {}";
         String run = "public static void run(Update cx, Job job) {}";

@@ -29,9 +29,11 @@ class OnlyShardTest {
                     return cx.scan(ALL, null, null, 99).stream().filter(row -> row.value() >= cents).count();
                 }
                 /*b public static void bonus(Update cx, int cents) { pay(cx, cents); } b*/
+                /*b public static void gift(Update cx, @ShardKey Integer id) { pay(cx, 1); } b*/
             }
             @Service(name = "desk") class Desk {
-                /*b @Exposed public static void plan(Update cx) { cx.sendAt(cx.now().plusSeconds(10), Accounts::bonus, 1); } b*/
+                /*b @Exposed public static void bonus(Update cx) { cx.sendAt(cx.now().plusSeconds(10), Accounts::bonus, 1); } b*/
+                /*b @Exposed public static void gift(Update cx) { cx.sendAt(cx.now().plusSeconds(10), Accounts::gift, (Integer) null); } b*/
                 @Atomic @Exposed public static int pay(Update cx, int cents) { return cx.update(Accounts::pay, cents); }
                 @Exposed public static long having(Read cx, int cents) { return cx.call(Accounts::having, cents); }
                 @Exposed public static long paid(Read cx) { return cx.askAll(Accounts::having, 1).get().stream().mapToLong(n -> n).sum(); }
@@ -70,13 +72,14 @@ class OnlyShardTest {
                 .containsOnly("20");
     }
 
-    @Test
-    void anotherGroupsTimerBlocksTheSplitUntilItHasRun() {
-        stage.update(0, "desk.plan", "{}").result();
+    @ParameterizedTest
+    @ValueSource(strings = {"bonus", "gift"})
+    void anotherGroupsTimerBlocksTheSplitUntilItHasRun(String handler) {
+        stage.update(0, "desk." + handler, "{}").result();
         stage.cluster.await("the refusal", () -> {
             Stage.Reply reply = stage.administer(0, 0, SPLIT);
             return (reply.code().equals("ok") ? reply.body().toString() : reply.message())
-                    .contains("timers wait for accounts.bonus");
+                    .contains("timers wait for accounts." + handler);
         });
         stage.runFor(10_000);
         stage.awaitOutcome(0, "desk.paid", "{}", "20");
@@ -89,12 +92,13 @@ class OnlyShardTest {
         Machine desk = stage.cluster.awaitLeader(2);
         stage.cluster.await(
                 "the pause", () -> desk.replica().status().warnings().toString().contains("takes no updates"));
-        assertThat(stage.update(desk.node(), "desk.plan", "{}").code()).isEqualTo("service_error");
+        assertThat(stage.update(desk.node(), "desk.bonus", "{}").code()).isEqualTo("service_error");
     }
 
-    @Test
-    void oneWhoseHandlerWasAwayDuringTheSplitFails() {
-        stage.update(0, "desk.plan", "{}").result();
+    @ParameterizedTest
+    @ValueSource(strings = {"bonus", "gift"})
+    void oneWhoseHandlerWasAwayDuringTheSplitFails(String handler) {
+        stage.update(0, "desk." + handler, "{}").result();
         stage.cluster.deploy(PLAIN, 1);
         stage.reshard(0, "accounts", 4);
         stage.cluster.deploy(WITH_BONUS, 1);

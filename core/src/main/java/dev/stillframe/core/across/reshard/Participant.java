@@ -258,7 +258,8 @@ final class Participant {
         Rows state = state();
         // The first look at the timers may be long, and must not run into the time for which updates are held.
         caughtUp = copy.isWhole() && timers != null;
-        TimerCheck check = timers != null ? timers : new TimerCheck(own.plan(), rows.shards(), node.group(), state);
+        TimerCheck check =
+                timers != null ? timers : new TimerCheck(own.plan(), rows.shards(), node.group(), state, node.limits());
         timers = check;
         copyingFrom = own.bookmark();
         long keyBytes = ledger.certified().header().tally().keyBytes();

@@ -2,10 +2,13 @@ package dev.stillframe.core.across.reshard;
 
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.runtime.call.Refusal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class TimerCheck {
     private final Plan plan;
     private final Shard first;
+    private final Limits limits;
     private final List<String> shards;
     /** Whether a timer from before {@code stillframe upgrade}, which does not say, may have been set by code that kept its id. */
     private final boolean oldIdsMayBeKept;
     /** By shard, the newest id that has passed. */
     private final Map<String, Long> passed = new HashMap<>();
 
-    TimerCheck(Plan plan, List<Shard> shards, int group, Rows state) {
+    TimerCheck(Plan plan, List<Shard> shards, int group, Rows state, Limits limits) {
+        this.limits = limits;
         this.plan = plan;
         this.first = shards.getFirst();
 
@@ -77,7 +82,18 @@ final class TimerCheck {
 
     private boolean isForAllRows(Timer timer) {
         ServiceMethod handler = first.service().method(timer.letter().method());
-        return timer.channel().to().equals(first.name()) && handler != null && !handler.hasShardKey();
+        if (!timer.channel().to().equals(first.name())
+                || handler == null
+                || timer.keyHash().isPresent()) {
+            return false;
+        }
+        try {
+            return !handler.hasShardKey()
+                    || Arguments.ownerOf(first, handler, timer.letter().argument(), limits) == null;
+        } catch (Refusal _) {
+            // It is judged when it falls due, by the code that can read it then.
+            return false;
+        }
     }
 
     /** An old timer for another shard could also be overtaken by a later one of the same key. */

@@ -163,23 +163,7 @@ public final class Erasures {
     public Map<Leftovers.Table, String> leftTables(Leftovers leftovers, Placement release) {
         Map<Leftovers.Table, String> slots = new LinkedHashMap<>();
         for (Entry entry : entries) {
-            Stream<String> running = release.shards()
-                    .filter(shard -> shard.service().name().equals(entry.service()))
-                    .map(Shard::name);
-            Stream<String> removed = leftovers.services().stream()
-                    .filter(service -> service.name().equals(entry.service()))
-                    .flatMap(service -> service.shards().stream());
-            List<Leftovers.Table> namesakes =
-                    leftovers.tablesNamed(entry.service() + "." + StoredType.nameIn(entry.slot()));
-            if (!namesakes.isEmpty()) {
-                List<Long> prefixes = Stream.concat(running, removed)
-                        .map(shard ->
-                                Shard.prefixOf(shard, release.homes().generationOf(entry.service()), entry.slot()))
-                        .toList();
-                namesakes.stream()
-                        .filter(table -> prefixes.contains(table.prefix()))
-                        .forEach(table -> slots.put(table, entry.slot()));
-            }
+            leftovers.tablesOf(entry.service(), entry.slot(), release).forEach(table -> slots.put(table, entry.slot()));
         }
         return slots;
     }

@@ -2,6 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.ServiceType;
+import dev.stillframe.core.app.StoredType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -181,6 +182,25 @@ public record Leftovers(List<Table> tables, List<Service> services) {
     /** The tables that a drop of this name deletes. */
     public List<Table> tablesNamed(String name) {
         return tables.stream().filter(table -> picks(name, table)).toList();
+    }
+
+    /** Those that hold the rows of one slot of a service, under a release that lacks it. */
+    public List<Table> tablesOf(String service, String slot, Placement release) {
+        List<Table> namesakes = tablesNamed(service + "." + StoredType.nameIn(slot));
+        if (namesakes.isEmpty()) {
+            return namesakes;
+        }
+        Stream<String> running = release.shards()
+                .filter(shard -> shard.service().name().equals(service))
+                .map(Shard::name);
+        Stream<String> removed =
+                services().stream().filter(each -> each.name().equals(service)).flatMap(each -> each.shards().stream());
+        List<Long> prefixes = Stream.concat(running, removed)
+                .map(shard -> Shard.prefixOf(shard, release.homes().generationOf(service), slot))
+                .toList();
+        return namesakes.stream()
+                .filter(table -> prefixes.contains(table.prefix()))
+                .toList();
     }
 
     public Leftovers without(Table emptied) {

@@ -18,6 +18,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -185,6 +186,18 @@ public final class Arguments {
         if (!shard.takesByServiceName(method)) {
             throw new Refusal(Code.BAD_REQUEST, shard.service().name() + ": " + whyUnroutable(shard, method));
         }
+    }
+
+    /** The shard of a service that a stored argument picks, or null if it has no shard key. This runs service code. */
+    public static @Nullable Shard ownerOf(Shard any, ServiceMethod handler, byte[] argument, Limits limits)
+            throws Refusal {
+        return convert(
+                        any,
+                        limits,
+                        Code.SERVICE_ERROR,
+                        () -> Optional.ofNullable(
+                                any.siblingFor(handler, handler.argument().fromBytes(argument))))
+                .orElse(null);
     }
 
     private static String whyUnroutable(Shard first, ServiceMethod method) {

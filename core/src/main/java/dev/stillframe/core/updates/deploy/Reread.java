@@ -9,6 +9,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Consent;
+import dev.stillframe.core.group.catalog.DoubtfulKey;
 import dev.stillframe.core.group.catalog.Erasures;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Placement;
@@ -69,10 +70,12 @@ final class Reread {
                 .forEach(table ->
                         next.shardsOf(table.service()).forEach(shard -> sources.add(() -> rows(shard, table))));
         Erasures doubtful = Erasures.doubtful(consent.erased(), next.program(), state, running);
-        if (!doubtful.isEmpty()) {
-            doubtful.leftTables(Leftovers.of(state).after(deployed, next, state), next)
-                    .forEach((table, slot) -> sources.add(() -> rows(table.prefix())
-                            .map(row -> () -> lasting.tryLeft(table.service(), slot, row.value()))));
+        List<DoubtfulKey> keys = DoubtfulKey.allFor(consent.erased(), next.program(), state, running);
+        if (!doubtful.isEmpty() || !keys.isEmpty()) {
+            Leftovers left = Leftovers.of(state).after(deployed, next, state);
+            doubtful.leftTables(left, next).forEach(this::addLeft);
+            keys.forEach(
+                    key -> left.tablesOf(key.service(), key.slot(), next).forEach(table -> addLeft(table, key.slot())));
         }
         if (!doubtful.isEmpty() || next.program().mayRefuseMessagesOf(trusted)) {
             addQueues();
@@ -82,8 +85,10 @@ final class Reread {
 
     /** Whether one release could fail to read anything that another reads. */
     static boolean isNeeded(Rows state, @Nullable Placement deployed, Placement next, Consent consent) {
-        if (!Erasures.doubtful(consent.erased(), next.program(), state, deployed == null ? null : deployed.program())
-                .isEmpty()) {
+        Program running = deployed == null ? null : deployed.program();
+        if (!Erasures.doubtful(consent.erased(), next.program(), state, running).isEmpty()
+                || !DoubtfulKey.allFor(consent.erased(), next.program(), state, running)
+                        .isEmpty()) {
             return true;
         }
         if (deployed != null && deployed.release().equals(next.release())) {
@@ -159,6 +164,10 @@ final class Reread {
 
     private static byte[] keyAfter(Entry row) {
         return Arrays.copyOf(row.key(), row.key().length + 1);
+    }
+
+    private void addLeft(Leftovers.Table table, String slot) {
+        sources.add(() -> rows(table.prefix()).map(row -> () -> lasting.tryLeft(table.service(), slot, row.value())));
     }
 
     private void addQueues() {

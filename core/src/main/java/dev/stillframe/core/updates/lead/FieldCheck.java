@@ -4,6 +4,7 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.StoredType;
 import dev.stillframe.core.codec.FormerFields;
 import dev.stillframe.core.codec.StoredFields;
+import dev.stillframe.core.group.catalog.DoubtfulKey;
 import dev.stillframe.core.group.catalog.Erasures;
 import dev.stillframe.core.group.catalog.FieldHistory;
 import dev.stillframe.core.group.state.Rows;
@@ -36,6 +37,7 @@ public final class FieldCheck {
     private @Nullable FormerFields former;
     private @Nullable Erasures standing;
     private @Nullable Erasures doubtful;
+    private @Nullable List<DoubtfulKey> keys;
 
     /** {@code erased} are the names that the deployment gives up. */
     FieldCheck(Rows state, @Nullable Program running, Program next, List<String> erased) {
@@ -68,9 +70,15 @@ public final class FieldCheck {
         return findings;
     }
 
-    /** The name of a {@linkplain Erasures#doubtful doubtful} field that a value would still hold after the erasure, if there is one. */
+    /** The name of a {@linkplain Erasures#doubtful doubtful} field that a value or its key would still hold after the erasure, if there is one. */
     @Nullable
     String doubtfulIn(String service, String slot, byte[] value) {
+        keys = keys != null ? keys : DoubtfulKey.allFor(erased, next, state, running);
+        for (DoubtfulKey key : keys) {
+            if (key.service().equals(service) && key.slot().equals(slot)) {
+                return key.field();
+            }
+        }
         doubtful = doubtful != null ? doubtful : Erasures.doubtful(erased, next, state, running);
         return doubtful.isEmpty()
                 ? null

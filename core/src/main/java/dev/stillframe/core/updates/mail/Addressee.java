@@ -63,7 +63,8 @@ record Addressee(String shard, int group) {
     }
 
     /** A timer names no shard. One with no shard key blocks a split, unless the code then lacked its handler or release 0.4.0 ran. */
-    static void requireAllRowsFor(Catalog catalog, Message message) throws Refusal {
+    static void requireAllRowsFor(BlockBuilder cut, Limits limits, Message message) throws Refusal {
+        Catalog catalog = cut.run().catalog();
         Shard first = message.letter().wasTimer()
                 ? catalog.reshardedAs(message.channel().to())
                 : null;
@@ -71,12 +72,23 @@ record Addressee(String shard, int group) {
                 first == null || !first.name().equals(message.channel().to())
                         ? null
                         : first.service().method(message.letter().method());
-        if (first != null && handler != null && !first.takesByServiceName(handler)) {
+        if (first != null
+                && handler != null
+                && first.count() > 1
+                && !hasShardKey(cut, limits, first, handler, message.letter())) {
             throw new Refusal(
                     Code.SERVICE_ERROR,
-                    "this timer was set while " + first.service() + " had one shard, and " + handler
+                    "this timer was set while " + first.service() + " had one shard, and its call of " + handler
                             + " has no shard key, so it would get only a part of the rows. Do its work in each shard, and drop it");
         }
+    }
+
+    private static boolean hasShardKey(
+            BlockBuilder cut, Limits limits, Shard first, ServiceMethod handler, Letter letter) throws Refusal {
+        return handler.hasShardKey()
+                && cut.guarded(
+                        new Subject(first.name(), letter.method(), letter.argument()),
+                        () -> Arguments.ownerOf(first, handler, letter.argument(), limits) != null);
     }
 
     private static Shard ownerOf(BlockBuilder cut, Limits limits, Subject subject) throws Refusal {
@@ -84,12 +96,7 @@ record Addressee(String shard, int group) {
         ServiceMethod handler = addressed.method(subject.method(), ServiceMethod.Kind.UPDATE);
         return cut.guarded(
                 subject,
-                () -> Arguments.convert(
-                        addressed,
-                        limits,
-                        Code.SERVICE_ERROR,
-                        () -> Objects.requireNonNullElse(
-                                addressed.siblingFor(handler, handler.argument().fromBytes(subject.argument())),
-                                addressed)));
+                () -> Objects.requireNonNullElse(
+                        Arguments.ownerOf(addressed, handler, subject.argument(), limits), addressed));
     }
 }

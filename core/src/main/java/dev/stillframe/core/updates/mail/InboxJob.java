@@ -334,7 +334,7 @@ final class InboxJob implements Job {
             if (heir == null || !heir.shard().equals(channel.to())) {
                 return heir != null && passOn(cut, message, heir);
             }
-            Addressee.requireAllRowsFor(cut.run().catalog(), message);
+            Addressee.requireAllRowsFor(cut, node.limits(), message);
             UpdateAttempt.Ready ready = trial.attempt(cut, taskOf(leading, message));
             if (trial.rounds() > mostRounds()) {
                 return fail(cut, message, tooManyRounds(message));
