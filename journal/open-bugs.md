@@ -17,7 +17,8 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 1461 | Replicas run out of heap or disk on large batches, replays and searches, some at each restart | Work is sized by its rows, while it holds their pages | `returning-replica-outgrows-heap`, `power-cut-ends-majority`, `scattered-update-outgrows-heap`, `split-multiplies-deletes`, `large-timers-stop-all-timers`, `snapshot-window-fills-the-disk` |
 | 1462 | One call or jar within the limits ends several nodes | Its memory is not charged to the ledger | `atomic-reads-of-long-keys-end-lender`, `atomic-reads-of-short-keys-end-lender`, `map-multi-ends-shared-nodes`, `constants-end-smaller-nodes`, `failing-replica-fills-shared-heap` |
 | 1463 | A hung or damaged disk stops a group that has a sound majority, or sound copies of every page | Not every wait on a disk is timed, and only a whole state repairs another | `leader-with-hung-saves-keeps-its-place`, `leader-with-hung-reads-keeps-its-place`, `pair-never-repairs-after-restart`, `differently-damaged-replicas-stay-down` |
-| 1464 | In a full group, a queue waits for a unique index's fill, which waits for the room that the queue would free | Caused by the fix of bug 1321, which stays since that bug was worse. Found by the tester of that fix (a model). No fix was tried | `full-groups-fill-jams-queue` |
+| 1464 | In a full group, a queue waits for a unique index's fill, which waits for the room that the queue would free | Caused by the fix of bug 1321, which stays since that bug was worse. Found by the tester of that fix (a model). Letting the fill pass the limit is not enough. Reserving its room at the deployment has not been tried | `full-groups-fill-jams-queue` |
+| 1471 | A group that has lost a deployment, and the deletions that made way for it, stays apart | The jar is refused for those rows, and a group that is apart takes no update. Found by the tester of the fixes to rejoining (a model). No fix was tried | `lost-declaration-keeps-group-apart` |
 | 1465 | One caller can take the room or the time of all others | Nobody is charged what they take of it | `one-user-takes-all-watch-memory`, `bad-tokens-lock-out-new-users`, `dead-watches-hold-users-limit`, `full-user-locks-out-strangers-updates`, `new-leader-forgets-users-key-share`, `large-watches-end-small-one`, `keyless-requests-lock-out-operator`, `one-users-watches-stall-all-watchers` |
 | 275 | Long scans starve updates | Reads probably starve consensus | `long-scans-starve-updates` |
 | 1466 | A shared node is ready while one of its replicas is blank | No fix was tried | `shared-node-ready-with-blank-replica` |
@@ -54,6 +55,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 560 | After an unfinished `backup --final`, a group that loses its majority cannot rejoin if it needs a jar that a stopped group does not run. By the code, it must have lost a resharding of a removed service, or a deployment's node must have died just as the groups stopped. Only an earlier backup helps |
 | 1324 | An index that 0.4.0 damaged answers wrongly, and can give a key twice, until its one check reaches the damage |
 | 1361, 1426 | A group of one that starts alone with a wrong clock tells that clock's time until a majority answers, though never a time before its log's. Rows that it takes meanwhile can expire early by its downtime |
+| 1431 | Where groups of one were placed by hand, one host can hold five of the nine nodes whose clocks a group follows |
 | 1373 | By the code, a key for users that is added again under another name lets their retries run again |
 | 1348 | By the code, a timer that 0.4.0 set before a split can be overtaken if it falls due during the deployment that removes or brings back only its handler |
 | 1363 | A watch does not count the journey of its quickest event, which may take up to 1 s |

@@ -41,7 +41,8 @@ final class ClockPoll {
     /** A sole voter's two clocks may part by this much before it acts. */
     private static final long DRIFT_MICROS = 100_000;
 
-    private static final int GROUPS_A_SOLE_VOTER_ASKS = 4;
+    /** Groups take their hosts in turn. So one host in three has at most four of nine in a row, also where the row wraps. */
+    private static final int GROUPS_A_SOLE_VOTER_ASKS = 8;
 
     /** The least and the most by which a wall clock can be ahead of the monotonic clock here, and what it showed. */
     private record Lead(long least, long most, long shown) {}

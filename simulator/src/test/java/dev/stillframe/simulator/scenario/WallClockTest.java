@@ -317,6 +317,19 @@ class WallClockTest {
                 .noneMatch(text -> text.contains("behind the time"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {7, 10})
+    void theNodesOfOneHostInThreeOutvoteNoGroupOfOne(int groups) {
+        begin(new Topology(groups, 1), 1);
+        machines().stream()
+                .filter(machine -> machine.node() % 3 == 0)
+                .forEach(machine -> machine.clocks().misset(2 * HOUR_MICROS));
+        stage.runFor(10_000);
+        assertThat(stage.warnings())
+                .anyMatch(text -> text.contains("ahead of the time"))
+                .noneMatch(text -> text.contains("behind the time"));
+    }
+
     @Test
     void theTimersOfAGroupOfOneThatStartsAloneAreLateByItsDowntimeUntilOthersAnswer() {
         begin(new Topology(3, 1), 1);

@@ -1,0 +1,89 @@
+# Checks that changed for 0.5.0
+
+A tester (a model) who had written none of these changes read each against its diff. The verdicts come from reading, unless they name a run.
+
+## Starts and the upgrade
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `CheckpointsTest`, crash during a save: calls `deleteSuperseded` | It expected `recover` to delete, which is bug 1303 | Yes. Same assertions, after the call that a start now makes |
+| `PagedState`: the same call | Likewise | Yes |
+| `TransferTest`: a peer keeps its `Checkpoints` | No | Yes. No assertion changed |
+| `ConversionTest`: `--wait-s 60` | No, but it could wait 600 s | Stricter |
+| `ConversionTest`: staged kills create `converting` | It staged a state that the new steps do not leave | Yes. An unvouched folder has its own new test |
+| `ConversionTest`, `OtherCopiesTest`: 4 becomes `Version.CURRENT` | Outdated | Yes. `OtherCopiesTest` still tries version 3, and not 4 |
+| `ClusterFolderTest`: 4 and 5 become 5 and 6 | Outdated | Yes |
+| `ReleasedFormatsTest`, `Recording`: add 0.4.0, and convert only whole checkpoints | No | Yes, with one more release |
+| `released/record`: declares tables, uses `--erase`, adds a shop | It was written for 0.3.0's rules | It checks nothing. Older recordings are unchanged |
+| `killed-at-each-step-of-conversion`, `leftover-prepared-wipes-replica`, `repeated-upgrade-succeeds-too-soon`: 4 becomes 5 | Outdated | Yes |
+
+## Values and scans
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `KeptKeysTest.aKeyThatChangesWhenItsRecordIsRebuiltIsRefused` | No, but the refusal's text changed | Yes. It is the same call, and the text must name the record |
+| `WrongShardTest`: `toNextKey` and `backFromNextKey` end at `owner + "\0"`, not `owner + "!"` | Yes. That range has room for other owners | Yes |
+| `WrongShardTest`: `openEnd`, `openStart`, `all`, `noPrefix` and `upTo` must fail | Yes. It required bug 1385, which 0.4.0's manual allowed | Yes, for reads and updates. The check of a `perShard` table stays |
+| `old-releases/proof-across-upgrade` expects format 4 | No, the format changed | Yes. Its default release is still 0.3.0, so it tries no proof of 0.4.0 |
+| `p13-watches/carried-answers-match-reruns`: `last` scans one id's lines | Yes. Its scan covered other shard keys, and is now refused | The comparison is. It covers slightly less: that case no longer watches a backward scan with an open end |
+| `Forger.inOlderFormat` | No, it was only tidied | Yes |
+| `ForgeryTest.aLaterFormat` uses 5 | No, but 4 now exists | Yes |
+| `AtomicFenceTest` expects the table and the exception's class, not "too cheap" | Yes. It required the leak of bug 1389 | Yes |
+| `RefusedReadsTest`, `CallRouteTest` | No. They only gained cases | Yes |
+
+## Deployments
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `RemovedTableTest`, a retyped table | Yes: it asserted the empty table of bug 1342 | Stricter: the refusal, the rows kept, and empty only after a drop |
+| `ExpiryTest`, rows from before the declaration | Yes: it deleted rows with no consent (1340) | Yes: it gives consent, and has the same assertions |
+| `KnownFieldsTest`, `UnrecordedTypesTest`, `StoredFieldsTest`, `UndeclaredTablesTest`, `ClientsTest`, `Evolutions` | No: signatures changed | Yes: same inputs and assertions |
+| `StrandedTimersTest` | No: `Timer` has a new field | Yes: it is empty, as in an old timer |
+| `BackfillTest.reshard`, moved to `Stage` | No | Yes: the same code |
+| `TableExportTest`, `IndexTest` | No | Yes: cases were only added |
+| Planted bugs in `FieldBugs`, `ChangeBugs`, `GroupBugs`, `ShardBugs`, `DeploymentBugs`, `PlantedBugsTest` | No: their source text moved | Yes: the same faults, and the same tests must catch them |
+| `MessageBugs`: "runs in the old shard" became "in the first shard" | No, but the stored hash now masks the old fault | Not quite: the new fault is grosser. No planted bug now removes `ownerOf` alone, which timers of 0.4.0 (no hash) still need |
+| `IndexBugs`: "a merge goes on from the foremost fill" names a new test | By its commit, the old scenario no longer caught it | Yes: the same fault, and the old test remains |
+
+## Loans and indexes
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| AtomicBugs "a lent row expires" | No, its text moved | Nearly. `BlockBuilder.rewrite` now asserts first, so it shows the assertion and not the scenario's own check |
+| AtomicBugs "a lender's limit is ignored" | No, moved to StateQuota | Yes |
+| GroupBugs "a stopped group runs updates" | No, moved to WriteGate | Yes |
+| IndexBugs "an unfilled index is read" | No, text changed | Yes |
+| IndexBugs "a fill looks for no duplicates" | No, moved | Yes |
+| IndexBugs "an index that returns keeps its old entries" | No, text changed | Yes |
+| IndexBugs "a merge goes on from the foremost fill" | The old scenario no longer caught it, says the commit; it stays, and a new one is added | Narrower: the old mutant also reversed fills of different stages, the new only those of one stage. The other branch of `mergedWith` has no planted bug |
+| PlantedBugsTest "A frozen shard takes updates" | No, moved | Coarser: it opens the gate to every writer, not to calls alone, so it is easier to catch |
+| PlantedBugsTest "handles messages for a shard that has left" | No, text changed | Yes, though the new assertion may catch it first |
+| SettlementBugs "a paused shard takes a bar" | No, text changed | Yes for its scenario; it also drops the resharding's hold |
+| UpdateBugs "A resharding lets updates in while it is frozen" | No, moved | Coarser: all writers, not calls alone |
+| AtomicFenceTest, IndexTest, SimulatedBackup | No | Yes, additions only |
+
+## Time and clients
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `SharedNodesTest`: three helpers became static and visible | No | Yes, no assertion changed |
+| `SettlementTest`: a jar moved to a constant; a new case | No | Yes |
+| `mock.ts`, `users.test.ts`: optional `sentMs` and `aud`; a new case | No | Yes. Old cases send the same bytes, so they cover only nodes without `sent_ms` |
+| `FinalBackupTest`: a TLS restore, changed in acd59c07 | Its first form (8751e612) was: it repeated `client.key`'s update as anonymous | Yes. The assertions of 0.4.0 are untouched |
+| `KeylessSettlingTest`, `TestCluster`: a helper moved | No | Yes |
+| `WallClockTest`, `FinalStopTest`, `WatchTest`, `client.test.ts`, `json.test.ts`, `watch.test.ts`: new cases only | No | Yes |
+
+## Access
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `Diarists` (2610c42c, then a6e5029f) | Yes. It retried two refusals that limits.md documents for ever | No. (1) A `full` author never reads again, and `updates` stays raised, so a refused write that ran all the same passes, in the watch too. Undo `updates++`, and check that book, or settle the entry as NOT_RUN. (2) A `full` author skips the audit's last call, so the loss of their entries is unseen: have them read there. (3) `meddled` is one count for web's eve and app's eve, so one may be refused before she has settled 10; count by key. (4) At eve's limit no settlement has to succeed any more: 2610c42c's fresh stranger, who had to be served, was stricter. (5) Past 10 calls any such refusal passes, even if others' keys were charged to this user |
+| `client-overload-leaves-doubt` (550cc99b) | Yes. It imported a class that is gone, and that crash's status 1 read as the bug | Yes. Load, deadline and the 1% are the same, and `attempt`'s arguments match. A crash is now a failed set-up |
+| `unreadable-jwks-keeps-withdrawn-key`, replaced by `UsersTest.keysThatCannotBeReadEndAfterAnHour` | In part. No promise gave 100 s | No. The unit test pins the hour exactly, but edits the client key first, which ends old tokens anyway. So it does not show that a cached token or an open watch ends, and it has no HTTP or real node. `unreadable-jwks-keeps-withdrawn-key` checks all that by a clock that gains an hour. It passed in one run (I ran neither its control nor 0.4.0). With it: yes |
+| `ClusterFileEditTest`, `ClusterFolderTest` | Outdated by `revoked_keys` | Yes. Only that entry is excepted |
+| `KeyWatcherTest`, `LeapTest`, `ReceiptsTest` | No, signatures changed | Yes |
+| `CommandsTest` (`--never-started`) | Yes. It expected the success that is bug 1411 | Yes |
+| `OtherCopiesTest` (drops `checksum`) | No | Yes. It reaches the same check, with the same assertion |
+| `UsersTest` (66 repeats for 10) | Yes. It demanded bug 1419 | Yes. Both limits are asserted |
+
+After this reading, `Diarists` got the read-back and a count for each user, and that script was added.
