@@ -134,18 +134,31 @@ final class Diarists {
             }
             updates++;
             int firstLogin = subject == null ? 0 : login + 1;
-            Predicate<Failure> isAtLimit = failure ->
-                    updates > SURELY_HELD && failure.message().contains("this user holds too many idempotency keys");
+            Predicate<Failure> isAtLimit = failure -> subject != null
+                    && updates > SURELY_HELD
+                    && failure.message().contains("this user holds too many idempotency keys");
             send(this::entry, isAtLimit, response -> {
                 if (response instanceof Failure failure && isAtLimit.test(failure)) {
                     full = true;
-                    updates--;
-                    read();
+                    readRefusedEntry();
                     return;
                 }
                 expectOwnPage("write", response, firstLogin, login);
                 coverage.add("updates_of_users", 1);
                 repeat(firstLogin, login);
+            });
+        }
+
+        private void readRefusedEntry() {
+            send(() -> request("open", null), response -> {
+                expect(
+                        response instanceof Answer answer
+                                && JsonCalls.resultOf(answer, Diary.Page.class).entries()
+                                        == Math.ceilDiv(updates, BOOKS) - 1,
+                        "read after a refused write",
+                        response);
+                updates--;
+                read();
             });
         }
 
