@@ -46,10 +46,10 @@ public final class FormerFields {
     /**
      * The classes that have been in one record's places, itself among them.
      *
-     * @param lastHolders by a field's name, those that were the last to have it in some stored type
+     * @param runningHolders by a field's name, those that have it there in the running version
      * @param fieldNames those of each version
      */
-    private record Lineage(Set<String> classes, Map<String, Set<String>> lastHolders, Set<Set<String>> fieldNames) {
+    private record Lineage(Set<String> classes, Map<String, Set<String>> runningHolders, Set<Set<String>> fieldNames) {
         static Lineage of(RecordCodec record) {
             return new Lineage(new HashSet<>(Set.of(record.type.getName())), new HashMap<>(), new HashSet<>());
         }
@@ -65,20 +65,12 @@ public final class FormerFields {
         TypeShape.codecsIn(reader).stream()
                 .filter(RecordCodec.class::isInstance)
                 .forEach(record -> lineages.computeIfAbsent((RecordCodec) record, Lineage::of));
-        Map<List<Object>, TypeShape> lastWriters = new HashMap<>();
         for (TypeShape writer : writers) {
             writer.pairRecords(reader, (place, record) -> {
                 Lineage lineage = lineages.computeIfAbsent(record, Lineage::of);
                 lineage.classes().add(place.recordName());
                 lineage.fieldNames().add(Set.copyOf(place.names()));
                 for (String name : place.names()) {
-                    if (lastWriters
-                            .computeIfAbsent(List.of(record, name), _ -> writer)
-                            .isSameAs(writer)) {
-                        lineage.lastHolders()
-                                .computeIfAbsent(name, _ -> new HashSet<>())
-                                .add(place.recordName());
-                    }
                     String kind = Objects.requireNonNull(place.part(name)).kind();
                     int tag = Component.tagOf(name, kind);
                     if (record.fieldAt(tag) == null) {
@@ -87,6 +79,17 @@ public final class FormerFields {
                 }
             });
         }
+    }
+
+    /** Takes in the type that the running version stores where this one has {@code reader}. */
+    public void addRunning(Codec reader, Codec running) {
+        TypeShape.of(running).pairRecords(reader, (place, record) -> {
+            Map<String, Set<String>> holders =
+                    lineages.computeIfAbsent(record, Lineage::of).runningHolders();
+            for (String name : place.names()) {
+                holders.computeIfAbsent(name, _ -> new HashSet<>()).add(place.recordName());
+            }
+        });
     }
 
     public List<Lacked> lackedIn(Codec reader, byte[] bytes) {
@@ -157,8 +160,8 @@ public final class FormerFields {
     }
 
     /**
-     * A class is the named record only if it is that record's own, or the last that had the field in its place, and if no record that
-     * keeps the field stems from it. An earlier class in that place, or one with the same simple name, may be it or not.
+     * A class is the named record only if it is that record's own, or has the field in its place in the running version, and if no
+     * record that keeps the field stems from it. An earlier class in that place, or one with the same simple name, may be it or not.
      */
     private Kinship kinship(String className, String name) {
         String field = fieldOf(name);
@@ -173,7 +176,9 @@ public final class FormerFields {
                 livesOn |= lineage.classes().contains(className);
             } else if (isOf(record, name)) {
                 same |= record.type.getName().equals(className)
-                        || lineage.lastHolders().getOrDefault(field, Set.of()).contains(className);
+                        || lineage.runningHolders()
+                                .getOrDefault(field, Set.of())
+                                .contains(className);
                 related |= lineage.classes().contains(className);
                 namesake |= lineage.classes().stream()
                         .map(FormerFields::simpleNameOf)

@@ -99,6 +99,18 @@ class ErasedLeftoversTest {
         assertRefusedAndKept(TestJars.compile(renamed.formatted("", "", "")), "Customer.passport", jar);
     }
 
+    @Test
+    void orIfALeftRecordHasTakenTheNameThatItHadBefore() {
+        String renamed = CORE.replaceAll("\\bUser\\b", "Customer");
+        byte[] erasing = TestJars.compile(renamed.formatted("", "", ""));
+        byte[] jar = TestJars.compile(renamed.formatted("", "", archiveOf("User", "new User(7, \"secret\")"))
+                + "record User(int id, String passport) {}");
+        stage.cluster.deploy(BETWEEN, 1);
+        stage.cluster.deploy(erasing, 1, "Customer.passport");
+        enrolUnder(jar);
+        assertRefusedAndKept(erasing, "Customer.passport", jar);
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -154,11 +166,15 @@ class ErasedLeftoversTest {
     }
 
     private static byte[] archiving(String type, String value, String declarations) {
-        return TestJars.compile(CORE.formatted("", ", String passport", """
+        return TestJars.compile(CORE.formatted("", ", String passport", archiveOf(type, value)) + declarations);
+    }
+
+    private static String archiveOf(String type, String value) {
+        return """
                 static final Table<Integer, %1$s> ARCHIVE = Table.of("archive", Integer.class, %1$s.class);
                 @Exposed public static void enrol(Update cx) { cx.put(ARCHIVE, 0, %2$s); }
                 @Exposed public static String all(Read cx) { return "" + cx.get(ARCHIVE, 0).get(); }
-                """.formatted(type, value)) + declarations);
+                """.formatted(type, value);
     }
 
     private void assertRefusedAndKept(byte[] erasing, String field, byte[] archiving) {

@@ -17,6 +17,13 @@ public final class FieldHistory {
         for (ServiceType service : program.services()) {
             TypeHistory history = PastTypes.of(state, program.name(), service.name(), running);
             StoredType.allOf(service).forEach(type -> former.add(type.codec(), history.shapesOf(type)));
+            ServiceType now = running == null ? null : running.service(service.name());
+            if (now != null) {
+                StoredType.allOf(service)
+                        .forEach(type -> StoredType.allOf(now)
+                                .filter(old -> old.slot().equals(type.slot()))
+                                .forEach(old -> former.addRunning(type.codec(), old.codec())));
+            }
         }
         return former;
     }
