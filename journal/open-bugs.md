@@ -72,7 +72,6 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 104, 238 | `BitSet`, `WeekFields`, `TimeUnit` and `newSetFromMap` are refused, and four rare patterns are `over_budget` |
 | 106 | `messages skip` cannot free a queue that is larger than the reserve, and says so |
 | 1441 | `status` does not name the deleted rows that a lost resharding brings back |
-| 1429 | A `replace --force` within 10 s after a `force-election` is not asked for `--old-machines-gone` |
 | 130 | Elections under all-to-all messages over 256 shards were not tried again |
 | 201 | A message's argument may take 64 MiB once decoded |
 | 204 | Heavy writes are mostly `overloaded` while a replica copies the state over a slow link |
@@ -139,6 +138,8 @@ None of these is known to lose data or to answer wrongly.
 | | `deploy` does not notice a new `equals` under which a stored set has equal members. Service code may still catch a platform's `RuntimeException` inside a call of `cx` |
 | | A deployment may run while a move or resharding purges, and `VisitedRows.bequeath` does not skip purging copies. `Timer.microsOf` misorders times before 1970. Fields' tags of 24 bits might collide across versions |
 | | `replace` takes no lock against a rotation. `key add` takes the names `anonymous` and `rehearsal`. `key_taken` shows a user a hidden callee's index key. `Bars.newest` outlives a discarded block |
+| | A leader that loses a fifth of its packets stalled its group for 1.5 to 2.7 s, in two runs of the recorder on a busy machine (`--fault lossy`). It has no script or control yet |
+| | `torn` may call its list complete if a shard went through two groups that both lost its moves. Erasing a field by its tag may skip tables that were left behind |
 | | Seed 291 of the simulator failed P8 at `6508ec3e`, with one update that was not answered in time. It was not traced |
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused |
 | | A deployment may get no answer from a group that is apart and cannot elect again. |

@@ -12,7 +12,7 @@ The fix of bug 1421 looked only at successors that answered.
 
 ## Fix
 
-A successor that does not answer counts as one that may be empty. A `replace --force` within those 10 s is not guarded against.
+A successor that does not answer counts as one that may be empty. A `replace --force` within those 10 s is bug 1432.
 
 ## Test
 

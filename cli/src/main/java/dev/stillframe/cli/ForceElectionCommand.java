@@ -5,7 +5,9 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.NodeStatus;
+import dev.stillframe.cluster.Watch;
 import dev.stillframe.core.base.cluster.Topology;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -17,6 +19,8 @@ import picocli.CommandLine.Parameters;
         description = "Lets a stuck group's bare majority elect a node, without the replicas that it waits for.",
         footer = "If one of that majority has lost or rolled back its disk, acknowledged updates may be lost.")
 final class ForceElectionCommand implements Runnable {
+    private static final Duration MAJORITY_PATIENCE = Duration.ofSeconds(10);
+
     @Parameters(
             paramLabel = "NODE",
             description =
@@ -39,7 +43,17 @@ final class ForceElectionCommand implements Runnable {
             int named = config.member(node).node();
             List<Integer> chosen =
                     config.topology().isShared(named) ? withoutLeader(config, admin, named) : List.of(named);
-            chosen.forEach(replica -> requireSafe(config, admin, replica));
+            // The order lasts for a while, and would count a successor that came up meanwhile.
+            new Watch(MAJORITY_PATIENCE, _ -> {})
+                    .await(
+                            "replicas, and changed nothing",
+                            () -> chosen.stream()
+                                    .filter(replica ->
+                                            !hasSafeMajority(cluster.open().config(), admin, replica))
+                                    .map(replica -> "a majority of "
+                                            + Topology.groupName(
+                                                    config.topology().groupOf(replica)) + " must be up")
+                                    .toList());
             for (int replica : chosen) {
                 admin.forceElection(replica);
                 System.out.println(config.member(replica).id()
@@ -61,7 +75,8 @@ final class ForceElectionCommand implements Runnable {
         return replicas;
     }
 
-    private void requireSafe(ClusterConfig config, AdminClient admin, int chosen) {
+    /** Throws if waiting would not help. */
+    private boolean hasSafeMajority(ClusterConfig config, AdminClient admin, int chosen) {
         if (config.topology().isVoter(chosen)) {
             List<NodeStatus> up = admin
                     .status(config.membersOf(config.topology().groupOf(chosen)))
@@ -76,7 +91,9 @@ final class ForceElectionCommand implements Runnable {
                                 + " a replica that has one, or use `stillframe restore`. For a first start, use `stillframe bootstrap`");
             }
             requireOneMajority(config, config.topology().groupOf(chosen), up);
+            return up.size() >= config.topology().majority();
         }
+        return true;
     }
 
     /** A successor that has never caught up may be unknown to the replicas that do not answer, which still count its old machine. */

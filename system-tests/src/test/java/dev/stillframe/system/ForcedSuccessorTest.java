@@ -12,6 +12,17 @@ class ForcedSuccessorTest {
     private static final String PUT = "{\"key\": \"a\", \"value\": \"1\"}";
 
     @Test
+    void noElectionIsForcedBeforeAMajorityAnswers(@TempDir Path dir) {
+        try (TestCluster cluster = TestCluster.start(TestCluster.plan(1, 3), dir)) {
+            cluster.succeed(0, "update/cell-0/put", PUT);
+            cluster.nodes.kill(1);
+            cluster.nodes.kill(2);
+            assertThat(Cli.run("force-election", "g0-r0", "--cluster", dir).complaint())
+                    .contains("a majority of g0 must be up");
+        }
+    }
+
+    @Test
     void itCountsTowardAForcedElectionOnlyOnTheOperatorsWord(@TempDir Path dir) {
         try (TestCluster cluster = TestCluster.start(TestCluster.plan(1, 3), dir)) {
             cluster.succeed(0, "update/cell-0/put", PUT);
