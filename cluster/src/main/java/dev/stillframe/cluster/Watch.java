@@ -17,7 +17,7 @@ public record Watch(Duration patience, Consumer<String> progress) {
     private static final int MOST_NAMED = 8;
 
     /** Returns once {@code missing} names no node or group. */
-    void await(String what, Supplier<List<String>> missing) {
+    public void await(String what, Supplier<List<String>> missing) {
         long startNanos = System.nanoTime();
         long reportedNanos = startNanos;
         for (List<String> left = missing.get(); !left.isEmpty(); left = missing.get()) {
