@@ -132,7 +132,10 @@ public final class FormerFields {
                 .toList();
     }
 
-    /** Whether a key may hold a field. Its layout names no class, so any record in it counts whose fields are those of a version of the named one. */
+    /**
+     * Whether a key may hold a field. Its layout names no class, so any record in it counts whose fields are those of a version of the
+     * named one, or include all that it has now.
+     */
     public boolean mayBeInKey(String layout, String name) {
         String field = fieldOf(name);
         return RecordKey.namesIn(layout)
@@ -140,7 +143,8 @@ public final class FormerFields {
                 .anyMatch(names -> lineages.entrySet().stream()
                         .anyMatch(each -> isOf(each.getKey(), name)
                                 && !has(each.getKey(), field)
-                                && each.getValue().fieldNames().contains(names)));
+                                && (each.getValue().fieldNames().contains(names)
+                                        || names.containsAll(each.getKey().fieldNames()))));
     }
 
     private static @Nullable TypeShape lastWith(List<TypeShape> shapes, String name) {

@@ -122,9 +122,11 @@ class ErasedLeftoversTest {
         assertRefusedAndKept(OLD, "User.passport", jar);
     }
 
-    @Test
-    void orInItsOwnKey() {
-        byte[] jar = TestJars.compile(CORE.formatted("", ", String passport", """
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void orInItsOwnKey(boolean alsoAValue) {
+        String core = alsoAValue ? CORE : CORE.replace(", User", ", Member") + "record Member(String name) {}";
+        byte[] jar = TestJars.compile(core.formatted("", ", String passport", """
                 static final Table<User, Integer> ARCHIVE = Table.of("archive", User.class, Integer.class);
                 @Exposed public static void enrol(Update cx) { cx.put(ARCHIVE, new User("ann", "secret"), 1); }
                 @Exposed public static String all(Read cx) { return "" + cx.scan(ARCHIVE, null, null, 1); }
