@@ -87,3 +87,31 @@ A tester (a model) who had written none of these changes read each against its d
 | `UsersTest` (66 repeats for 10) | Yes. It demanded bug 1419 | Yes. Both limits are asserted |
 
 After this reading, `Diarists` got the read-back and a count for each user, and that script was added.
+
+## Rejoining
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `LostMajorityTest.aGroupThatKeepsPartOfARemovedServiceAsksForItsCode`, now `...NeedsNoneOfItsCode` (f6c0eaf1) | Yes. It required the request for code that is bug 1440 | Yes. It keeps the checks of counts and warnings, and adds that the group rejoins unaided and that no row of the old copy returns |
+| `LostMajorityTest`'s service `pair` gains `forget` (f6c0eaf1) | No | Yes. Only an addition |
+| The recorder's README drops its note on bug 1442 (f6c0eaf1) | No, it was true then | Yes. No rule changed. I did not run `lost.py` |
+| `ForcedSuccessorTest` gains an earlier refusal (64074d5a) | No, but incomplete | Yes. It only adds an assertion |
+
+## The second fixes
+
+| Check | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `Diarists`, settling | Yes: it retried for ever a refusal at a user's limit, which outlasts the run | Nearly. It takes only that message, and only after 10 settlements under that key. A wrong refusal after the tenth now passes |
+| `Diarists`, writing | Yes, likewise | **No.** (1) The read-back reads the wrong book. Refused write N went to book N % 3, but `updates--` comes before `read()`, which opens book (N-1) % 3. The author then never writes again, so a refused write that ran (say after `outcome_unknown`) is never seen. The old one retried until answered, and checked the count. Mend: open book N % 3, and expect `ceilDiv(N, 3) - 1` entries. (2) After 10 writes any such refusal passes, so a share that is never freed, or is charged to another user, passes. (3) It also takes that refusal for the program (`subject == null`), which has no user's share |
+| `UndecodableValuesTest.aCallThatMovesRefusesItsWholeRead` | Outdated: the refusal now comes before the move | Yes for the promise (same outcome, plus the message and a control). It no longer reaches a refusal at the receiving node |
+| `lib/open-link.py` | Outdated: cluster version 4 is now 5 | Yes: only the two version numbers differ |
+| `UnrecordedTypesTest` | Outdated: the fixture cuts off class names now | Yes |
+| `KeyRangeTest`, now `KeyBoundsTest` | No | Yes: a rename |
+| `OnlyShardTest` | No | Stricter: the same cases, also with a null key |
+| `EndedAccessTest`, `UsersTest.onlyASignInIsTaken` | No | Yes: one more expectation each |
+| `ErasedLeftoversTest`, `WallClockTest`, `WholeScansTest`, `RefusedReadsTest`, `RepricingTest`, `InvalidApplicationTest`, `ReuserTest`, `WatchListTest`, `ForcedSuccessorTest`, `WatchTest`, `watch.test.ts` | No | Yes: these commits only add lines |
+
+## Not yet read by anyone else
+
+- `Diarists` now opens the book of the refused entry, as the last reading asked. A wrong refusal for a user's limit still passes after ten calls.
+- `tokenless-calls-are-refused` asserted bug 1409. It now demands 401 after the revocation, where it demanded 200.

@@ -8,6 +8,8 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
+| 1472 | **A loss.** A group loses a resharding, and a rollback that removed a table. The table's rows can then never return | The deployment is repeated before the resharding, which sorts only the running tables. Found by the tester of the fixes to rejoining (a model). Repeating the resharding first has not been tried | `lost-resharding-loses-removed-table` |
+| 1473 | **A wrong answer.** A group loses a split, and a deployment that made a table `perShard()`. Older rows then read as absent | Caused by the fix of bug 1441, with the same order as in bug 1472, and found by the same tester. That fix stays: these rows are still stored, while the old bug cost every group's updates since the last backup | `lost-split-strands-per-shard-rows` |
 | 1164 | **A wrong answer.** After a forced election with one slow wall clock, a lost update's token is taken, and a reader can call a lost value fresh | A lost history is told from the new one by clocks and heights. [The first fix](bugs/bug-1164-lost-frame-called-fresh.md) rests on a clock. A name for each history has not been tried | `slow-clock-hides-lost-updates`, `slow-clock-makes-lost-value-fresh` |
 | 1460 | **A wrong answer.** A routed scan from `(n, 0)` to `(n + 1, 0)` misses the negative keys of `n + 1` in another shard | The manual allows that range, and asking the other group would break P8. See bug 1383 | `zero-bound-misses-negative-keys` |
 | 24 | **A wrong answer.** A group that starts on old copies of all its disks takes newer tokens, and gives ids again | It does not compare its log with what other groups have seen. No fix was tried | `old-disks-serve-newer-token` |
@@ -18,7 +20,8 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 1462 | One call or jar within the limits ends several nodes | Its memory is not charged to the ledger | `atomic-reads-of-long-keys-end-lender`, `atomic-reads-of-short-keys-end-lender`, `map-multi-ends-shared-nodes`, `constants-end-smaller-nodes`, `failing-replica-fills-shared-heap` |
 | 1463 | A hung or damaged disk stops a group that has a sound majority, or sound copies of every page | Not every wait on a disk is timed, and only a whole state repairs another | `leader-with-hung-saves-keeps-its-place`, `leader-with-hung-reads-keeps-its-place`, `pair-never-repairs-after-restart`, `differently-damaged-replicas-stay-down` |
 | 1464 | In a full group, a queue waits for a unique index's fill, which waits for the room that the queue would free | Caused by the fix of bug 1321, which stays since that bug was worse. Found by the tester of that fix (a model). Letting the fill pass the limit is not enough. Reserving its room at the deployment has not been tried | `full-groups-fill-jams-queue` |
-| 1471 | A group that has lost a deployment, and the deletions that made way for it, stays apart | The jar is refused for those rows, and a group that is apart takes no update. Found by the tester of the fixes to rejoining (a model). No fix was tried | `lost-declaration-keeps-group-apart` |
+| 1471 | A group that has lost a deployment, and the deletions that made way for it, stays apart | The jar is refused for those rows, and a group that is apart takes no update. Found by the tester of the fixes to rejoining (a model). No fix was tried | `lost-declaration-keeps-group-apart`, `lost-table-removal-keeps-group-apart` |
+| 560 | **A loss.** After an unfinished `backup --final`, a group that has lost a resharding of a removed service cannot rejoin. Only an earlier backup helps | It needs a jar that the stopped groups refuse. Seen once, with no control | `stopped-group-cannot-repeat-removed-split` |
 | 1465 | One caller can take the room or the time of all others | Nobody is charged what they take of it | `one-user-takes-all-watch-memory`, `bad-tokens-lock-out-new-users`, `dead-watches-hold-users-limit`, `full-user-locks-out-strangers-updates`, `new-leader-forgets-users-key-share`, `large-watches-end-small-one`, `keyless-requests-lock-out-operator`, `one-users-watches-stall-all-watchers` |
 | 275 | Long scans starve updates | Reads probably starve consensus | `long-scans-starve-updates` |
 | 1466 | A shared node is ready while one of its replicas is blank | No fix was tried | `shared-node-ready-with-blank-replica` |
@@ -52,7 +55,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 40, 480 | In a cluster that outgrew a size under 0.3.0 or earlier, hosts that go back to their old disks, their old `cluster.toml` and the old release serve alone while no peer reaches them. No code of this release runs there. A final backup and a restore end that |
 | 134 | A majority of one epoch's keys can forge that epoch's frames. Frames from before the upgrade keep the old rule |
 | 393 | If a service returned and was removed again in the lost updates, the group rejoins with its mark, and the service can return only after a `drop` |
-| 560 | After an unfinished `backup --final`, a group that loses its majority cannot rejoin if it needs a jar that a stopped group does not run. By the code, it must have lost a resharding of a removed service, or a deployment's node must have died just as the groups stopped. Only an earlier backup helps |
+| 1356, 1357 | By the code, `--erase` also takes its field from an unrelated left-behind record of the same full class name. It misses a record that was only a left table's key, and has since gained a field |
 | 1324 | An index that 0.4.0 damaged answers wrongly, and can give a key twice, until its one check reaches the damage |
 | 1361, 1426 | A group of one that starts alone with a wrong clock tells that clock's time until a majority answers, though never a time before its log's. Rows that it takes meanwhile can expire early by its downtime |
 | 1431 | Where groups of one were placed by hand, one host can hold five of the nine nodes whose clocks a group follows |
