@@ -105,7 +105,7 @@ final class GroupBugs {
                     new PlantedBug(
                             "Time: a sole voter trusts its own clock",
                             "replica/ClockPoll.java",
-                            "GROUPS_A_SOLE_VOTER_ASKS = 4",
+                            "GROUPS_A_SOLE_VOTER_ASKS = 8",
                             "GROUPS_A_SOLE_VOTER_ASKS = 0"),
                     "WallClockTest",
                     "aGroupOfOneGoesByTheOtherGroups"),
