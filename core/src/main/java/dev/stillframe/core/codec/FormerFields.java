@@ -128,10 +128,9 @@ public final class FormerFields {
         return erasureFrom(last, certain, name, Set.of(Kinship.SAME));
     }
 
-    /** Whether another class, which has been in a record's place, may have stored a field of its own under that name. */
+    /** Whether another class, which has been in a record's place, may have stored a field of its own under that name. One with no name on record counts as another. */
     private boolean mayBeAnother(TypeShape.Place other, TypeShape.Place record, String name) {
-        return !other.recordName().isEmpty()
-                && !other.recordName().equals(record.recordName())
+        return !other.recordName().equals(record.recordName())
                 && mayHold(other, fieldOf(name))
                 && kinship(Declaration.of(other), name) != Kinship.SAME;
     }

@@ -104,6 +104,21 @@ class ErasureTest {
     }
 
     @Test
+    void aLeftRecordKeepsAFieldThatAClassWithNoNameOnRecordMayHaveStored() throws UnsupportedTypeException {
+        former.addRunning(narrow, wide);
+        TypeShape line = TypeShape.of(codecs.of(Wide.Line.class));
+        var named = new Encoder();
+        TypeShape.of(codecs.of(Item.class)).write(named);
+        // Cluster version 4 wrote only the nodes, which now follow a zero.
+        List<TypeShape> shapes = List.of(line, TypeShape.read(new Decoder(named.buffer(), 1, named.size() - 1)));
+        byte[] item = codecs.of(Item.class).toBytes(new Item("a", 5));
+
+        assertThat(former.erasureFromLeft(List.of(line), "Line.off")).isNotNull();
+        assertThat(former.erasureFromLeft(shapes, "Line.off")).isNull();
+        assertThat(former.searches(null, shapes, "Line.off")).anyMatch(search -> search.isHeldIn(item));
+    }
+
+    @Test
     void aLengthThatNeededTwoBytesShrinksToOne() {
         String cart = "{'off':0,'pay':{'type':'Card','holder':%s}}";
         assertThat(erasure("Card.holder").strip(stored(cart.formatted("'" + "x".repeat(300) + "'"))))
