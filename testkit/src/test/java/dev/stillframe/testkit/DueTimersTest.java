@@ -78,6 +78,21 @@ class DueTimersTest {
     }
 
     @Test
+    void thoseBefore1970RunInTheOrderOfTheirTimes() {
+        var cluster = TestCluster.builder(Demo.class).start();
+        cluster.update(
+                Relay::plan,
+                List.of(
+                        Instant.ofEpochMilli(1),
+                        Instant.EPOCH,
+                        Instant.EPOCH.minusNanos(1_000),
+                        Instant.ofEpochMilli(-5_100),
+                        Instant.MIN));
+        cluster.settle();
+        assertThat(cluster.read(Relay::notes)).isEqualTo("43210");
+    }
+
+    @Test
     void thoseBefore1970AreNotOrderedByTheirFractionsOfASecond() {
         var cluster = TestCluster.builder(Demo.class).start();
         cluster.update(

@@ -129,7 +129,7 @@ final class MessageBugs {
                     new PlantedBug(
                             "A cancelled timer stays",
                             "across/message/Timer.java",
-                            "state.delete(key(shard, new Decoder(due).varint(), id));",
+                            "state.delete(key(shard, new Place(new Decoder(due).varint(), id)));",
                             ""),
                     "DelayedMessagesTest",
                     "anIdleClusterRingsOnTimeUnlessItWasCancelled"),

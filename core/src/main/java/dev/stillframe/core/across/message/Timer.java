@@ -41,12 +41,19 @@ public record Timer(
     /** What follows the letter in a row with no {@link #keyHash}, at most. */
     private static final int OWNER_BYTES = Long.BYTES + 1;
 
+    private static final long MOST_SECONDS = Long.MAX_VALUE / 2_000_000;
+
+    /** Times before this have negative numbers, so their keys lie after all others of their shard. */
+    private static final Place EPOCH = new Place(0, 0);
+
+    private static final Place BEFORE_EPOCH = new Place(-1, Long.MAX_VALUE);
+
     private static final int PAGE_ROWS = 100;
     private static final int PAGE_BYTES = 32 << 10;
 
     /** A point in the order in which timers are sent. No two timers of a cluster share one. */
     public record Place(long dueMicros, long id) implements Comparable<Place> {
-        public static final Place FIRST = new Place(0, 0);
+        public static final Place FIRST = new Place(Long.MIN_VALUE, 0);
         public static final Place END = new Place(Long.MAX_VALUE, 0);
 
         public Place next() {
@@ -71,9 +78,9 @@ public record Timer(
         return new Place(dueMicros, id);
     }
 
-    /** A time on the cluster's clock, rounded up. One that no clock will reach, or that is before 1970, is clamped. */
+    /** A time on the cluster's clock, rounded up. One that is over 146,000 years from 1970 is clamped, as cluster version 1 did any before 1970. */
     public static long microsOf(Instant when) {
-        long seconds = Math.clamp(when.getEpochSecond(), 0, Long.MAX_VALUE / 2_000_000);
+        long seconds = Math.clamp(when.getEpochSecond(), Version1.isReplaying() ? 0 : -MOST_SECONDS, MOST_SECONDS);
         boolean keepsFraction = seconds == when.getEpochSecond() || Version1.isReplaying();
         return seconds * 1_000_000 + (keepsFraction ? Math.ceilDiv(when.getNano(), 1000) : 0);
     }
@@ -179,7 +186,7 @@ public record Timer(
             return false;
         }
         state.delete(idKey(shard, id));
-        state.delete(key(shard, new Decoder(due).varint(), id));
+        state.delete(key(shard, new Place(new Decoder(due).varint(), id)));
         return true;
     }
 
@@ -191,16 +198,16 @@ public record Timer(
             ownerHash.ifPresent(row::i64);
             row.bool(loose);
         }
-        state.put(key(channel.from(), dueMicros, id), row.toBytes());
+        state.put(key(channel.from(), place()), row.toBytes());
         state.put(idKey(channel.from(), id), new Encoder().varint(dueMicros).toBytes());
     }
 
     /** That of a shard's first timer from a place on, or the end. It loads no letter, since all shards' may not fit in memory. */
     private static Place firstPlace(Rows state, String shard, Place from) {
-        byte[] key = state.firstKey(
-                key(shard, from.dueMicros(), from.id()), key(shard, Place.END.dueMicros(), Place.END.id()));
+        boolean early = from.isBefore(EPOCH);
+        byte[] key = state.firstKey(key(shard, from), key(shard, early ? BEFORE_EPOCH : Place.END));
         if (key == null) {
-            return Place.END;
+            return early ? firstPlace(state, shard, EPOCH) : Place.END;
         }
         Decoder in = new Decoder(key, key.length - 2 * Long.BYTES, 2 * Long.BYTES);
         return new Place(in.i64(), in.i64());
@@ -210,8 +217,11 @@ public record Timer(
         if (!from.isBefore(until)) {
             return List.of();
         }
-        byte[] start = key(shard, from.dueMicros(), from.id());
-        return state.scan(start, key(shard, until.dueMicros(), until.id()), limit, PAGE_BYTES, false).stream()
+        if (from.isBefore(EPOCH) && !until.isBefore(EPOCH)) {
+            List<Timer> early = page(state, shard, from, BEFORE_EPOCH, limit);
+            return early.isEmpty() ? page(state, shard, EPOCH, until, limit) : early;
+        }
+        return state.scan(key(shard, from), key(shard, until), limit, PAGE_BYTES, false).stream()
                 .map(Timer::read)
                 .toList();
     }
@@ -248,8 +258,13 @@ public record Timer(
                 keyHash);
     }
 
-    private static byte[] key(String shard, long dueMicros, long id) {
-        return StateKeys.Space.TIMERS.key().string(shard).i64(dueMicros).i64(id).toBytes();
+    private static byte[] key(String shard, Place place) {
+        return StateKeys.Space.TIMERS
+                .key()
+                .string(shard)
+                .i64(place.dueMicros())
+                .i64(place.id())
+                .toBytes();
     }
 
     private static byte[] idKey(String shard, long id) {

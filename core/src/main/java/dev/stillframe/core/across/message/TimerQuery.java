@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record TimerQuery(String from, String to, String method, long id, Timer.Place start) {
     public static final int PAGE_TIMERS = 2_000;
 
-    private static final Pattern TEXT = Pattern.compile("(.*)\n(.*)\n(.*)\n(\\d{1,19})\n(\\d{1,19})\n(\\d{1,19})");
+    private static final Pattern TEXT = Pattern.compile("(.*)\n(.*)\n(.*)\n(\\d{1,19})\n(-?\\d{1,19})\n(\\d{1,19})");
 
     /** @param next where to go on, or null at the end */
     public record Page(List<Timer> timers, Timer.@Nullable Place next) {
