@@ -2,7 +2,6 @@ package dev.stillframe.core.app;
 
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Index;
-import dev.stillframe.api.Outcome;
 import dev.stillframe.api.Table;
 import dev.stillframe.core.app.ServiceMethod.Kind;
 import dev.stillframe.core.base.wire.Decoder;
@@ -12,7 +11,6 @@ import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.RawKey;
 import dev.stillframe.core.codec.UnsupportedTypeException;
-import dev.stillframe.core.sandbox.Entry;
 import dev.stillframe.core.sandbox.Meter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -93,13 +91,7 @@ public final class IndexType {
             Codec result,
             BiFunction<Context, Object, @Nullable Object> code)
             throws UnsupportedTypeException {
-        Entry entry = new Entry() {
-            @Override
-            public @Nullable Object invoke(@Nullable Context cx, @Nullable Object given, @Nullable Outcome<?> outcome) {
-                return code.apply(Objects.requireNonNull(cx), Objects.requireNonNull(given));
-            }
-        };
-        return new ServiceMethod(table.service(), declared + SEPARATOR + name, kind, number, argument, result, entry);
+        return new ServiceMethod(table.service(), declared + SEPARATOR + name, kind, number, argument, result, code);
     }
 
     public TableType table() {

@@ -209,6 +209,7 @@ final class ProgramLoader {
                 RowOwner owner = tableType.owner();
                 if (owner != null) {
                     owner.requireAgreement(declaration.methods());
+                    tableType.addGapRead(reads++);
                 }
             } catch (UnsupportedTypeException | IllegalArgumentException e) {
                 problems.add(where, String.valueOf(e.getMessage()));

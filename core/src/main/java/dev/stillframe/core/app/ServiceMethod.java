@@ -18,7 +18,9 @@ import dev.stillframe.core.sandbox.Meter;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -103,10 +105,22 @@ public final class ServiceMethod {
     }
 
     /** One that the platform adds to a service. No client and no service code can name it. */
-    ServiceMethod(ServiceType service, String name, Kind kind, int number, Codec argument, Codec result, Entry entry)
+    ServiceMethod(
+            ServiceType service,
+            String name,
+            Kind kind,
+            int number,
+            Codec argument,
+            Codec result,
+            BiFunction<Context, Object, @Nullable Object> code)
             throws UnsupportedTypeException {
         this.service = service;
-        this.entry = entry;
+        this.entry = new Entry() {
+            @Override
+            public @Nullable Object invoke(@Nullable Context cx, @Nullable Object given, @Nullable Outcome<?> outcome) {
+                return code.apply(Objects.requireNonNull(cx), Objects.requireNonNull(given));
+            }
+        };
         this.number = number;
         this.name = name;
         this.kind = kind;

@@ -52,6 +52,9 @@ public final class ServiceType {
                 .toList();
         this.searched = tables.toArray(TableType[]::new);
         methods.forEach(method -> methodsByName.put(method.name(), method));
+        declared.stream()
+                .flatMap(table -> Stream.ofNullable(table.gapRead()))
+                .forEach(method -> methodsByName.put(method.name(), method));
         indexes.forEach(index -> index.methods().forEach(method -> methodsByName.put(method.name(), method)));
     }
 

@@ -23,6 +23,7 @@ public final class TableType {
     private final @Nullable RowExpiry expiry;
     private final @Nullable IndexType hiddenBy;
     private List<IndexType> indexes = List.of();
+    private @Nullable ServiceMethod gapRead;
 
     TableType(
             ServiceType service,
@@ -76,6 +77,15 @@ public final class TableType {
     /** An index points back at its table, so it arrives after it. */
     void add(IndexType added) {
         indexes = Stream.concat(indexes.stream(), Stream.of(added)).toList();
+    }
+
+    /** Its {@link GapRead}. Null unless it has an {@link #owner}. */
+    public @Nullable ServiceMethod gapRead() {
+        return gapRead;
+    }
+
+    void addGapRead(int number) throws UnsupportedTypeException {
+        gapRead = GapRead.of(this, number);
     }
 
     /** The index that it is a part of. Null for a table that the service declares. */

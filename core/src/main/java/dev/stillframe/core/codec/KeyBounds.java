@@ -40,6 +40,13 @@ public record KeyBounds(
         return fixed ? low : null;
     }
 
+    /** Whether no lesser key agrees with this one up to the end of a field. */
+    public static boolean isFirstWithIts(String field, Object key, KeyCodec codec) {
+        return codec.partsOf(key).stream()
+                .skip(codec.partsThrough(field, key).size())
+                .allMatch(KeyPart::isLeast);
+    }
+
     /** As a counter goes on: one part rises by one, and those after it turn over. The two differ. */
     private static boolean areNeighbours(List<KeyPart> first, List<KeyPart> next) {
         int rising = 0;

@@ -108,6 +108,63 @@ class WholeScansTest {
     }
 
     @Test
+    void aZeroBoundHidesNoNegativeKeyOfTheNextShardKey() {
+        var stage = new Stage(TestJars.compile("""
+                record Id(int member, long number) {}
+                record Pair(@ShardKey int member, int other) {}
+                @Application(name = "club", services = Club.class) @Service(name = "club", shards = 4) class Club {
+                    static final Table<Id, Long> ROWS = Table.of("rows", Id.class, Long.class).shardedBy("member");
+                    @Exposed public static void put(Update cx, Pair row) { cx.put(ROWS, new Id(row.member(), row.other()), 1L); }
+                    @Exposed public static void delete(Update cx, Pair row) { cx.delete(ROWS, new Id(row.member(), row.other())); }
+                    @Exposed public static boolean together(Read cx, @ShardKey int m) { return cx.shardOf(Club.class, m + 1) == cx.shard(); }
+                    static int count(Context cx, int m, long end, int limit) { return cx.scan(ROWS, new Id(m, 0), new Id(m + 1, end), limit).size(); }
+                    @Exposed public static int read(Read cx, @ShardKey int m) { return count(cx, m, 0, 9); }
+                    @Exposed public static int update(Update cx, @ShardKey int m) { return count(cx, m, 0, 9); }
+                    @Exposed @Atomic public static int atomic(Update cx, @ShardKey int m) { return count(cx, m, 0, 9); }
+                    @Exposed public static int other(Update cx, Pair pair) { return cx.call(Club::read, pair.other()); }
+                    @Exposed public static int first(Read cx, @ShardKey int m) { return count(cx, m, 0, 1); }
+                    @Exposed public static int least(Read cx, @ShardKey int m) { return count(cx, m, Long.MIN_VALUE, 9); }
+                    @Exposed public static int last(Read cx, @ShardKey int m) {
+                        return cx.scanBackward(ROWS, null, new Id(m + 1, 0), 1).getFirst().key().member() - m + 1;
+                    }
+                }
+                """), 2);
+        int apart = 0;
+        for (int member = 252; member < 260; member++) {
+            boolean together = stage.read(0, "club.together", member).outcome().equals("true");
+            String negative = "{'member': " + (member + 1) + ", 'other': -1}";
+            String fromNext = "{'member': " + (member + 1) + ", 'other': " + member + "}";
+            stage.update(0, "club.put", "{'member': " + member + ", 'other': 5}")
+                    .result();
+            assertZeroBoundGives(stage, member, "1");
+
+            stage.update(0, "club.put", negative).result();
+            assertZeroBoundGives(stage, member, together ? "2" : "service_error");
+            if (!together) {
+                apart++;
+                assertThat(stage.update(0, "club.other", fromNext).message()).contains("wrong shard");
+                stage.update(0, "club.delete", negative).result();
+                assertZeroBoundGives(stage, member, "1");
+                assertThat(stage.update(0, "club.other", fromNext).outcome()).isEqualTo("1");
+            }
+        }
+        assertThat(apart).isBetween(1, 7);
+        stage.assertUnharmed();
+    }
+
+    private static void assertZeroBoundGives(Stage stage, int member, String outcome) {
+        stage.runFor(500);
+        assertThat(List.of(
+                        stage.read(0, "club.read", member).outcome(),
+                        stage.read(1, "club.last", member).outcome(),
+                        stage.update(0, "club.update", member).outcome(),
+                        stage.update(0, "club.atomic", member).outcome()))
+                .containsOnly(outcome);
+        assertThat(stage.read(0, "club.first", member).outcome()).isEqualTo("1");
+        assertThat(stage.read(0, "club.least", member).outcome()).isEqualTo("1");
+    }
+
+    @Test
     void aNodeWithALowerLimitThanItsCallersCutsNoScanShort() {
         var cluster = new SimulatedCluster(new Topology(2, 1), Limits.DEFAULTS, 1L << 30, 1);
         cluster.machine(1).setLimits(Limits.DEFAULTS.with(Limit.ALLOCATION_BYTES, 2 << 20));

@@ -1,12 +1,14 @@
 package dev.stillframe.core.group.run;
 
 import dev.stillframe.api.Row;
+import dev.stillframe.core.app.GapRead;
 import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.codec.KeyBounds;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,40 @@ public final class RowPlaces {
         Object last = found.getLast().key();
         KeyBounds seen = range.backward() ? new KeyBounds(last, to, false, from) : new KeyBounds(from, last, true);
         return owner.whyNotAllIn(seen, shard.index(), shard.count());
+    }
+
+    /** For a scan that {@link #whyNotScanned} has passed. If what it has looked at has a gap, that {@linkplain GapRead gap's shard is asked}. */
+    static @Nullable String whyNotWhole(
+            Run run,
+            TableType table,
+            Range range,
+            @Nullable Object from,
+            @Nullable Object to,
+            List<? extends Row<?, ?>> found) {
+        Shard shard = run.shard;
+        RowOwner owner = table.owner();
+        boolean full = found.size() >= range.limit();
+        if (owner == null || shard.count() == 1 || range.isEmpty() || to == null || (full && !range.backward())) {
+            return null;
+        }
+        int next = owner.shardOf(to, shard.count());
+        if (next == shard.index() || KeyBounds.isFirstWithIts(owner.field(), to, table.key())) {
+            return null;
+        }
+        run.proceed();
+        byte[] gap =
+                GapRead.ask(table, Objects.requireNonNull(full ? found.getLast().key() : from), to);
+        Object hasRows = run.start(
+                        shard.placement().shard(shard.service(), next),
+                        Objects.requireNonNull(table.gapRead()),
+                        gap,
+                        true)
+                .get();
+        run.proceed();
+        return hasRows.equals(false)
+                ? null
+                : "the next shard key has rows below the scan's upper bound, and "
+                        + owner.whyNotIn(to, shard.index(), shard.count());
     }
 
     /** For a {@code put}, or a {@code delete} of a row that is not there, by an update with this shard key. */

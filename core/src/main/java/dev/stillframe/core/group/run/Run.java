@@ -7,6 +7,7 @@ import dev.stillframe.api.ReadMethod;
 import dev.stillframe.api.Row;
 import dev.stillframe.api.ServiceError;
 import dev.stillframe.api.Table;
+import dev.stillframe.core.app.GapRead;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Halted code that the JDK has called returns zeros, and its caller may go on with them. So whatever the code asks for
  * first {@linkplain #proceed tests} for a halt, once its arguments have been converted, which can run that code too.
  */
-public abstract class Run {
+public abstract class Run implements GapRead.Scanner {
     private static final int MOST_LOG_LINES = 100;
 
     /** A callee's failure, and the exception that stands for it. */
@@ -150,6 +151,13 @@ public abstract class Run {
         return cast(new IndexScan(this, range).page(limit));
     }
 
+    @Override
+    public final boolean hasRows(TableType table, byte[] from, byte[] to) {
+        List<?> rows = scan(table, Tables.lastBetween(shard, table, from, to));
+        proceed();
+        return !rows.isEmpty();
+    }
+
     public void log(String line) {
         proceed();
         if (logged == null) {
@@ -225,9 +233,15 @@ public abstract class Run {
             TableType table, @Nullable Object from, @Nullable Object to, int limit, boolean backward) {
         Range range = Tables.range(shard, table, from, to, limit, backward);
         List<? extends Row<?, ?>> rows = scan(table, range);
-        return isHeldToItsShard(rows) && !Version4.rulesApply()
-                ? unless(WrongShard.SCAN, table, RowPlaces.whyNotScanned(shard, table, range, from, to, rows), rows)
-                : rows;
+        if (!isHeldToItsShard(rows) || Version4.rulesApply()) {
+            return rows;
+        }
+        String reason = RowPlaces.whyNotScanned(shard, table, range, from, to, rows);
+        return unless(
+                WrongShard.SCAN,
+                table,
+                reason != null ? reason : RowPlaces.whyNotWhole(this, table, range, from, to, rows),
+                rows);
     }
 
     /** A scan that has halted gives null. */

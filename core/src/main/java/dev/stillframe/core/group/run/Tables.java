@@ -85,6 +85,16 @@ public final class Tables {
         return new Range(prefix, StateKeys.after(prefix), checked(limit), false);
     }
 
+    /** The last row between these bytes. Unlike a forward range's, whose parts are learnt from, they may end within a part of a key. */
+    static Range lastBetween(Shard shard, TableType table, byte[] from, byte[] to) {
+        long prefix = shard.prefixOf(table);
+        return new Range(
+                new Encoder().i64(prefix).raw(from).toBytes(),
+                new Encoder().i64(prefix).raw(to).toBytes(),
+                1,
+                true);
+    }
+
     private static Encoder checked(TableType table, Encoder out) {
         if (out.size() > StateKeys.MAX_BYTES) {
             throw new IllegalArgumentException(

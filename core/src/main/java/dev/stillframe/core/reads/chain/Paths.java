@@ -1,6 +1,7 @@
 package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.api.Caller;
+import dev.stillframe.core.app.GapRead;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Invocation;
@@ -98,8 +99,9 @@ final class Paths {
         return false;
     }
 
+    /** The code cannot know in which shard a scan's gap lies. */
     private boolean isUpdating(Call call) {
-        return call.shard.name().equals(trail.updating());
+        return call.shard.name().equals(trail.updating()) && !GapRead.isOne(call.method);
     }
 
     private Question hopOf(Call call) {

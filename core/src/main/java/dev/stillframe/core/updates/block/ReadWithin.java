@@ -1,7 +1,6 @@
 package dev.stillframe.core.updates.block;
 
 import dev.stillframe.api.Caller;
-import dev.stillframe.api.Context;
 import dev.stillframe.api.IndexPage;
 import dev.stillframe.api.IndexRange;
 import dev.stillframe.api.Pending;
@@ -9,17 +8,24 @@ import dev.stillframe.api.Read;
 import dev.stillframe.api.ReadMethod;
 import dev.stillframe.api.Row;
 import dev.stillframe.api.Table;
+import dev.stillframe.core.app.GapRead;
+import dev.stillframe.core.app.TableType;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Read} of a read that an atomic update calls. No cast gets an {@link Update} out of it. */
-final class ReadWithin implements Read {
-    private final Context run;
+final class ReadWithin implements Read, GapRead.Scanner {
+    private final UpdateRun run;
 
-    ReadWithin(Context run) {
+    ReadWithin(UpdateRun run) {
         this.run = run;
+    }
+
+    @Override
+    public boolean hasRows(TableType table, byte[] from, byte[] to) {
+        return run.hasRows(table, from, to);
     }
 
     @Override
