@@ -22,7 +22,7 @@ export class CallNames {
     this.#leadMicros = BigInt(frame) - wallMicros();
   }
 
-  /** Returns whether the call needs a new name. No try with its last one can run from now on. */
+  /** Returns whether the call needs a new name. */
   isOutdatedBy(attempt: Attempt): boolean {
     const told = attempt.kind === "refused" && attempt.code === "conflict" ? CORRECTION.exec(attempt.message) : null;
     const [, cluster, frame] = told ?? [];
@@ -33,6 +33,11 @@ export class CallNames {
     this.hear(frame);
     return true;
   }
+}
+
+/** Whether a name that this attempt has outdated is taken once its date comes. Any other stays refused. */
+export function mayYetBeTaken(attempt: Attempt): boolean {
+  return attempt.kind === "refused" && attempt.message.includes("dated ahead");
 }
 
 function wallMicros(): bigint {

@@ -1,5 +1,5 @@
 import { call, conclude, DEFAULT_DEADLINE_MS, type Ending, MAX_DEADLINE_MS, type Sender } from "./call.js";
-import { CallNames } from "./call-names.js";
+import { CallNames, mayYetBeTaken } from "./call-names.js";
 import { Credential, type UserToken } from "./credential.js";
 import { Discovery, nodeUrl } from "./discovery.js";
 import { CallError } from "./error.js";
@@ -275,11 +275,13 @@ export class Client {
       traceparent: options.traceparent && forHeader(options.traceparent),
     });
     const sender = this.#sender(this.#pace, `/v1/${kind}/${target}`, headers, text, this.#tokens.span);
+    let wasDatedAhead = false;
     const tries: Sender = {
       ...sender,
       send: async (...how) => {
         const attempt = await sender.send(...how);
         if (this.#names.isOutdatedBy(attempt)) {
+          wasDatedAhead ||= mayYetBeTaken(attempt);
           named["Stillframe-Call"] = headers["Stillframe-Call"] = this.#names.next();
         }
         return attempt;
@@ -290,7 +292,7 @@ export class Client {
     const { token, body, json } = await this.#run(key, () =>
       key === undefined
         ? call(sender, false, deadlineMs)
-        : this.#settlement.run(service, { tries, check, settle }, deadlineMs),
+        : this.#settlement.run(service, { tries, check, settle, barCoversAll: () => !wasDatedAhead }, deadlineMs),
     );
     const { heights = {}, read_heights: readHeights = {}, trace } = body;
     return { result: body.result as R, token, heights, readHeights, trace, json };

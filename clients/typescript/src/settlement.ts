@@ -15,6 +15,8 @@ export interface Requests {
   /** Asks whether the client's key may make this update. */
   check(): Sender;
   settle(withArgument: boolean): Sender;
+  /** Whether a bar on the call's present name leaves no try that can run. */
+  barCoversAll(): boolean;
 }
 
 /**
@@ -48,7 +50,8 @@ export class Settlement {
     if (reply.kind === "answered" || reply.token) {
       return { attempt: reply };
     }
-    if ((reply === NOT_RUN && now() - began < LEAST_KEY_LIFE_MS) || this.#holdsForEveryTry(refusal, reply, ending)) {
+    const barred = reply === NOT_RUN && now() - began < LEAST_KEY_LIFE_MS && requests.barCoversAll();
+    if (barred || this.#holdsForEveryTry(refusal, reply, ending)) {
       return { attempt: refusal };
     }
     if (reply.code === "unauthorized") {

@@ -63,6 +63,12 @@ test("a call whose date is refused gets a new name, and is settled by that", asy
   assert.equal(settled, second);
 });
 
+test("but that settles nothing if its first name may yet be taken", async (t) => {
+  const message = "this call is dated ahead: @0123456789abcdef:5000000000";
+  const { update } = await behindProxy(t, [verdict({ error: { code: "conflict", message } }, 409), BAD, NOT_RUN]);
+  assert.equal(await update(), "outcome_unknown");
+});
+
 test("a wrong key is found before any update is sent", async (t) => {
   const { proxy, update } = await behindProxy(t, [DENIED]);
   assert.equal(await update(), "outcome_unknown");

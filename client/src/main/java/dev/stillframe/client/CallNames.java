@@ -26,7 +26,7 @@ final class CallNames {
         leadMicros = frame - wallMicros();
     }
 
-    /** Returns whether the call needs a new name. No try with its last one can run from now on. */
+    /** Returns whether the call needs a new name. */
     boolean isOutdatedBy(Attempt.Refused refusal) {
         Matcher told = CORRECTION.matcher(refusal.message());
         if (refusal.code() != Code.CONFLICT || !told.find()) {
@@ -35,6 +35,11 @@ final class CallNames {
         cluster = told.group(1);
         hear(Long.parseLong(told.group(2)));
         return true;
+    }
+
+    /** Whether a name that this refusal has outdated is taken once its date comes. Any other stays refused. */
+    static boolean mayYetBeTaken(Attempt.Refused refusal) {
+        return refusal.message().contains("dated ahead");
     }
 
     private static long wallMicros() {

@@ -20,6 +20,9 @@ final class Settlement {
         Call.Sender check();
 
         Call.Sender settle(boolean withArgument);
+
+        /** Whether a bar on the call's present name leaves no try that can run. */
+        boolean barCoversAll();
     }
 
     private final Nodes nodes;
@@ -49,7 +52,7 @@ final class Settlement {
             update.settle();
             return update.conclude(settled);
         }
-        if ((reply.equals(Attempt.Refused.NOT_RUN) && !update.mayBeForgotten()) || holdsForEveryTry(refusal, reply)) {
+        if ((reply.equals(Attempt.Refused.NOT_RUN) && !update.mayBeForgotten() && requests.barCoversAll()) || holdsForEveryTry(refusal, reply)) {
             update.settle();
         } else if (reply.code() == Code.UNAUTHORIZED) {
             hasKey = true;

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -215,8 +216,10 @@ public final class StillframeClient implements AutoCloseable {
                         ALTERED_IN_A_HEADER.matcher(idempotencyKey).replaceAll(part -> escape(part.group())))
                 .header(CALL, names.next());
         HttpRequest.Builder head = withOptions(named.copy(), sent, options);
+        var wasDatedAhead = new AtomicBoolean();
         Call.Sender tries = sender(head, "/v1/update/" + target, body, sent, refusal -> {
             if (names.isOutdatedBy(refusal)) {
+                wasDatedAhead.compareAndSet(false, CallNames.mayYetBeTaken(refusal));
                 String name = names.next();
                 named.setHeader(CALL, name);
                 head.setHeader(CALL, name);
@@ -232,6 +235,11 @@ public final class StillframeClient implements AutoCloseable {
             @Override
             public Call.Sender settle(boolean withArgument) {
                 return sender(named, "/v1/settle/" + target, withArgument ? body : new byte[0]);
+            }
+
+            @Override
+            public boolean barCoversAll() {
+                return !wasDatedAhead.get();
             }
         }));
     }

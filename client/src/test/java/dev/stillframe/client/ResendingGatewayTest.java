@@ -60,6 +60,12 @@ class ResendingGatewayTest {
     }
 
     @Test
+    void butThatSettlesNothingIfItsFirstNameMayYetBeTaken() throws IOException {
+        start(true, refuse(409, "conflict", "this call is dated ahead: @0123456789abcdef:5000000000"), BAD, NOT_RUN);
+        assertThat(update()).isEqualTo("outcome_unknown");
+    }
+
+    @Test
     void whatAnEarlierTryDidIsTheOutcome() throws IOException {
         start(true, DENIED, answer(7, "1"), BAD, reject(8));
         assertThat(List.of(update(), update())).containsExactly("1", "rejected");

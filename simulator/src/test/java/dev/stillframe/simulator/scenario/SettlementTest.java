@@ -120,9 +120,21 @@ class SettlementTest {
 
         stage.runFor(60_000);
 
-        assertThat(settle(ran)).isEqualTo("outcome_unknown");
-        assertThat(settle(call("app", "add", "", "key 1").asTryOf(name))).isEqualTo("unavailable");
+        assertThat(settle(ran)).isEqualTo("bad_request");
+        assertThat(settle(call("app", "add", "", "key 1").asTryOf(name))).isEqualTo("bad_request");
         assertThat(settle(barred)).isEqualTo(NOT_RUN);
+    }
+
+    @Test
+    void norIsOneThatIsDatedAhead() {
+        stage = new Stage(BY_USER, 1, Limits.DEFAULTS.with(Limit.IDEMPOTENCY_MS, 305_000));
+        Request early = call(1).asTryOf("early@:" + (clock() + 200_000_000));
+        String first = outcome(early);
+        assertThat(outcome(renamedAsTold(call(2).asTryOf(early.callId())))).containsOnlyDigits();
+
+        stage.runFor(350_000);
+
+        assertThat(List.of(first, settle(early))).containsExactly("conflict", NOT_RUN);
     }
 
     @Test

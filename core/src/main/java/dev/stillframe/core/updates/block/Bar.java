@@ -18,10 +18,10 @@ public final class Bar {
     public static final Failure REFUSAL = new Failure(
             Code.BAD_REQUEST, "this call has been settled without a run: to try again, give it a new Stillframe-Call");
 
-    /** Why a group that may have forgotten receipts makes no bar for a call with no date. */
-    public static final Failure UNDATED = new Failure(
+    /** Why a group that may have forgotten receipts makes no bar for a call that may be as old as they. */
+    public static final Failure FORGOTTEN = new Failure(
             Code.OUTCOME_UNKNOWN,
-            "this call has no date in its Stillframe-Call, so a try may have run and been forgotten");
+            "this call is too old or has no date in its Stillframe-Call, so a try may have run and been forgotten");
 
     /** Stands for a shard, in the bars of a service that has none yet. It is no service's name. */
     public static final String NO_SHARD = "*";

@@ -23,6 +23,9 @@ record CallDate(String cluster, long stamp) {
     /** No cluster keeps a bar or a receipt for less. They age by running time, which never outruns the stamps. */
     private static final long LIFE_MICROS = 300_000_000;
 
+    /** A receipt outlasts {@link #LIFE_MICROS} by more than this, so it is there for as long as its call can be settled. */
+    private static final long AHEAD_MICROS = 2_000_000;
+
     private static final Pattern FORM = Pattern.compile("[^@]*@([0-9a-f]{16}|):([0-9]{1,18})");
 
     static @Nullable CallDate of(Request call) {
@@ -36,15 +39,22 @@ record CallDate(String cluster, long stamp) {
         return HexFormat.of().formatHex(Sha256.of(secret.toBytes()), 0, Long.BYTES);
     }
 
-    /** Refuses a try whose bar may have expired, or may lie in a history that this cluster lacks. */
+    /** Refuses a try whose bar may have expired or lie in a history that this cluster lacks, or whose receipt would expire too soon. */
     void requireCurrent(String own, BlockRun run) throws Refusal {
         boolean ours = cluster.isEmpty() ? run.catalog().lost().isEmpty() : cluster.equals(own);
         if (!ours || isOld(run)) {
-            throw new Refusal(
-                    Code.CONFLICT,
-                    "this call is too old, or is for another cluster: to try again, give it a new Stillframe-Call that ends with @"
-                            + own + ":" + run.stamp());
+            throw misdated("too old, or is for another cluster", own, run);
         }
+        if (stamp > run.stamp() + AHEAD_MICROS) {
+            // Clients know by these words that the name may yet be taken.
+            throw misdated("dated ahead", own, run);
+        }
+    }
+
+    private static Refusal misdated(String how, String own, BlockRun run) {
+        return new Refusal(
+                Code.CONFLICT,
+                "this call is " + how + ": to try again, give it a new Stillframe-Call that ends with @" + own + ":" + run.stamp());
     }
 
     /** Refuses a bar that could be gone while tries are still taken. */
@@ -57,15 +67,14 @@ record CallDate(String cluster, long stamp) {
     /** Refuses a new bar once a try's receipt may have expired. Today's limit on keys cannot tell, since it may have been raised. */
     void requireRemembered(BlockRun run) throws Refusal {
         if (isOld(run)) {
-            throw new Refusal(
-                    Code.OUTCOME_UNKNOWN, "this call is too old to be settled: a try may have run and been forgotten");
+            throw new Refusal(Bar.FORGOTTEN);
         }
     }
 
     /** The same for a call with no date, which may be as old as its cluster. */
     static void requireNothingForgotten(BlockRun run) throws Refusal {
         if (run.moment().runningMicros() > LIFE_MICROS) {
-            throw new Refusal(Bar.UNDATED);
+            throw new Refusal(Bar.FORGOTTEN);
         }
     }
 

@@ -93,8 +93,8 @@ public final class Recall {
         }
         boolean found = response instanceof Answer answer ? answer.json().length > 0 : stamp > 0;
         if (!found && response instanceof Failure && refusal.code() != Code.UNAVAILABLE) {
-            refusal = response.equals(Bar.UNDATED)
-                    ? Bar.UNDATED
+            refusal = response.equals(Bar.FORGOTTEN)
+                    ? Bar.FORGOTTEN
                     : new Failure(
                             Code.UNAVAILABLE,
                             refusal.message()

@@ -19,8 +19,8 @@ public final class Settlement {
      * Clients would retry {@code outcome_unknown} until their deadline. No update is refused in these words, so none takes them for
      * the call's outcome.
      */
-    private static final Failure UNDATED =
-            new Failure(Code.BAD_REQUEST, "the outcome stays unknown: " + Bar.UNDATED.message());
+    private static final Failure FORGOTTEN =
+            new Failure(Code.BAD_REQUEST, "the outcome stays unknown: " + Bar.FORGOTTEN.message());
 
     private Settlement() {}
 
@@ -30,7 +30,7 @@ public final class Settlement {
             case Answer answer -> answer.json().length == 0 ? NOT_RUN : answer;
             case Failure failure when failure.position() != null -> failure;
             case Failure failure when failure.equals(BARRED_EVERYWHERE) -> NOT_RUN;
-            case Failure failure when failure.equals(Bar.UNDATED) -> UNDATED;
+            case Failure failure when failure.equals(Bar.FORGOTTEN) -> FORGOTTEN;
             case Failure failure ->
                 switch (failure.code()) {
                     case OVERLOADED, DEADLINE, UNAVAILABLE, OUTCOME_UNKNOWN -> failure;
