@@ -50,6 +50,26 @@ class UpdatesFirstTest {
         assertThat(beside(stage, 100, node, "notes.report")).containsOnly("ok");
     }
 
+    /** Each of those updates fills a block, and those that come together leave others over for a moment. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void readsReturnAfterAFloodThoughALightLoadGoesOn(int together) {
+        Stage stage = stage(new Topology(1, 3));
+        for (int second = 0; second < 4; second++) {
+            var _ = beside(stage, 1, 0, "notes.report");
+        }
+        List<Stage.Reply> reads = new ArrayList<>();
+        for (int ms = 0; ms < 5_000; ms += 40) {
+            IntStream.range(0, together).forEach(_ -> stage.startUpdate(0, "notes.put", "\"x\"", null));
+            if (ms >= 3_000) {
+                reads.add(stage.startRead(0, "notes.report", ms));
+            }
+            stage.runFor(40);
+        }
+
+        assertThat(reads).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
     @Test
     void aReaderServesThemAll() {
         Stage stage = stage(new Topology(1, 3).withReadersApart(1));

@@ -58,7 +58,7 @@ final class Admission {
     /** A settlement makes a refusal certain and runs no method, so this many a second get in while updates do not. */
     private static final int SETTLEMENTS_PER_SECOND = 2_000;
 
-    /** For so long after a refusal, falling behind is enough to make long reads give way, so that their return costs no update. */
+    /** For so long after a refusal, an update that outwaits a trial makes long reads give way, so that their return costs no update. */
     private static final long WARY_MICROS = 30_000_000;
 
     /** How many of one method's updates may wait unpromised, and how many do. */
@@ -85,7 +85,7 @@ final class Admission {
     private long lastBehindAt;
     private long trialBegunAt;
     private long reviewedAt;
-    private long waryUntil = Long.MIN_VALUE;
+    private long refusedAt = Long.MIN_VALUE;
     private long askForWayAt = Long.MIN_VALUE;
     private int leftOver;
 
@@ -109,7 +109,7 @@ final class Admission {
                 && !leading.replies().mayHaveRun(ticket)
                 && !(update.settles() && settlements.take(1, node.now()))) {
             leading.replies().turnAway(ticket, TOO_MANY);
-            waryUntil = node.now() + WARY_MICROS;
+            refusedAt = node.now();
             if (quota != null) {
                 quota.hasRefused = true;
             }
@@ -158,9 +158,6 @@ final class Admission {
         }
         quotas.forEach((method, quota) -> quota.waiting = room.unpromised(method));
         reviewedAt = now;
-        if (room.isTrying() && now < waryUntil && now >= askForWayAt) {
-            askForWay();
-        }
         if (updates.size() > MOST_WAITING_LONG) {
             shedWaiting();
         }
@@ -195,6 +192,11 @@ final class Admission {
                     refuse(refused);
                 });
         quotas.values().forEach(quota -> quota.hasRefused = false);
+        // Trials alone show no overload, since a light load of updates that each fill a block keeps them going.
+        boolean overloaded = refusedAt >= trialBegunAt || (room.hasPromised() && refusedAt > now - WARY_MICROS);
+        if (overloaded && now >= askForWayAt) {
+            askForWay();
+        }
         room.beginTrial();
         trialBegunAt = now;
     }
@@ -222,7 +224,7 @@ final class Admission {
     private void refuse(List<CallJob> calls) {
         updates.removeTurns(calls.size());
         for (CallJob call : calls) {
-            waryUntil = node.now() + WARY_MICROS;
+            refusedAt = node.now();
             if (!call.turnAway(TOO_MANY)) {
                 call.shed(TOO_MANY);
                 updates.putFirst(List.of(call));

@@ -58,6 +58,10 @@ final class WaitingRoom {
         return trying;
     }
 
+    boolean hasPromised() {
+        return !promised.isEmpty();
+    }
+
     int unpromised(MethodLine.Method method) {
         MethodLine line = lines.get(method);
         return line == null ? 0 : line.size();
