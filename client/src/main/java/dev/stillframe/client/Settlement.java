@@ -52,7 +52,8 @@ final class Settlement {
             update.settle();
             return update.conclude(settled);
         }
-        if ((reply.equals(Attempt.Refused.NOT_RUN) && !update.mayBeForgotten() && requests.barCoversAll()) || holdsForEveryTry(refusal, reply)) {
+        if ((reply.equals(Attempt.Refused.NOT_RUN) && !update.mayBeForgotten() && requests.barCoversAll())
+                || holdsForEveryTry(refusal, reply)) {
             update.settle();
         } else if (reply.code() == Code.UNAUTHORIZED) {
             hasKey = true;

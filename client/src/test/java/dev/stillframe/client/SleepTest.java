@@ -57,6 +57,11 @@ class SleepTest {
 
     private record Requests(Transport transport, String path) implements Call.Sender, Settlement.Requests {
         @Override
+        public boolean barCoversAll() {
+            return true;
+        }
+
+        @Override
         public Flight send(Address node, long waitMs, long mostMs) {
             return transport.begin(HttpRequest.newBuilder(node.resolve(path)), new byte[] {'1'}, mostMs, mostMs);
         }

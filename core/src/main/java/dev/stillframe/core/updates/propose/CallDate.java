@@ -54,7 +54,8 @@ record CallDate(String cluster, long stamp) {
     private static Refusal misdated(String how, String own, BlockRun run) {
         return new Refusal(
                 Code.CONFLICT,
-                "this call is " + how + ": to try again, give it a new Stillframe-Call that ends with @" + own + ":" + run.stamp());
+                "this call is " + how + ": to try again, give it a new Stillframe-Call that ends with @" + own + ":"
+                        + run.stamp());
     }
 
     /** Refuses a bar that could be gone while tries are still taken. */
