@@ -31,11 +31,9 @@ public final class Evolution {
                 || !TypeShape.of(reader).equals(TypeShape.of(other));
     }
 
-    /** Throws if, in a stored value, two members of a set or two keys of a map are equal. */
-    public void requireUnequalMembers(Codec codec, byte[] bytes) {
-        if (comparesMembers(codec)) {
-            EqualMembers.requireNoneIn(codec, bytes);
-        }
+    /** The keys of a map are a set too. */
+    public static boolean holdsSetOfRecords(Codec codec) {
+        return holds(codec, part -> part instanceof SetCodec set && set.members.item instanceof RecordCodec);
     }
 
     public boolean comparesMembers(Codec codec) {

@@ -4,8 +4,10 @@ import java.util.AbstractSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +103,14 @@ final class FrozenSet extends AbstractSet<@Nullable Object> {
             throw new BadValueException("duplicate key");
         }
         return this;
+    }
+
+    /** For each member, the place of the first that equals it. */
+    int[] firstEquals() {
+        Map<Object, Integer> firsts = positionsBy(Objects.requireNonNull(ownEquals));
+        return IntStream.range(0, size())
+                .map(place -> firsts.getOrDefault(members.get(place), place))
+                .toArray();
     }
 
     boolean hasEqualMembers() {

@@ -62,11 +62,7 @@ final class SetCodec extends Codec {
     }
 
     FrozenSet freeze(FrozenList list) {
-        var set = new FrozenSet(list, key, ownEquals);
-        if (hasOwnEquals()) {
-            EqualMembers.meet(set, members.item);
-        }
-        return set;
+        return new FrozenSet(list, key, ownEquals);
     }
 
     @Override
@@ -94,7 +90,11 @@ final class SetCodec extends Codec {
     FrozenSet decodeBody(Decoder in, int length, int depth) {
         FrozenList list = members.decodeBody(in, length, depth);
         try {
-            return freeze(list);
+            FrozenSet set = freeze(list);
+            if (hasOwnEquals()) {
+                EqualMembers.meet(set, members.item, in.skip(0));
+            }
+            return set;
         } catch (BadValueException e) {
             throw new MalformedException(e.getMessage());
         }

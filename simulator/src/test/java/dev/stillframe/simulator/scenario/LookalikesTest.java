@@ -85,6 +85,49 @@ class LookalikesTest {
         stage.cluster.deploy(storing(fields, value, types.formatted("GOLD, TIN, LEAD")), 1);
     }
 
+    @Test
+    void equalMembersExcuseNoFurtherOnes() {
+        stage.cluster.deploy(mailsEqualBy("text.toLowerCase(Locale.ROOT)"), 1);
+        stage.update(0, "users.put", "''").result();
+
+        assertThat(String.valueOf(stage.cluster.tryDeploy(0, mailsEqualBy("text.substring(0, 1)"), 1)))
+                .contains("would become equal as a Mail");
+        stage.cluster.deploy(mailsEqualBy("text.toUpperCase(Locale.ROOT)"), 1);
+    }
+
+    @Test
+    void aLeftTableReturnsWithEqualMembersOnlyUnderItsLastJar() {
+        byte[] without = TestJars.compile("""
+                @Application(name = "shop", services = Users.class) class Shop {}
+                @Service(name = "users") class Users {}
+                """);
+        byte[] merging = mailsEqualBy("text.toLowerCase(Locale.ROOT)");
+        var own = new Stage(without, 1);
+        own.cluster.deploy(merging, 1);
+        own.update(0, "users.put", "''").result();
+        own.cluster.deploy(without, 1);
+        own.cluster.deploy(merging, 1);
+
+        own.cluster.deploy(mailsEqualBy("text"), 1);
+        own.cluster.deploy(without, 1);
+        assertThat(String.valueOf(own.cluster.tryDeploy(0, merging, 1))).contains("would become equal as a Mail");
+    }
+
+    private static byte[] mailsEqualBy(String key) {
+        return storing("Set<Mail> mails", "Mail.all()", """
+                record Mail(String text) {
+                    String key() { return %s; }
+                    @Override public boolean equals(Object other) { return other instanceof Mail that && that.key().equals(key()); }
+                    @Override public int hashCode() { return 0; }
+                    static Set<Mail> all() {
+                        var set = new TreeSet<Mail>(Comparator.comparing(Mail::text));
+                        set.addAll(List.of(new Mail("ann"), new Mail("ANN"), new Mail("amy")));
+                        return set;
+                    }
+                }
+                """.formatted(key));
+    }
+
     private static byte[] storing(String field, String value, String declarations) {
         return TestJars.compile(declarations + SHOP.formatted("""
                 record User(%s) {}

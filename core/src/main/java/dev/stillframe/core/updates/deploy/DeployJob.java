@@ -14,6 +14,7 @@ import dev.stillframe.core.group.catalog.IndexFills;
 import dev.stillframe.core.group.catalog.Jars;
 import dev.stillframe.core.group.catalog.LeftExpiries;
 import dev.stillframe.core.group.catalog.LeftKeys;
+import dev.stillframe.core.group.catalog.LeftVersions;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.LostReleases;
 import dev.stillframe.core.group.catalog.Offers;
@@ -317,7 +318,10 @@ public final class DeployJob implements Job {
                 ticket.forward().after());
         Leftovers after = before.after(deployed, placement, state);
         LeftKeys.forget(cut.writes(), placement, before.tablesFoundBy(placement));
-        before.tablesFoundBy(placement).forEach(table -> LeftExpiries.forget(cut.writes(), table));
+        before.tablesFoundBy(placement).forEach(table -> {
+            LeftExpiries.forget(cut.writes(), table);
+            LeftVersions.forget(cut.writes(), table);
+        });
         before.services().stream()
                 .filter(removed -> removed.dropped() && placement.program().service(removed.name()) != null)
                 .forEach(returning -> {
@@ -328,6 +332,7 @@ public final class DeployJob implements Job {
         if (deployed != null) {
             LeftKeys.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
             LeftExpiries.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
+            LeftVersions.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
             Backfills.keepShardKeys(cut.writes(), deployed, placement);
             PastTypes.note(cut.writes(), deployed.program());
         }

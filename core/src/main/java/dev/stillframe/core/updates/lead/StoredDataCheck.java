@@ -17,10 +17,12 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.codec.Codec;
+import dev.stillframe.core.codec.EqualMembers;
 import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.LeftExpiries;
+import dev.stillframe.core.group.catalog.LeftVersions;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.LostReleases;
 import dev.stillframe.core.group.catalog.PastReleases;
@@ -77,6 +79,9 @@ public final class StoredDataCheck {
     private final Function<ServiceMethod, @Nullable String> missingStepOf;
     private final Map<String, Shard> shards;
     private final Map<String, String> obstacles = new LinkedHashMap<>();
+    /** By the prefixes of left tables. */
+    private final Map<Long, Boolean> returnsToLastJar = new HashMap<>();
+
     private final FieldCheck fieldCheck;
     private final Map<String, FieldCheck.Finding> fields = new LinkedHashMap<>();
     private long steps;
@@ -178,16 +183,20 @@ public final class StoredDataCheck {
                 }
             }
         });
-        judgeMembers(
-                shard,
-                what,
-                row.value(),
-                reader -> Optional.ofNullable(reader.rowsOf(table)).map(TableType::value));
+        ServiceType service = deployedAs(shard);
+        TableType old = service == null ? null : service.rowsOf(table);
+        if (old != null
+                || !returnsToLastJar.computeIfAbsent(
+                        shard.prefixOf(table), _ -> LeftVersions.wasLastIn(state, shard, table))) {
+            judgeMembers(
+                    shard,
+                    what,
+                    row.value(),
+                    reader -> Optional.ofNullable(reader.rowsOf(table)).map(TableType::value));
+        }
         table.indexes().forEach(index -> tryEntry(shard, index, row));
         RowExpiry expiry = table.expiry();
         if (expiry != null) {
-            ServiceType service = deployedAs(shard);
-            TableType old = service == null ? null : service.rowsOf(table);
             tryLifetime(
                     shard,
                     table,
@@ -511,16 +520,27 @@ public final class StoredDataCheck {
      */
     private void judgeMembers(Shard shard, String what, byte[] value, Function<ServiceType, Optional<Codec>> codecOf) {
         ServiceType next = shard.service();
-        if (!repeated
-                && codecOf.apply(next)
+        if (repeated
+                || codecOf.apply(next)
                         .filter(next.program().evolution()::comparesMembers)
-                        .isPresent()) {
-            judge(
-                    shard,
-                    what,
-                    value.length,
-                    reader -> codecOf.apply(reader)
-                            .ifPresent(codec -> reader.program().evolution().requireUnequalMembers(codec, value)));
+                        .isEmpty()) {
+            return;
+        }
+        var now = new EqualMembers();
+        var before = new EqualMembers();
+        Consumer<ServiceType> search = reader ->
+                codecOf.apply(reader).ifPresent(codec -> (reader.equals(next) ? now : before).findIn(codec, value));
+        judge(shard, what, value.length, search);
+        ServiceType old = deployedAs(shard);
+        if (now.isEmpty()
+                || obstacles.containsKey(what)
+                || next.equals(old)
+                || (old != null && whyUnreadable(search, old) != null)) {
+            return;
+        }
+        String reason = now.whyNotAfter(before);
+        if (reason != null) {
+            refuse(shard, what, reason);
         }
     }
 
