@@ -1,8 +1,8 @@
-# 1782: A read's steps depend on whether two equal results are one object (open)
+# 1782: A read's steps depend on whether two equal results are one object
 
 The manual admitted that steps may differ. The fixer of the checks (a model) showed how.
 
-## How it shows
+## How it showed
 
 A read makes one call twice, and compares the two records with `Objects.equals`. Their own `equals` is costly. On one state, the read is
 sometimes answered and sometimes fails as `over_budget`. With a proof it fails. The refusal is whole.
@@ -12,15 +12,15 @@ sometimes answered and sometimes fails as `over_budget`. With a proof it fails. 
 A reader may give two equal calls one result. A cluster with no reader did not, and neither does a proof. The JDK skips `equals` for one and the
 same object, so those steps are counted only for copies. [Bug 141](bug-141-equals-order-differs.md) closed that only for the keys of hash tables.
 
-## Options
+## Fix
 
-Neither has been built.
-
-| Option | What it takes |
-|---|---|
-| Never skip a record's `equals` | A replacement for each JDK method that has the shortcut, and the old counts for old logs and proofs |
-| Copy every argument and result that has a record with its own `equals` | A copy at each such call, also within a node |
+A record with its own `equals` is copied for each recipient of a call's argument or result, as a `byte[]` is. So no two of them hold one object.
 
 ## Test
 
-`shared-result-skips-equals` shows it, and its control passes.
+All seven cases of `OwnEqualsStepsTest` failed without the fix, and pass with it. The script is `shared-result-skips-equals`.
+
+## Cost
+
+A copy of each such record at each call, whose constructor counts in the steps. A constructor that changes its own record's values is now refused
+there within a node too. Older proofs make no copy.

@@ -128,7 +128,7 @@ public abstract class Codec extends Part {
      * That is the value itself if it is immutable already. Collections that were read or isolated before are not entered.
      */
     public final @Nullable Object isolate(@Nullable Object value) {
-        if (plainDepth() < NOT_PLAIN && type.isInstance(value)) {
+        if (shareable && plainDepth() < NOT_PLAIN && type.isInstance(value)) {
             return value;
         }
         return visit(value, 0, Walk.isolating());
@@ -194,7 +194,7 @@ public abstract class Codec extends Part {
         return key;
     }
 
-    /** False if the type can hold a {@code byte[]}, so that a value must be isolated again for each recipient. */
+    /** False if the type can hold a {@code byte[]} or a record with its own {@code equals}, so that a value must be isolated again for each recipient. */
     public final boolean isShareable() {
         return shareable;
     }

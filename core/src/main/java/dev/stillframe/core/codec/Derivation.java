@@ -135,8 +135,11 @@ final class Derivation {
                     "a record may have at most " + MOST_FIELD_SLOTS
                             + " fields, where a long or a double counts twice, so put some in a record of their own");
         }
-        RecordCodec codec =
-                new RecordCodec(type.raw(), type.toString(), code != null && code.hasOwnConstructor(type.raw()));
+        RecordCodec codec = new RecordCodec(
+                type.raw(),
+                type.toString(),
+                code != null && code.hasOwnConstructor(type.raw()),
+                code != null && code.hasOwnEquals(type.raw()));
         made.put(type, codec);
         List<Component> fields = new ArrayList<>();
         Map<Integer, String> tags = new HashMap<>();

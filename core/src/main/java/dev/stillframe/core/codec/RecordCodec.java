@@ -26,6 +26,9 @@ final class RecordCodec extends Codec {
 
     private final boolean hasOwnConstructor;
 
+    /** If so, each recipient gets a copy. The JDK would skip that code, and its steps, for a record that two of them share. */
+    private final boolean hasOwnEquals;
+
     // Set by define, because a field's type may contain this record.
     private Component[] fields = {};
     private Component[] byTag = {};
@@ -36,10 +39,14 @@ final class RecordCodec extends Codec {
 
     private @Nullable RecordShape shape;
 
-    RecordCodec(Class<?> declared, String title, boolean hasOwnConstructor) {
+    RecordCodec(Class<?> declared, String title, boolean hasOwnConstructor, boolean hasOwnEquals) {
         super(declared, "record");
         this.title = title;
         this.hasOwnConstructor = hasOwnConstructor;
+        this.hasOwnEquals = hasOwnEquals;
+        if (hasOwnEquals) {
+            forbidSharing();
+        }
         this.access = AccessGenerator.generate(declared);
         this.variant = Arrays.stream(declared.getInterfaces()).anyMatch(Class::isSealed);
     }
@@ -152,6 +159,9 @@ final class RecordCodec extends Codec {
                 copy = copy == null ? componentsOf(value) : copy;
                 copy[field.index()] = visited;
             }
+        }
+        if (copy == null && walk.isolating && hasOwnEquals && !Version4.rulesApply()) {
+            copy = componentsOf(value);
         }
         return copy == null ? value : copyOf(value, copy, inside);
     }

@@ -67,7 +67,9 @@ final class SetCodec extends Codec {
 
     @Override
     Object visitBody(Object value, int depth, Walk walk) {
-        if (value instanceof FrozenSet frozen && frozen.members.maker == members) {
+        if (value instanceof FrozenSet frozen
+                && frozen.members.maker == members
+                && (!walk.isolating || isShareable())) {
             members.visitBody(frozen.members, depth, walk);
             return frozen;
         }

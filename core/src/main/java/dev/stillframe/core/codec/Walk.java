@@ -42,7 +42,11 @@ final class Walk {
 
     /** Whether a value needs no visit. A bound stands for a weight only far from any limit that it could pass. */
     boolean takesAsItIs(Codec codec, @Nullable Object value, int depth) {
-        if (!isolating || codec.span == 0 || depth + codec.span > MAX_DEPTH || !codec.type.isInstance(value)) {
+        if (!isolating
+                || !codec.isShareable()
+                || codec.span == 0
+                || depth + codec.span > MAX_DEPTH
+                || !codec.type.isInstance(value)) {
             return false;
         }
         long bound = codec.quickWeight(value);
