@@ -17,7 +17,7 @@ Each replica also tells the stamp of its log's last block, and the command takes
 ## Test
 
 `LeaptStampsTest.andThoseThatOnlyItsLogShows` failed without the command's half of the fix, and passes with it.
-`LostHistoryTest.aNodeThatStartsAloneTellsHowFarItsLogGoes` covers the node's. The script is `lone-node-hides-leap-from-replace`.
+`LostHistoryTest.aNodeThatStartsAloneTellsHowFarItsLogGoes` failed without the node's. The script is `lone-node-hides-leap-from-replace`.
 
 ## Cost
 

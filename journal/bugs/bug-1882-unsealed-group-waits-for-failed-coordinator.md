@@ -21,10 +21,10 @@ lost resharding alone. A sealed group still waits, which is bug 137.
 ## Test
 
 `ReshardTest.aGroupThatCannotSealGivesUpOnADeadCoordinator`, seen to fail without the fix, and both cases of the script
-`reshard-outlives-hung-coordinator`. Only the script covers the hung coordinator.
+`reshard-outlives-hung-coordinator`. `anUnsealedGroupGivesUpOnACoordinatorWhoseDiskHangs` covers the hung coordinator.
 
-A simulated run with a hung coordinator still held updates after 8 s, with the fix as without it. That is open, and was not traced.
-Its group may have been sealed.
+With no message under way, the same run still holds updates after 8 s. Its group was seen to be sealed, so that is bug 137, which
+`bug137StillShowsBehindACoordinatorWhoseDiskHangs` keeps.
 
 ## Cost
 

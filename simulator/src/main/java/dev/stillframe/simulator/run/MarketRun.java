@@ -234,7 +234,7 @@ public final class MarketRun {
     private void backUpInPeace(SimulatedCluster calm) {
         boolean mayBePinned = !backups.keySet().stream().allMatch(SimulatedBackup::isFinished);
         for (int tries = 0; tries < MOST_BACKUP_TRIES; tries++) {
-            var backup = new SimulatedBackup(calm, Restores.sourcesOf(calm, dice));
+            var backup = new SimulatedBackup(calm, Restores.awaitSources(calm, dice));
             calm.await(
                     "a backup to end",
                     () -> backup.isFinished() || !backup.refusals().isEmpty());

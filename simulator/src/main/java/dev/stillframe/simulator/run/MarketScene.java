@@ -203,9 +203,11 @@ final class MarketScene implements Observer {
 
     private boolean isOwedToALoss(JsonNode failed) {
         Deal deal = JsonCalls.parse(failed.path("argument").toString(), Deal.class);
+        String error = failed.path("error").asText();
         return failed.path("outcome").asText().equals("over_budget")
                 ? truth.mayRelyOnLostUpdate(deal)
-                : failed.path("error").asText().startsWith("it may have run already") && truth.precedesACensus(deal);
+                : (error.startsWith("it may have run already") || error.startsWith("passed on to "))
+                        && truth.precedesACensus(deal);
     }
 
     private void take(Machine from, JsonNode block) {

@@ -71,13 +71,13 @@ final class Restores {
         restore(backup, "the first restore");
         SimulatedCluster second = restore(backup, "the second restore");
         if (dice.chance(0.3)) {
-            var later = new SimulatedBackup(second, sourcesOf(second, dice));
+            var later = new SimulatedBackup(second, awaitSources(second, dice));
             second.await("a backup of a restored cluster", later::isFinished);
             takeIds(second, "the second restore");
             restore(later, "a restore of the second restore");
         }
         if (dice.chance(0.5)) {
-            new FinalBackups(original, coverage, violations, dice).run(() -> sourcesOf(original, dice));
+            new FinalBackups(original, coverage, violations, dice).run(() -> awaitSources(original, dice));
         }
     }
 
@@ -96,13 +96,24 @@ final class Restores {
     /** A ready replica of each group that has one. */
     static List<Machine> sourcesOf(SimulatedCluster cluster, Dice dice) {
         return cluster.topology().groupNumbers().stream()
-                .map(group -> cluster.group(group).stream()
-                        .filter(machine ->
-                                machine.isRunning() && machine.replica().isReady())
-                        .toList())
+                .map(group ->
+                        cluster.group(group).stream().filter(Restores::isSource).toList())
                 .filter(ready -> !ready.isEmpty())
                 .map(dice::pick)
                 .toList();
+    }
+
+    /** A voter that is also a reader may still be warming up in a calm cluster, and `stillframe backup` needs a ready one. */
+    static List<Machine> awaitSources(SimulatedCluster calm, Dice dice) {
+        calm.await(
+                "a ready replica in every group",
+                () -> calm.topology().groupNumbers().stream()
+                        .allMatch(group -> calm.group(group).stream().anyMatch(Restores::isSource)));
+        return sourcesOf(calm, dice);
+    }
+
+    private static boolean isSource(Machine machine) {
+        return machine.isRunning() && machine.replica().isReady();
     }
 
     private SimulatedCluster restore(SimulatedBackup backup, String name) {

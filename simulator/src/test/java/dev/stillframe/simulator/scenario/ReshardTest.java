@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -340,6 +342,44 @@ class ReshardTest {
         assertPricesAreWhole(2);
     }
 
+    @Test
+    void anUnsealedGroupGivesUpOnACoordinatorWhoseDiskHangs() {
+        Stage lone = distantGroupsOfOne();
+        lone.administer(0, 0, new Command.ReshardService("stock", 4)).body();
+        // Messages that are under way keep it from being sealed.
+        awaitWarning(
+                lone,
+                lone.cluster.machine(1),
+                "takes no updates",
+                round -> lone.startUpdate(0, "front.buy", round % 20, "key " + round));
+        lone.cluster.machine(0).drive().slowBy(60_000_000);
+        lone.runFor(8_000);
+
+        List<Stage.Reply> ticks = IntStream.range(100, 110)
+                .mapToObj(product ->
+                        lone.startUpdate(1, "stock.tick", "{'product':" + product + ",'number':1}", "tick " + product))
+                .toList();
+        assertThat(ticks).extracting(tick -> lone.await(tick).code()).contains("ok");
+    }
+
+    /** With no obstacle and no messages, a group is sealed a block after it holds updates. */
+    @Test
+    void bug137StillShowsBehindACoordinatorWhoseDiskHangs() {
+        Stage lone = distantGroupsOfOne();
+        lone.administer(0, 0, new Command.ReshardService("prices", 4)).body();
+        awaitWarning(lone, lone.cluster.machine(1), "takes no updates");
+        lone.cluster.machine(0).drive().slowBy(60_000_000);
+        lone.runFor(8_000);
+
+        assertThat(lone.update(1, "prices-1.odd", "{}").code()).isNotEqualTo("ok");
+    }
+
+    private static Stage distantGroupsOfOne() {
+        Stage lone = new Stage(JAR, new Topology(2, 1), Limits.DEFAULTS, 256 << 20, 1);
+        lone.cluster.network().add(LinkFault.lag(Set.of(0), Set.of(1), 200_000));
+        return lone;
+    }
+
     private static void freezeWithAnObstacle(Stage on) {
         Machine second = on.cluster.awaitLeader(1);
         on.administer(0, 0, new Command.ReshardService("prices", 4)).body();
@@ -350,8 +390,13 @@ class ReshardTest {
     }
 
     private static void awaitWarning(Stage on, Machine machine, String words) {
+        awaitWarning(on, machine, words, _ -> {});
+    }
+
+    private static void awaitWarning(Stage on, Machine machine, String words, IntConsumer eachRound) {
         for (int round = 0; !machine.replica().status().warnings().toString().contains(words); round++) {
             assertThat(round).as(words).isLessThan(1_000);
+            eachRound.accept(round);
             on.runFor(10);
         }
     }

@@ -264,6 +264,29 @@ class WatchTest {
     }
 
     @Test
+    void aFrameChosenBeforeASuspensionIsNotCalledFreshAfterIt() {
+        Machine reader = stage.cluster.machine(READER);
+        stage.runFor(3_000);
+        for (int micros = 1; micros < 4_000; micros += 1 + micros / 8) {
+            stage.read(READER, "front.page", micros).body();
+            Client client = new Client(READER, "front.page " + micros);
+            stage.cluster.timeline().runFor(micros);
+            reader.suspend(false, () -> {});
+            add(micros);
+            long added = stage.cluster.awaitLeader(1).replica().status().stamp();
+            stage.runFor(3_000);
+            client.events.clear();
+            reader.resume();
+            stage.runFor(1_500);
+
+            assertThat(client.events)
+                    .isNotEmpty()
+                    .allMatch(event -> event.frame() >= added || event.freshMicros() == 0);
+            client.connection.close();
+        }
+    }
+
+    @Test
     void aWrongCallEndsItsStream() {
         assertThat(settled(READER, "front.page 1", "front.nothing 1").end.code())
                 .isEqualTo(Code.NOT_FOUND);

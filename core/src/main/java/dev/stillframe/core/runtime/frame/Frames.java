@@ -113,6 +113,12 @@ public final class Frames {
 
     /** Any thread: for how much longer the frame of such a choice, which stands, is within the staleness limit. */
     public long microsUntilStale(Choice lasting) {
+        View known = view;
+        if (known.jumpedAt() > lasting.arrivedAt
+                || hasJumped(known.wallLeadMicros(), wallLead(node.host().monotonicMicros()))) {
+            // The machine may have been suspended since the choice began.
+            return 0;
+        }
         return Math.max(
                 0,
                 lasting.arrivedAt
