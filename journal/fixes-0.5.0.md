@@ -1,6 +1,6 @@
 # The fixes for 0.5.0
 
-`bugs/` has 244 new files, numbered from 1300. [Open bugs](open-bugs.md) has what is left.
+`bugs/` has 262 new files, numbered from 1300. [Open bugs](open-bugs.md) has what is left.
 
 ## Who found what
 
@@ -64,6 +64,29 @@ Its 27 breaches that are called `known` were read. Neither run showed a wrong va
 `lost-deployment-denies-seen-method` has never passed. Twice its first read missed its deadline, and its other two got `bad_token` as they should. The control of `lone-node-hides-leap-from-replace` failed its set-up.
 
 The tester of the record found these promises weaker than in 0.4.0's manual, which is not settled: P1f, R10, G7, H4, C2, V2, V5, S4, S5, S15, S23, S26, A8, P10c and K5.
+
+## The third landing
+
+Three testers (models) who began on `1cf55d60` showed eight bugs, 2010 to 2017, two of them losses. Each lost much of its hour to interruptions.
+Of 843 usual seeds at that commit, one failed, on bug 1941. Of 504 market seeds, six failed, five of them on bugs 1942 to 1944. So a change that gives the seeds other
+histories can fail `MarketRunTest`.
+
+The record ran before the fixes, on separate nodes in groups of three. `midway.py` passed seeds 5103 and 5104, with 38 losses amid moves, reshardings and backfills.
+No error was planted to test its checker. `run.py --seed 916281` passed with two groups, which does not settle its earlier failure.
+
+637 scripts ran at `1cf55d60` on busy cores, and 615 passed. Of the others, 17 are expected failures. These are the rest:
+
+| Script | What happened |
+|---|---|
+| `killed-while-cleaning-old-files` | A replica stopped with a full disk while it copied the state. Not traced |
+| `wide-flood-delays-small-calls` | One of 12 small calls failed, and eight took over 1 s. Not traced |
+| `half-dropped-timers-move-away`, `apart-group-waits-for-dead-move` | Their set-ups failed. Not traced |
+| `prepared-node-goes-back` | It took no reply for a stale one. A lone node opens its port 2 s late, so the script now waits for the first reply |
+
+So 17 of the 18 scripts that had failed before passed once, which does not explain those failures. By the code, `erased-field-stays-erased` is one line short if its
+timer runs while the second jar is still deployed, whose constructor drops that line.
+
+No tester has tried the fixes of 1782, 1806, 1902 or 1941, or any from 2010 on. The changes to the market run's checks that came with bug 1940 have had no second reader.
 
 ## What the fixes cost
 

@@ -1,7 +1,7 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 1900.
+A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 2100.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
@@ -9,17 +9,20 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
 | 890 | **A loss.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
-| 1460 | **A wrong answer.** A routed scan from `(n, 0)` to `(n + 1, 0)` misses the negative keys of `n + 1` in another shard | Refusing that range was built and undone. It passed this script, and failed its control and that of `scan-into-next-shard-key-misses-rows`, since 0.4.0's manual promises the range. See [the argument](no-fix.md#arguments-that-did-not-hold) | `zero-bound-misses-negative-keys` |
+| 2010 | **A loss.** A group that loses both the firing of timers and their sender's move never runs them | `Salvage` skips the old copy's timers | `lost-move-deletes-timers` |
+| 2011 | **A loss.** `group remove` of a group that is down deletes the messages that it kept after a lost merge | Only the group itself knows that it keeps any | `down-group-is-removed-with-kept-messages` |
+| 2017 | **A wrong answer.** `backfill` succeeds with rows unvisited, if a group loses its steps while the command runs | By the code, `BackfillDriver` looks at a finished shard again only after a resharding. No fix was tried | `backfill-succeeds-over-lost-steps` |
+| 2012 | After an interrupted `replace`, another change of nodes makes the retired key count for later frames | One `retiring_until` serves all keys | `later-command-prolongs-retired-key` |
+| 2013 | `replace --force` in a folder that a stopped cluster has left puts a node on a retired authority | `Issuer`'s check passes if no node answers, as in bug 1884 | `left-folder-replaces-node` |
+| 2014 | After `group remove`, a proof with a null shard key that depends on `cx.shard()` no longer verifies | By the code, `Rerun` stops at the first choice of shards that runs | `removed-group-voids-proof-of-one-shard` |
+| 2015 | The tutorial's page never forgets a token that was refused | It does not call `forgetToken()` | `tutorial-page-keeps-lost-token` |
 | 1883 | Jars with under 16 MiB of constants each add up, and end nodes with smaller heaps | No node is asked about so small a jar. No fix was tried | `constants-add-up-on-smaller-nodes` |
-| 1810 | After a flood of updates on shared nodes, half of another group's long reads are refused for 30 s more | Caused by the fix of bug 1840. By the code, `Admission` takes a full block for a backlog. No fix was tried | `rationing-outlasts-flood` |
 | 1762 | A folder that hangs while its shared node starts keeps all of that node's groups from serving there | The journal's replay and each replica's first start run on the node's thread. No fix was tried | `hung-folder-stops-start` |
 | 870 | A full group under heavy overwrites has every backup given up | A backup's pin outgrows its share of the heap. No fix was tried | `overwrites-outrun-every-backup` |
 | 320 | A queue that must grow before it shrinks stops at a sixteenth of the disk | No fix was tried | `swelling-queue-stops-on-small-disk` |
 | 73 | A blank replica's copy begins again if it is interrupted | No fix was tried | `interrupted-copy-begins-again` |
 | 1661 | A follower waits while a former borrower of its table is down, and begins again if that was removed | Only the borrower's log has the stamps of its changes. They could go back with the row. No fix was tried | `follower-needs-down-borrower`, `follower-needs-removed-borrower` |
-| 1806 | A table that was left behind with a set of two equal members cannot return under the very jar that wrote it | Caused by the fix of bug 1742, which stays since that bug was worse. The check cannot tell that jar from one with a new `equals`. No fix was tried | `equal-members-bar-their-writer` |
 | 1469 | The manual's nginx file keeps a node's old address | `resolve` passed the script's case on nginx 1.31.1, and was undone, since Debian's nginx then refuses the whole file | `nginx-keeps-old-address` |
-| 1782 | Near a budget, one node refuses a read that another answers | A reader shares equal calls' results, and the JDK then skips `equals`, so the steps differ. No fix was tried | `shared-result-skips-equals` |
 | 1020 | Past saturation, atomic transfers end in `outcome_unknown` or `deadline`, and such rounds serve half as many | Probably admission bounds only updates that have not begun. No fix was tried. The script's last check has never run | `transfers-past-saturation` |
 | 960 | With no leader and hundreds of calls at once on busy cores, the TypeScript client leaves some in doubt | One cause is fixed: see its file | `no-leader-leaves-doubt` |
 | 281 | On busy cores, part of a flood of proofs ends in `deadline` or `unavailable` | Perhaps a slow lane never has enough reads to know its pace. No fix was tried | `large-proof-flood` |
@@ -31,12 +34,22 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 409 | With several nodes, `load` can fail at 10 to 14 KB/s | A read that may still be uploading is no longer hedged. The script then passed once, and failed once on a busy machine | `hedged-load-fails-on-slow-link` |
 | 80 | The first fivefold burst of long scans that nodes meet can halve the reads that are answered within 300 ms, while it lasts | One run in four. The script's old generator was mostly at fault: see [its file](bugs/bug-080-scan-burst.md). No fix was tried | `scan-burst` |
 
+## Shown in the simulator
+
+No fix was tried, and they have no test. [The market run](market-run.md) has their seeds and likely causes.
+
+| | What happens |
+|--:|---|
+| 1942 | **A wrong answer.** A row that was lent still holds a field just after its erasure has succeeded |
+| 1944 | **A wrong answer.** After a forced election, a table that was dropped and has returned keeps its backfill's place, so rows are skipped |
+| 1943 | A keyed update gets `not_found` for a shard that its client never named |
+
 ## Left by a fix, with no script
 
 | | What may happen |
 |--:|---|
 | 1164 | If the whole cluster goes back to before an earlier loss, so that nothing remembers its leap, one wall clock must be right. With two forgotten leaps, lost tokens are taken even so |
-| 56 | A late try of a call with no date is bound only by its bar, which a forced election can lose. By the code, a call that is dated far ahead can be denied after its receipt expires, and so can an undated one in a group that has run for under five minutes in an older cluster |
+| 56 | A late try of a call with no date is bound only by its bar, which a forced election can lose. By the code, such a call can be denied after its receipt expires, in a group that has run for under five minutes in an older cluster |
 | 1413 | A node whose disk and file are both old, and which reaches no peer in 2 s, takes revoked keys until it does. An empty one still shows its status to such a key, and stops or forces an election for it. Refusing that broke `bootstrap` |
 | 1660 | By the code, an update that ended as `outcome_unknown` can commit after its key's revocation, if it is in a stalled group's log, or unread at a paused leader, or its node has restarted |
 | 1506 | A group that served on old disks, and holds a shard that had moved away, can rejoin only by deleting what it acknowledged for that shard meanwhile. It asks for consent |
@@ -44,15 +57,12 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 1509 | If the only stamp at hand is from before the loss, `replace --force` still ends the old key too early |
 | 1703 | `torn` names the rows of the group's earlier losses again |
 | 1803 | If every group has lost a deployment, a node whose group has no shard of the service says `not_found` for a lost method, and not `bad_token` |
-| 1742 | A row that already has two equal members is not checked for further ones |
+| 1806 | A table that 0.4.0 left may return unchecked for equal members under any jar that has run. By the code, a removed method's timer with equal members still bars its jar |
+| 1460 | A routed scan that ends at `(n + 1, 0)` needs the next key's group, even if no key is negative |
 | 1826 | By the code, a lender's indexes are not refilled after a borrower's loss if the table was resharded before the loss is heard, or if a move's target heard first |
 | 1824 | By the code, an earlier release's proof that depends on an overflow's message still needs the launcher's JVM option |
 | 1860 to 1862 | A message that is kept as failed after a lost merge or move calls no callback. A callback that needs rows of two new shards stays failed |
-| 1891 | By the code, `--erase` can take a field from a left table that 0.4.0 wrote as another class, if a later jar gave it the erased one |
-| 1882 | In one simulated run, a hung coordinator still held updates after 8 s. That new test was left out, and not traced. The group may have been sealed |
-| 1885 | By the code, settling a dated call that is over five minutes old is retried until the call's deadline |
 | 1544 | With one link cut, a jar with growing constants is refused as if a node were down |
-| 1743 | Timers for different times before 1970 run in the order in which they were set |
 | 1665 | A walking handler keeps its rows for its 1,000 rounds, which took 28 s. One call that walks thousands of rows counts once |
 | 1748 | By the code, only a `bad_request` ends the other groups' fences early, and no other refusal of a jar |
 | 408 | A `throw` inside a `try` is still paid for in each round, if a loop can be reached from the handler |
@@ -150,10 +160,9 @@ None of these is known to lose data or to answer wrongly.
 | | A starting node once failed with `ClassNotFoundException` for a class in its own jar, in `LogCommandTest`. It ran with compact headers, but without the compiler of bug 1638 |
 | | Two empty nodes that reach only each other may take a revoked admin key. A later command may prolong a key that an interrupted one retired. `key add` knows no issuer of keys that 0.4.0 revoked |
 | | Syncs of just under 100 ms in one folder may slow a shared node's other groups for good. A replica that is added to a shared node is recovered on that node's thread |
-| | The shop's watch may end for good after `bad_token`, and the tutorial's page never forgets such a token. The generated types refuse a keyed method under its shard's name |
-| | Seed 28 of `simulate --market` waits in vain for a backup at `c3cc8189`. It was not traced, and any change can bring such a history into `MarketRunTest` |
-| | The recorder's seed 916281 had two right answers whose heights also named a group that a shard had just left. It was not traced |
-| | Some [scripts failed](fixes-0.5.0.md#later-fixes-of-that-landing) on a saturated machine, and were not traced. `erased-field-stays-erased` and `power-cut-ends-majority` come first |
+| | The shop's watch may end for good after `bad_token`. The generated types refuse a keyed method under its shard's name |
+| | The recorder's seed 916281 had two right answers whose heights also named a group that a shard had just left. It did not repeat with two groups. By the code, `TouchedGroups.follow` keeps a group that a nested call only passed through |
+| | Some [scripts failed](fixes-0.5.0.md#the-third-landing) once, and were not traced. `killed-while-cleaning-old-files` comes first, since a replica stopped |
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused |
 | | A deployment may get no answer from a group that is apart and cannot elect again. |
 | | Each follower of a table has its own ration of retries, and only the replica that is asked keeps a followed table's longer past |
