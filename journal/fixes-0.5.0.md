@@ -86,7 +86,7 @@ No error was planted to test its checker. `run.py --seed 916281` passed with two
 So 17 of the 18 scripts that had failed before passed once, which does not explain those failures. By the code, `erased-field-stays-erased` is one line short if its
 timer runs while the second jar is still deployed, whose constructor drops that line.
 
-No tester has tried the fixes of 1782, 1806, 1902 or 1941, or any from 2010 on. The changes to the market run's checks that came with bug 1940 have had no second reader.
+A tester found nothing in the fixes of 1460 and 1901. None has tried those of 1782, 1806, 1900, 1902 or 1941, and the tester of 1810 and 2000 was cut short. The changes to the market run's checks that came with bug 1940 have had no second reader.
 
 ## What the fixes cost
 
