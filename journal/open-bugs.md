@@ -11,7 +11,6 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 890 | **A loss.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
 | 2010 | **A loss.** A group that loses both the firing of timers and their sender's move never runs them | `Salvage` skips the old copy's timers. It could keep as failed those that are due by `timerMicros`. No fix was tried | `lost-move-deletes-timers` |
 | 2011 | **A loss.** `group remove` of a group that is down deletes the messages that it kept after a lost merge | Only the group itself knows that it keeps any. `Rejoiner.hear` could mark a group that has lost updates, so that writing it off needs consent. No fix was tried | `down-group-is-removed-with-kept-messages` |
-| 2017 | **A wrong answer.** `backfill` succeeds with rows unvisited, if a group loses its steps while the command runs | By the code, `BackfillDriver` looks at a finished shard again only after a resharding. No fix was tried | `backfill-succeeds-over-lost-steps` |
 | 2012 | After an interrupted `replace`, another change of nodes makes the retired key count for later frames | One `retiring_until` serves all keys. A refusal in `FormerSigners` while a `replace` is unfinished passed the script and its control, but is not in, since the other tests had not run with it | `later-command-prolongs-retired-key` |
 | 2013 | `replace --force` in a folder that a stopped cluster has left puts a node on a retired authority | `Issuer`'s check passes if no node answers, as in bug 1884 | `left-folder-replaces-node` |
 | 2014 | After `group remove`, a proof with a null shard key that depends on `cx.shard()` no longer verifies | By the code, `Rerun` stops at the first choice of shards that runs | `removed-group-voids-proof-of-one-shard` |

@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a backfill's steps until every shard has finished. It first looks at each shard, and again after each resharding. It yields to
+ * Sends a backfill's steps until every shard has finished. It looks at each shard first, after each resharding, and once more at the end,
+ * since a forced election can lose the steps of one that had finished. It yields to
  * users: a group gets one step at a time, and then rests for as long as that took. It belongs to one thread, on which its {@link Port} calls back.
  */
 public final class BackfillDriver {
@@ -67,6 +68,7 @@ public final class BackfillDriver {
 
     private long visited;
     private boolean stepped;
+    private boolean steppedSinceLooks;
     private long advancedAt;
     private long pacedUntil;
     private boolean over;
@@ -141,6 +143,12 @@ public final class BackfillDriver {
         pass = pass == 0 && (options.restart() || latest == 0) ? latest + 1 : Math.max(pass, latest);
         visited = shards.values().stream().mapToLong(this::countOf).sum();
         if (finishedShards() == shardCount) {
+            if (steppedSinceLooks) {
+                steppedSinceLooks = false;
+                shards.clear();
+                proceed();
+                return;
+            }
             failure = null;
             over = true;
         }
@@ -203,6 +211,7 @@ public final class BackfillDriver {
             long now = port.nowMicros();
             long rows = Math.clamp(countOf(progress) - countOf(before), 0, step.rows());
             stepped = true;
+            steppedSinceLooks = true;
             advancedAt = now;
             failure = null;
             turn.suspects = Math.max(0, turn.suspects - step.rows());
