@@ -39,6 +39,11 @@ class SalvagedMailTest {
                 @Exposed public static void ask(Update cx, int key) { cx.send(Bank::credit, key, Till::heard, key); }
                 public static void heard(Update cx, int key, Outcome<Integer> outcome) {}
                 public static int slow(Update cx, int key) { return cx.call(Rates::rate, 0); }
+                @Exposed public static void plan(Update cx, int each) {
+                    cx.sendAt(cx.now().plusSeconds(8), Till::credit, 0);
+                    for (int n = 0; n < 16 * each; n++) { cx.sendAt(cx.now().plusSeconds(8), Bank::credit, n % 16); }
+                    cx.sendAt(cx.now().plusSeconds(86_400), Bank::credit, 16);
+                }
                 public static int quick(Update cx, int key) { return 1; }
                 public static void credit(Update cx, int key) { cx.put(COINS, key, cx.get(COINS, key).orElse(0) + cx.call(Rates::rate, 0)); }
                 @Exposed public static int get(Read cx, int key) { return cx.get(COINS, key).orElse(0); }
@@ -121,6 +126,29 @@ class SalvagedMailTest {
         retryAll();
         assertThat(coins("bank")).isSubsetOf(1, 2);
         assertThat(causes()).isEmpty();
+        stage.assertUnharmed();
+    }
+
+    /** 1,200 timers are more than one block takes. */
+    @ParameterizedTest
+    @CsvSource({"1", "75"})
+    void aLostMoveKeepsTheTimersThatMayHaveFired(int each) {
+        List.of("bank-0", "bank-1", "till").forEach(shard -> move(shard, 0));
+        stage.update(0, "rates.set", 1).body();
+        stage.update(0, "till.plan", each).body();
+        stage.runFor(2_000);
+        cluster.machine(2).kill();
+        stage.runFor(12_000);
+        move("till", 1);
+        loseUpTo(0);
+
+        assertThat(causes()).isNotEmpty().allMatch(cause -> cause.startsWith(DOUBT));
+        assertThat(coins("bank")).containsOnly(0);
+        retryAll();
+        stage.runFor(10_000);
+        assertThat(coins("bank").subList(0, 16)).containsOnly(each);
+        assertThat(coins("bank").subList(16, ACCOUNTS)).containsOnly(0);
+        assertThat(coins("till").getFirst()).isOne();
         stage.assertUnharmed();
     }
 

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
  */
 public record Salvage(WritableRows state, int group) {
     private static final String MARK = "@";
+    private static final int TIMERS_PER_BLOCK = 500;
 
     /** The name under which a group keeps such messages, and from which it sends them again. No shard can have it. */
     public static String keeper(int group) {
@@ -25,21 +26,59 @@ public record Salvage(WritableRows state, int group) {
         return name.startsWith(MARK);
     }
 
-    /**
-     * Saves the messages of a shard's old copy, which is to be deleted. Those for the shard itself have taken effect in its new
-     * home or still lie there, unless a split has given their keys to another shard.
-     */
+    /** Saves the messages of a shard's old copy, which is to be deleted. */
     public void takeFromCopy(String shard) {
-        String event = "a move of " + shard;
-        boolean resharded = Homes.of(state).generationOf(Shard.withoutNumber(shard)) != 0;
         for (Channel channel : Channel.all(state)) {
-            if (channel.from().equals(shard) && (resharded || !channel.to().equals(shard))) {
-                takeQueue(channel, event);
+            if (channel.from().equals(shard) && mayLeadOut(channel)) {
+                takeQueue(channel, moveOf(shard));
             }
         }
-        if (resharded) {
-            takeFailed(message -> message.channel().to().equals(shard), event);
+        if (wasResharded(shard)) {
+            takeFailed(message -> message.channel().to().equals(shard), moveOf(shard));
         }
+    }
+
+    /**
+     * Saves the first of such a copy's timers that may have fired, and returns whether there may be more. One whose time has not come
+     * has moved with the shard, or was cancelled.
+     */
+    public boolean takeTimers(String shard, long nowMicros, long stamp) {
+        List<Timer> page = Timer.first(state, List.of(shard), Timer.Place.FIRST, TIMERS_PER_BLOCK);
+        for (Timer timer : page) {
+            if (timer.dueMicros() > nowMicros) {
+                return false;
+            }
+            Timer.cancel(state, shard, timer.id());
+            if (mayLeadOut(timer.channel())) {
+                // It is filed under the next free number.
+                var message = new Message(
+                        timer.channel(),
+                        MessageName.withoutRun(1),
+                        MessageName.NONE,
+                        null,
+                        group,
+                        stamp,
+                        timer.letter().dueAt(timer.dueMicros()));
+                keep(
+                        message,
+                        doubtOf(message, moveOf(shard)) + ". It was a timer, so it may also have been cancelled",
+                        timer.toGroup());
+            }
+        }
+        return !page.isEmpty();
+    }
+
+    /** What a shard sent to itself has taken effect in its new home or still lies there, unless a split has given its key to another. */
+    private boolean mayLeadOut(Channel channel) {
+        return !channel.to().equals(channel.from()) || wasResharded(channel.from());
+    }
+
+    private boolean wasResharded(String shard) {
+        return Homes.of(state).generationOf(Shard.withoutNumber(shard)) != 0;
+    }
+
+    private static String moveOf(String shard) {
+        return "a move of " + shard;
     }
 
     /** Empties a queue. {@code event} is what the group has lost. */

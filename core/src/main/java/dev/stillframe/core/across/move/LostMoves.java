@@ -10,6 +10,9 @@ import java.util.function.Predicate;
 
 /** What a group does about its moves when its history has gone back, and it cannot tell how far they had come. */
 public final class LostMoves {
+    /** In place of a move's id. */
+    private static final long EVICTION = 0;
+
     private LostMoves() {}
 
     /**
@@ -17,8 +20,14 @@ public final class LostMoves {
      * departure then hears that it is gone, and the source of an arrival offers it again.
      *
      * @param heldElsewhere whether another group names a shard as its own
+     * @param saveTimers saves some timers of a copy that is {@linkplain #evict evicted}, and says whether it may have more to save
      */
-    public static boolean clear(Steps.Edit edit, Node node, Gathering gathering, Predicate<String> heldElsewhere) {
+    public static boolean clear(
+            Steps.Edit edit,
+            Node node,
+            Gathering gathering,
+            Predicate<String> heldElsewhere,
+            Predicate<String> saveTimers) {
         for (Move move : Move.all(edit.state())) {
             if (gathering.has(move)) {
                 continue;
@@ -29,7 +38,10 @@ public final class LostMoves {
                 return true;
             }
             if (!claimed) {
-                Mover.purge(node, move.in(Move.Phase.PURGING), edit);
+                boolean wholeCopy = move.id() == EVICTION && move.bookmark().rows() == 0;
+                if (!wholeCopy || !saveTimers.test(move.shard())) {
+                    Mover.purge(node, move.in(Move.Phase.PURGING), edit);
+                }
                 return true;
             }
         }
@@ -48,7 +60,7 @@ public final class LostMoves {
 
     /** The same for a shard of a removed service, given the prefixes of its tables. */
     public static void evict(Node node, WritableRows state, String shard, List<Long> tables, Homes.Home home) {
-        new Move(shard, 0, Move.Phase.PURGING, home.group(), home.epoch(), tables, List.of(), Bookmark.start(0))
+        new Move(shard, EVICTION, Move.Phase.PURGING, home.group(), home.epoch(), tables, List.of(), Bookmark.start(0))
                 .store(state);
     }
 }

@@ -31,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One block's work to make a group's state agree with the other groups' {@link Ties}. Only this group's state changes. */
@@ -80,7 +81,7 @@ final class Reconciliation {
     /** Does the first thing that is left to do. The last of them ends the group's time apart. */
     void advance(LostReshardings reshardings, Gathering gathering, LossNotice notice, Consumer<String> lostDrops)
             throws Obstacle {
-        if (LostMoves.clear(edit, node, gathering, this::isClaimedElsewhere)) {
+        if (clearMoves(node, edit, gathering, this::isClaimedElsewhere)) {
             return;
         }
         if (gathering.isUnderWay(edit.state())) {
@@ -106,6 +107,19 @@ final class Reconciliation {
         }
         refillIndexes();
         HistoryLoss.end(edit.state());
+    }
+
+    /** As {@link LostMoves#clear}. Timers go by the time of day, since the stamps have leapt. */
+    static boolean clearMoves(Node node, Steps.Edit edit, Gathering gathering, Predicate<String> heldElsewhere) {
+        var salvage = new Salvage(edit.state(), node.group());
+        return LostMoves.clear(
+                edit,
+                node,
+                gathering,
+                heldElsewhere,
+                shard -> !node.time().isKnown()
+                        || salvage.takeTimers(
+                                shard, node.time().now(), node.clock().now()));
     }
 
     /** A lent row may have come back without its entries, and a row may have regained a unique key that another has taken. */

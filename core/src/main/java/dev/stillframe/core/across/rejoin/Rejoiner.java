@@ -204,7 +204,7 @@ public final class Rejoiner {
                 steps.take("rejoining", LossNotice.endOf(ledger.certified().state()), this::square);
             } else if (LostMoves.canClearAlone(ledger.certified().state(), gathering)) {
                 // A move would keep a silent group from being removed.
-                steps.take("rejoining", 0, edit -> LostMoves.clear(edit, node, gathering, _ -> true));
+                steps.take("rejoining", 0, edit -> Reconciliation.clearMoves(node, edit, gathering, _ -> true));
             }
         }
     }
