@@ -153,7 +153,7 @@ None of these is known to lose data or to answer wrongly.
 | | A replica that reaches too few of its leader's followers serves no proofs, and the simulator excuses those |
 | | A read that stays in one group, sent to a voter of it, can fail while the only reader is overloaded, since it is relayed (seen once) |
 | | On a saturated machine, `follow-starved-by-dead-group` once had a follower wait 12 s, and `relayed-overload-leaves-doubt` left 18 of 4,000 updates in doubt, as in bug 386. Each passed one run on quiet cores, as 0.3.0 did. The cause of the first is not known |
-| | Service code may catch the `IllegalStateException` of a broken invariant inside a call of `cx`. The `comparator()` of a read-only sorted map that a constructor made may show whether a result was shared, as in bug 1804 |
+| | Service code may catch the `IllegalStateException` of a broken invariant inside a call of `cx`. |
 | | A deployment during a purge may check stale copies, and be refused for them |
 | | A leader that loses a fifth of its packets stalled its group for 1.5 to 2.7 s, in two runs of the recorder on a busy machine (`--fault lossy`). It has no script or control yet |
 | | A replica with less than the least heap, 128 MiB, is not refused at its start. With 96 MiB it runs out beside larger peers: `SMALL=96m fill-ends-smaller-replica`. `torn` once named a move from after the rejoin, probably since `LoanHistory.Span` keeps only a shard's first and last move |

@@ -194,7 +194,7 @@ public abstract class Codec extends Part {
         return key;
     }
 
-    /** False if the type can hold a {@code byte[]} or a record with its own {@code equals}, so that a value must be isolated again for each recipient. */
+    /** False if the type can hold a {@code byte[]}, a comparator or a record with its own {@code equals}, so that a value must be isolated again for each recipient. */
     public final boolean isShareable() {
         return shareable;
     }

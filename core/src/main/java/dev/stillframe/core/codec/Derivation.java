@@ -158,6 +158,9 @@ final class Derivation {
             fields.add(field);
         }
         codec.define(fields, !type.arguments().isEmpty());
+        if (code != null && code.mayKeepComparator(type.raw()) && codec.plainDepth() >= Codec.NOT_PLAIN) {
+            codec.forbidSharing();
+        }
         return codec;
     }
 

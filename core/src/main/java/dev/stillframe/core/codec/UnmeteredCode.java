@@ -19,6 +19,11 @@ enum UnmeteredCode implements ServiceCode {
     }
 
     @Override
+    public boolean mayKeepComparator(Class<?> record) {
+        return true;
+    }
+
+    @Override
     public Map<Object, Integer> placesOf(List<?> members) {
         Map<Object, Integer> places = new HashMap<>();
         for (int place = 0; place < members.size(); place++) {

@@ -23,13 +23,14 @@ import org.objectweb.asm.tree.analysis.SourceInterpreter;
 import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
- * The calls in a jar that a resharding could upset, and those that change other shards. Nothing asks which code can run them, or what becomes of their results.
+ * The calls in a jar that a resharding could upset, those that change other shards, and those that wrap a set or a map. Nothing asks which code can run them, or what becomes of their results.
  *
  * @param numbered each call that gives or takes the number of a shard
  * @param usesTimerIds whether it cancels a timer, or does anything with a new timer's id but drop it
  * @param updated for each call of {@code cx.update}, the class that it names, or an empty text if it takes its method from a variable
+ * @param wrapsSetOrMap whether it makes a read-only view of one, which is the only way for a record to keep a comparator
  */
-public record ApiCalls(List<Numbered> numbered, boolean usesTimerIds, List<String> updated) {
+public record ApiCalls(List<Numbered> numbered, boolean usesTimerIds, List<String> updated, boolean wrapsSetOrMap) {
     /** For each such method, how many arguments follow the one that names the service. */
     private static final Map<String, Integer> NAMING =
             Map.of("shards", 0, "shardOf", 1, "askShard", 1, "sendToShard", 1);
@@ -59,11 +60,18 @@ public record ApiCalls(List<Numbered> numbered, boolean usesTimerIds, List<Strin
         List<Numbered> numbered = new ArrayList<>();
         List<String> updated = new ArrayList<>();
         boolean usesTimerIds = false;
+        boolean wrapsSetOrMap = false;
         for (ClassNode type : classes.all()) {
             for (MethodNode method : type.methods) {
                 List<@Nullable Frame<SourceValue>> frames = null;
                 for (AbstractInsnNode instruction : method.instructions) {
-                    String name = calledBy(instruction);
+                    MethodInsnNode call = calledBy(instruction);
+                    if (call == null) {
+                        continue;
+                    }
+                    wrapsSetOrMap |=
+                            call.owner.equals("java/util/Collections") && call.name.matches("unmodifiable.*(Set|Map)");
+                    String name = CONTEXTS.contains(call.owner) ? call.name : "";
                     String service = null;
                     if ((NAMING.containsKey(name) || name.equals("update")) && instruction instanceof MethodInsnNode) {
                         frames = frames == null ? framesOf(type, method) : frames;
@@ -80,7 +88,7 @@ public record ApiCalls(List<Numbered> numbered, boolean usesTimerIds, List<Strin
                 }
             }
         }
-        return new ApiCalls(List.copyOf(numbered), usesTimerIds, List.copyOf(updated));
+        return new ApiCalls(List.copyOf(numbered), usesTimerIds, List.copyOf(updated), wrapsSetOrMap);
     }
 
     /** Which instructions have pushed each operand. A frame is null where that cannot be told. */
@@ -106,11 +114,11 @@ public record ApiCalls(List<Numbered> numbered, boolean usesTimerIds, List<Strin
         return reference == null ? null : Bytecode.javaName(reference.getOwner());
     }
 
-    /** The method of a context that an instruction calls or refers to, or else nothing. */
-    private static String calledBy(AbstractInsnNode instruction) {
+    /** The method that an instruction calls or refers to. */
+    private static @Nullable MethodInsnNode calledBy(AbstractInsnNode instruction) {
         Handle reference = MethodReferences.target(instruction);
         AbstractInsnNode made = reference == null ? instruction : MethodReferences.call(reference);
-        return made instanceof MethodInsnNode call && CONTEXTS.contains(call.owner) ? call.name : "";
+        return made instanceof MethodInsnNode call ? call : null;
     }
 
     private static boolean dropsResult(AbstractInsnNode call) {

@@ -135,6 +135,11 @@ public final class Sandbox implements ServiceCode {
     }
 
     @Override
+    public boolean mayKeepComparator(Class<?> record) {
+        return apiCalls.wrapsSetOrMap() && altersArguments(record);
+    }
+
+    @Override
     public Map<Object, Integer> placesOf(List<?> members) {
         Meter.current().proceed();
         Map<Object, Integer> places = new MeteredMap<>();
