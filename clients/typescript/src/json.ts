@@ -22,8 +22,8 @@ const INDEX_KEY = /^"\d{1,10}"$/;
 const INTEGER = /^-?\d+$/;
 /** A large decimal has no exponent, or one with a sign. */
 const OF_A_DOUBLE = /E\d/;
-/** Up to 15 digits, or one of the least doubles, which Java prints with a digit more than JavaScript does. */
-const ALWAYS_FITS = /^-?([\d.]{1,15}|\d\.\dE-32[2-4])$/;
+/** Up to 15 digits, or one of the eight tiny doubles that Java prints with a digit more than JavaScript does. */
+const ALWAYS_FITS = /^-?([\d.]{1,15}|[49]\.9E-324|[4-9]\.9E-323)$/;
 
 export function stringify(value: unknown): string {
   return JSON.stringify(value ?? null, replacer).replace(MARKED, "$1");

@@ -23,6 +23,14 @@ test("a decimal is no operand, and holds nothing but a number", () => {
   assert.throws(() => new Decimal('1,"admin":true'), RangeError);
 });
 
+test("a tiny decimal keeps its digits, unless Java prints a double that way", () => {
+  for (const text of ["1.1E-323", "-2.4E-324", "5.9E-324", "9.8E-323"]) {
+    assert.deepEqual(parse(text), new Decimal(text));
+  }
+  const doubles = "[4.9E-324,9.9E-324,4.9E-323,5.9E-323,6.9E-323,7.9E-323,8.9E-323,-9.9E-323,1.5E-323,2.0E-323]";
+  assert.deepEqual(parse(doubles), JSON.parse(doubles));
+});
+
 test("doubles, short decimals and digits in strings are left alone", () => {
   const doubles = "0.30000000000000004,1.7976931348623157E308,-4.9E-324,1.0E20,1.2345678901234568E-5,-0.0";
   const text = String.raw`["\"9007199254740993","\\",19.90,0E-20,1.50000000000000000000,${doubles}]`;
