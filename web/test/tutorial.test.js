@@ -31,12 +31,21 @@ function build(folder) {
 
 /** @type {(status: number, code: string) => {status: number, body: string}} */
 const refusal = (status, code) => ({ status, body: JSON.stringify({ error: { code, message: `it is ${code}` } }) });
+const expiry = refusal(401, "unauthorized");
 
-test("the tutorial's page outlasts a long outage, and says that its token has expired", { skip }, async (context) => {
+/** @type {(stock: number, token: string) => {status: number, body: string}} */
+const stockUntilExpiry = (stock, token) => {
+  const answers = [{ result: { product: { stock }, sold: 5 } }];
+  const event = JSON.stringify({ answers, frame: "1", token, sent_ms: 0, fresh_ms: 60_000 });
+  return { status: 200, body: `event: answers\ndata: ${event}\n\nevent: error\ndata: ${expiry.body}\n\n` };
+};
+
+test("the tutorial's page outlasts an outage and a lost history, and reports an expiry", { skip }, async (context) => {
   const folder = mkdtempSync(join(tmpdir(), "stillframe-page-"));
   context.after(() => rmSync(folder, { recursive: true }));
   build(folder);
   let reply = refusal(503, "unavailable");
+  let historyIsLost = false;
   const headers = {
     "Access-Control-Allow-Origin": SITE,
     "Access-Control-Expose-Headers": "*",
@@ -47,6 +56,9 @@ test("the tutorial's page outlasts a long outage, and says that its token has ex
     async (page) => {
       await page.route("**", (route) => {
         const { origin, pathname } = new URL(route.request().url());
+        if (historyIsLost && route.request().headers()["stillframe-token"] === "t") {
+          return route.fulfill({ ...refusal(400, "bad_token"), headers });
+        }
         return route.fulfill(origin === SITE ? { path: join(folder, pathname) } : { ...reply, headers });
       });
       await page.clock.install();
@@ -55,11 +67,12 @@ test("the tutorial's page outlasts a long outage, and says that its token has ex
       await refused;
       await page.clock.fastForward(11_000);
 
-      const answers = [{ result: { product: { stock: 8 }, sold: 5 } }];
-      const event = JSON.stringify({ answers, frame: "1", token: "t", sent_ms: 0, fresh_ms: 60_000 });
-      const expiry = refusal(401, "unauthorized");
-      reply = { status: 200, body: `event: answers\ndata: ${event}\n\nevent: error\ndata: ${expiry.body}\n\n` };
+      reply = stockUntilExpiry(8, "t");
       await page.getByText("8 pears left, 5 sold").waitFor();
+
+      historyIsLost = true;
+      reply = stockUntilExpiry(7, "u");
+      await page.getByText("7 pears left, 5 sold").waitFor();
 
       reply = expiry;
       await page.getByText("it is unauthorized").waitFor();
