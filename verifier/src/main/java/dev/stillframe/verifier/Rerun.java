@@ -69,27 +69,55 @@ final class Rerun implements Source {
         }
     }
 
-    /** Returns the chain once it has a result. */
-    Chain run(Proof.Call call, long frame) throws InvalidProof {
+    /** Returns the result, if any way in which the node may have begun the read leads to its answer. */
+    JsonValue reproduce(SavedAnswer answer) throws InvalidProof {
+        Proof.Call call = answer.proof().call();
         Request request =
                 Request.read(call.service(), call.method(), call.argument().getBytes(UTF_8), null);
         InvalidProof first = null;
+        String firstDifference = null;
         for (Chain.Opening bind : openingsOf(request)) {
             // Any release that knows the method will find its group, whose own release then takes over.
             // But around a move some name a group that the read did not use.
             for (Catalog catalog : catalogs.values()) {
                 if (binds(bind, catalog)) {
                     try {
-                        return runFrom(catalog, bind, call, frame);
+                        Chain chain = runFrom(catalog, bind, call, answer.frame());
+                        JsonValue result = resultOf(chain);
+                        String difference = difference(answer, result, chain);
+                        if (difference == null) {
+                            return result;
+                        }
+                        firstDifference = firstDifference == null ? difference : firstDifference;
                     } catch (InvalidProof e) {
                         first = first == null ? e : first;
                     }
                 }
             }
         }
+        if (firstDifference != null) {
+            throw new InvalidProof(firstDifference);
+        }
         throw first != null
                 ? first
                 : refused("no release that the proof names takes this call of " + call.service() + "." + call.method());
+    }
+
+    private static @Nullable String difference(SavedAnswer answer, JsonValue result, Chain chain) {
+        if (!result.sameAs(answer.result())) {
+            return "the result is not what the code computes from the proven rows";
+        }
+        return chain.subReads() == answer.subReads()
+                ? null
+                : "the read makes " + chain.subReads() + " sub-reads, not " + answer.subReads();
+    }
+
+    private static JsonValue resultOf(Chain chain) throws InvalidProof {
+        try {
+            return JsonValue.parse(chain.toJson(_ -> {})).get("result");
+        } catch (Refusal e) {
+            throw new InvalidProof("the read's result cannot be written: " + e.getMessage());
+        }
     }
 
     /** A node with no group picks a shard by the first group, which may have been one that is gone. */

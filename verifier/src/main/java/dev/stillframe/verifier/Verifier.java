@@ -6,10 +6,8 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.codec.Version4;
-import dev.stillframe.core.reads.chain.Chain;
 import dev.stillframe.core.reads.proof.Evidence;
 import dev.stillframe.core.reads.proof.Proof;
-import dev.stillframe.core.runtime.call.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,14 +83,7 @@ public final class Verifier {
         Settings node = new Settings(keys.topology(), proof.node(), limits, new byte[0], new byte[0], Long.MAX_VALUE);
         boolean older = proof.format() < Proof.FORMAT_WITH_EPOCHS;
         // The releases that wrote older formats answered some reads that a node now refuses.
-        Chain chain = new Rerun(node, provenGroups(answer), releases, !older).run(proof.call(), answer.frame());
-        JsonValue result = resultOf(chain);
-        if (!result.sameAs(answer.result())) {
-            throw new InvalidProof("the result is not what the code computes from the proven rows");
-        }
-        if (chain.subReads() != answer.subReads()) {
-            throw new InvalidProof("the read makes " + chain.subReads() + " sub-reads, not " + answer.subReads());
-        }
+        JsonValue result = new Rerun(node, provenGroups(answer), releases, !older).reproduce(answer);
         // This comes last only because the checks above can say more about what is wrong.
         byte[] statement = proof.statement(answer.frame(), answer.token(), answer.traceDigest());
         if (!keys.hasSigned(proof.node(), answer.frame(), older, statement, answer.signature())) {
@@ -104,7 +95,7 @@ public final class Verifier {
                 result.node().toString(),
                 answer.frame(),
                 answer.heights(),
-                chain.subReads(),
+                answer.subReads(),
                 answer.traceDigest() != null && !proof.coversTrace());
     }
 
@@ -121,13 +112,5 @@ public final class Verifier {
             throw new InvalidProof("the proof shows the heights " + heights + ", not " + answer.heights());
         }
         return groups;
-    }
-
-    private static JsonValue resultOf(Chain chain) throws InvalidProof {
-        try {
-            return JsonValue.parse(chain.toJson(_ -> {})).get("result");
-        } catch (Refusal e) {
-            throw new InvalidProof("the read's result cannot be written: " + e.getMessage());
-        }
     }
 }

@@ -16,9 +16,18 @@ import org.junit.jupiter.api.Test;
 class RemovedGroupTest {
     @Test
     void aReadersChoiceOfShardHoldsOnceTheFirstGroupIsGone() throws InvalidProof {
+        assertThat(verifiedWithoutFirstGroup(2, 1).heights()).containsOnlyKeys("g2");
+    }
+
+    @Test
+    void itAlsoHoldsIfTheProofCoversTheShardThatAReaderWouldNowChoose() throws InvalidProof {
+        assertThat(verifiedWithoutFirstGroup(2, 2).result()).isEqualTo("0");
+    }
+
+    private static Verified verifiedWithoutFirstGroup(int groupOfShard0, int groupOfShard1) throws InvalidProof {
         var cluster = SimulatedCluster.start(new Topology(3, 1).withReadersApart(1), Limits.DEFAULTS, 1);
         cluster.deploy(Shop.FIRST, 1);
-        new TreeMap<>(Map.of("stock-0", 2, "stock-1", 1)).forEach((shard, group) -> {
+        new TreeMap<>(Map.of("stock-0", groupOfShard0, "stock-1", groupOfShard1)).forEach((shard, group) -> {
             cluster.administer(0, 3 - group, new Command.MoveShard(shard, group), _ -> {});
             cluster.timeline().runFor(3_000_000);
         });
@@ -28,8 +37,6 @@ class RemovedGroupTest {
                 .map(seat -> seat.group() == 0 ? seat.as(Seat.Kind.GONE) : seat)
                 .toList();
         var keys = Shop.keysOf(cluster, new Topology(1, 3, 1, 1, seats));
-        Verified verified = new Verifier(keys, Limits.DEFAULTS, List.of(Shop.FIRST)).verify(answer);
-
-        assertThat(verified.heights()).containsOnlyKeys("g2");
+        return new Verifier(keys, Limits.DEFAULTS, List.of(Shop.FIRST)).verify(answer);
     }
 }
