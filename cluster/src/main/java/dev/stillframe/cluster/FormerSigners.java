@@ -37,6 +37,7 @@ final class FormerSigners {
 
     /** For a change that is about to be proposed. If it changes the votes, every group has settled under the present ones. */
     static Signers begun(ClusterConfig config, Topology next, List<byte[]> newKeys, AdminClient admin, Watch watch) {
+        requireFinishedReplacements(config, admin);
         Signers signers = config.changes().signers();
         boolean changesVotes = next.voting() != config.topology().voting();
 
@@ -46,6 +47,20 @@ final class FormerSigners {
                 .withVoters(config.topology(), next, from)
                 .withKeysBegun(newKeys, from)
                 .withRetiringUntil(clocks.getMax() + RETIRING_MICROS);
+    }
+
+    /**
+     * A change gives its own end to every retired key that has none. One that is under way may still go on or be undone, since a
+     * replacement can be waiting for that.
+     */
+    private static void requireFinishedReplacements(ClusterConfig config, AdminClient admin) {
+        if (!config.changes().unfinished().isEmpty() || retiredWithNoEnd(config).isEmpty()) {
+            return;
+        }
+        List<String> advice = Replacement.unfinished(config, admin.survey(config.members()));
+        if (!advice.isEmpty()) {
+            throw new ClusterException("the nodes cannot change yet: " + String.join(" ", advice));
+        }
     }
 
     /** For a command whose change is in effect. It returns once the end has passed. */
