@@ -59,6 +59,36 @@ class LargeConstantsTest {
     }
 
     @Test
+    void smallStepsDoNotAddUpWhileANodeIsDown() {
+        Stage stage = new Stage(jarWith(750, '€'), 1, Limits.DEFAULTS, 512 << 20, 1);
+        stage.cluster.machine(2).kill();
+        stage.runFor(3_000);
+
+        assertThat(stage.cluster.tryDeploy(0, otherJar("tiny", 1), 1)).isNotInstanceOf(Failure.class);
+        for (byte[] jar : List.of(jarWith(1_500, '€'), otherJar("second", 750))) {
+            assertThat(stage.cluster.tryDeploy(0, jar, 1))
+                    .isInstanceOfSatisfying(
+                            Failure.class,
+                            refusal -> assertThat(refusal.message()).contains("g0-r2 does not answer"));
+        }
+    }
+
+    @Test
+    void allApplicationsTogetherMustFitTheSmallestReplica() {
+        Stage stage = new Stage(jarWith(750, '€'), 1, Limits.DEFAULTS, 512 << 20, 1);
+        Machine small = stage.cluster.machine(2);
+        small.kill();
+        small.setHeap(80 << 20);
+        small.start();
+        stage.runFor(3_000);
+
+        assertThat(stage.cluster.tryDeploy(0, otherJar("second", 750), 1))
+                .isInstanceOfSatisfying(
+                        Failure.class, refusal -> assertThat(refusal.message()).contains("g0-r2 has room for 26 MiB"));
+        stage.cluster.deploy(otherJar("second", 300), 1);
+    }
+
+    @Test
     void plainTextCountsForTheOneByteThatEachCharacterTakes() {
         Stage stage = new Stage(jarWith(1_500, 'x'), 1, Limits.DEFAULTS, 48 << 20, 1);
 
@@ -68,7 +98,18 @@ class LargeConstantsTest {
     }
 
     private static byte[] jarWith(int texts, int character) {
-        return TestJars.service("""
+        return TestJars.service(members(texts, character));
+    }
+
+    private static byte[] otherJar(String name, int texts) {
+        return TestJars.compile("""
+                @Application(name = "%1$s", services = App.Other.class)
+                class App { @Service(name = "%1$s") public static final class Other { %2$s } }
+                """.formatted(name, members(texts, '€')));
+    }
+
+    private static String members(int texts, int character) {
+        return """
                 static final List<String> TEXTS = texts();
                 static List<String> texts() {
                     var all = new ArrayList<String>();
@@ -76,6 +117,6 @@ class LargeConstantsTest {
                     return List.copyOf(all);
                 }
                 @Exposed public static int count(Read cx) { return TEXTS.size(); }
-                """.formatted(texts, character));
+                """.formatted(texts, character);
     }
 }

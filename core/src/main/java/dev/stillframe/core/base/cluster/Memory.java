@@ -159,12 +159,12 @@ public final class Memory {
 
     /** What the constants of a new application may take, beside the state and the code that is loaded. */
     public long roomForCode() {
-        return roomForCodeBeside(codeBytes);
+        return Math.max(LEAST_CODE_BYTES, roomForCodeBeside(codeBytes));
     }
 
-    /** The same, once only so much code is left loaded. */
+    /** What is free once only so much code is left loaded. It has no floor, since every jar would count on that again. */
     public long roomForCodeBeside(long keptBytes) {
-        return Math.max(LEAST_CODE_BYTES, settings.heapBytes() - stateBytes - keptBytes - heldBytes());
+        return Math.max(0, settings.heapBytes() - stateBytes - keptBytes - heldBytes());
     }
 
     public MemoryPool pool(Holder holder) {

@@ -159,6 +159,11 @@ public final class Settings {
         return heapBytes / 100 * limits.get(limit);
     }
 
+    /** The most for several applications' code together. It leaves a replica room for its state, which a seat with no group lacks. */
+    public long codeShareBytes() {
+        return hasGroup() ? heapBytes / 3 : Long.MAX_VALUE;
+    }
+
     /** The most log that a leader keeps for a replica that is copying the state, and the most that the copy may pin. */
     public long repairBytes() {
         return heapBytes / 100 * REPAIR_HEAP_PERCENT;

@@ -268,12 +268,20 @@ public final class Catalogs {
         return loaded.all().flatMap(each -> Stream.ofNullable(each.placement())).toList();
     }
 
-    /** What {@link #makeRoom} would find. */
+    /** Those of them that the newest state runs. */
+    public List<Placement> runningPlacements() {
+        return loaded.among(running())
+                .flatMap(each -> Stream.ofNullable(each.placement()))
+                .toList();
+    }
+
+    /** What this node can say of its heap to one that deploys. */
     public CodeRoom room() {
         return new CodeRoom(
                 node.memory()
                         .roomForCodeBeside(
                                 loaded.among(running()).mapToLong(Loaded::bytes).sum()),
+                node.settings().codeShareBytes(),
                 loadedPlacements().stream()
                         .map(each -> each.release().version())
                         .toList());

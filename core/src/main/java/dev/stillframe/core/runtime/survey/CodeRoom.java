@@ -4,17 +4,17 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import java.util.List;
 
-/** The heap that a node has for the constants of one more jar, and the versions that it has loaded already. */
-public record CodeRoom(long bytes, List<String> versions) {
+/** The heap that a node has for the constants of one more jar, its share for all code, and the versions that it has loaded already. */
+public record CodeRoom(long bytes, long shareBytes, List<String> versions) {
     public boolean fits(String version, long constantBytes) {
         return constantBytes <= bytes || versions.contains(version);
     }
 
     static CodeRoom read(Decoder in) {
-        return new CodeRoom(in.varint(), in.list(Decoder::string));
+        return new CodeRoom(in.varint(), in.i64(), in.list(Decoder::string));
     }
 
     void write(Encoder out) {
-        out.varint(bytes).list(versions, (version, to) -> to.string(version));
+        out.varint(bytes).i64(shareBytes).list(versions, (version, to) -> to.string(version));
     }
 }

@@ -6,6 +6,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.CodeGrowth;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.LeftKeys;
 import dev.stillframe.core.group.catalog.Leftovers;
@@ -47,7 +48,9 @@ final class Review {
         review.obstacles.addAll(ReturningServiceCheck.obstacles(run.state(), run.catalog(), next));
         review.checkMoves(settings.group());
         if (review.obstacles.isEmpty() && !activating) {
-            review.checkMemory(settings.heapBytes() / 3);
+            CodeGrowth.of(next.program(), review.catalog.placements())
+                    .excessOn("a node", settings.codeShareBytes())
+                    .ifPresent(review.obstacles::add);
             review.checkRows();
         }
         return List.copyOf(review.obstacles);
@@ -66,22 +69,6 @@ final class Review {
                         .forEach(name -> obstacles.add("application "
                                 + other.release().application() + " already has a service named " + name));
             }
-        }
-    }
-
-    /** One application is bounded by its initializers' budget, and several by this. An upgrade of about the same size always passes. */
-    private void checkMemory(long mostBytes) {
-        long others = catalog.placements().stream()
-                .filter(other -> other != deployed)
-                .mapToLong(other -> other.program().bytes())
-                .sum();
-        long own = next.program().bytes();
-        if (others > 0
-                && others + own > mostBytes
-                && (deployed == null || own > 2 * deployed.program().bytes())) {
-            obstacles.add("its classes and constants may take " + (own >> 20) + " MiB beside the other applications' "
-                    + (others >> 20) + " MiB, and a node has room for " + (mostBytes >> 20)
-                    + " MiB; keep large data in a Table, or give the nodes more heap");
         }
     }
 

@@ -6,6 +6,7 @@ import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.CodeGrowth;
 import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.ErasureReport;
 import dev.stillframe.core.group.catalog.Holdings;
@@ -22,13 +23,17 @@ import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Tokens;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.runtime.survey.CodeRoom;
 import dev.stillframe.core.runtime.survey.Survey;
+import dev.stillframe.core.runtime.survey.Vitals;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -69,7 +74,8 @@ public final class Deployer {
         return this;
     }
 
-    private record Checked(@Nullable Release release, long constantBytes, Failure refusal) {}
+    private record Checked(
+            @Nullable Release release, @Nullable CodeGrowth growth, Failure refusal) {}
 
     /** A group's answer in the first round. */
     private record Reserved(
@@ -104,53 +110,61 @@ public final class Deployer {
         }
         long roomBytes = catalogs.makeRoom();
         List<Placement> loaded = catalogs.loadedPlacements();
+        List<Placement> running = catalogs.runningPlacements();
         node.host()
                 .bulkWorker()
-                .submit(() -> check(jar, same ? 1 : spread, consent, catalogs, past, loaded, roomBytes), checked -> {
-                    node.timers().refresh();
-                    Release release = checked.release();
-                    if (release == null) {
-                        done.accept(checked.refusal());
-                        return;
-                    }
-                    if (same && catalogs.spreadOf(release.application()) > 1) {
-                        deploy(jar, catalogs.spreadOf(release.application()), consent, catalogs, past, done);
-                        return;
-                    }
-                    var install = new Command.Install(release, jar, consent);
-                    ifAllHaveRoom(
-                            release,
-                            checked.constantBytes(),
-                            loaded,
-                            done,
-                            () -> inEveryGroup((groups, then) -> install(groups, install, then), ending(done)));
-                });
+                .submit(
+                        () -> check(jar, same ? 1 : spread, consent, catalogs, past, loaded, running, roomBytes),
+                        checked -> {
+                            node.timers().refresh();
+                            Release release = checked.release();
+                            if (release == null) {
+                                done.accept(checked.refusal());
+                                return;
+                            }
+                            if (same && catalogs.spreadOf(release.application()) > 1) {
+                                deploy(jar, catalogs.spreadOf(release.application()), consent, catalogs, past, done);
+                                return;
+                            }
+                            var install = new Command.Install(release, jar, consent);
+                            ifAllHaveRoom(
+                                    release,
+                                    Objects.requireNonNull(checked.growth()),
+                                    done,
+                                    () -> inEveryGroup((groups, then) -> install(groups, install, then), ending(done)));
+                        });
     }
 
     /**
      * No node can refuse a jar that is in its log, so all are asked first. One that is silent is trusted only with about as much as
-     * the application has now, so that a fix can be deployed during an outage.
+     * all applications have now, so that a fix can be deployed during an outage.
      */
-    private void ifAllHaveRoom(
-            Release release, long constantBytes, List<Placement> loaded, Consumer<Response> refused, Runnable then) {
-        if (constantBytes <= Memory.LEAST_CODE_BYTES) {
+    private void ifAllHaveRoom(Release release, CodeGrowth growth, Consumer<Response> refused, Runnable then) {
+        if (growth.constants().ownBytes() <= Memory.LEAST_CODE_BYTES && !growth.takesAStep()) {
             then.run();
             return;
         }
-        boolean grows = loaded.stream()
-                .filter(each -> each.release().application().equals(release.application()))
-                .allMatch(each -> constantBytes > each.program().constantBytes() + Memory.LEAST_CODE_BYTES);
-        survey.inquire(answers -> answers.entrySet().stream()
-                .filter(each -> !each.getValue().codeRoom().fits(release.version(), constantBytes))
+        survey.inquire(answers -> node.topology().nodeNumbers().stream()
+                .flatMap(peer -> objectionOf(peer, answers.get(peer), release, growth).stream())
                 .findFirst()
-                .map(each -> noRoomOn(each.getKey(), each.getValue().codeRoom().bytes()))
-                .or(() -> node.topology().nodeNumbers().stream()
-                        .filter(peer -> grows && !answers.containsKey(peer))
-                        .findFirst()
-                        .map(peer -> node.topology().nodeName(peer)
-                                + " does not answer, and may have no room for the jar's " + (constantBytes >> 20)
-                                + " MiB of constants. Start or replace that node first"))
                 .ifPresentOrElse(why -> refused.accept(new Failure(Code.BAD_REQUEST, why)), then));
+    }
+
+    private Optional<String> objectionOf(int peer, @Nullable Vitals answer, Release release, CodeGrowth growth) {
+        String name = node.topology().nodeName(peer);
+        CodeGrowth.Sizes constants = growth.constants();
+        if (answer == null) {
+            return growth.takesAStep()
+                    ? Optional.of(name + " does not answer, and may have no room for the "
+                            + ((constants.ownBytes() + constants.othersBytes()) >> 20)
+                            + " MiB of constants that all applications would have. Start or replace that node first")
+                    : Optional.empty();
+        }
+        CodeRoom room = answer.codeRoom();
+        return room.fits(release.version(), constants.ownBytes())
+                ? growth.excessOn(name, room.shareBytes())
+                        .map(why -> release.application() + " is not deployed: " + why)
+                : Optional.of(noRoomOn(peer, room.bytes()));
     }
 
     private String noRoomOn(int peer, long roomBytes) {
@@ -343,6 +357,7 @@ public final class Deployer {
             Catalogs catalogs,
             List<String> past,
             List<Placement> loaded,
+            List<Placement> running,
             long roomBytes) {
         String hash = Release.versionOf(jar);
         Program known = loaded.stream()
@@ -355,7 +370,7 @@ public final class Deployer {
                 && known == null
                 && !Program.anyFits(roomBytes)
                 && !Program.acceptedFits(jar, spread, roomBytes)) {
-            return new Checked(null, 0, new Failure(Code.BAD_REQUEST, noRoomOn(node.self(), roomBytes)));
+            return new Checked(null, null, new Failure(Code.BAD_REQUEST, noRoomOn(node.self(), roomBytes)));
         }
         try {
             Program program = past.contains(hash)
@@ -366,12 +381,12 @@ public final class Deployer {
                     : program.name() + " cannot be deployed: " + program.whyUndeclared();
             return new Checked(
                     problem.isEmpty() ? new Release(program.name(), hash, spread) : null,
-                    program.constantBytes(),
+                    CodeGrowth.of(program, running),
                     new Failure(Code.BAD_REQUEST, problem));
         } catch (InvalidApplication e) {
             String advice =
                     e.isOverBudget() && !Program.anyFits(roomBytes) ? "\n" + noRoomOn(node.self(), roomBytes) : "";
-            return new Checked(null, 0, new Failure(Code.BAD_REQUEST, e.getMessage() + advice));
+            return new Checked(null, null, new Failure(Code.BAD_REQUEST, e.getMessage() + advice));
         }
     }
 
