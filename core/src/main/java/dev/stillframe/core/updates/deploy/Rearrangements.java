@@ -22,4 +22,11 @@ final class Rearrangements {
                                 .map(Move::describe))
                 .toList();
     }
+
+    /** Whether the group is still deleting the copies of rows that one has left behind. */
+    static boolean haveLeftCopies(Rows state) {
+        Reshard reshard = Reshard.of(state);
+        return (reshard != null && reshard.isDecided())
+                || Move.all(state).stream().anyMatch(move -> move.phase() == Move.Phase.PURGING);
+    }
 }

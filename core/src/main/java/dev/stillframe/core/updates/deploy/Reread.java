@@ -4,6 +4,7 @@ import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.FailedMessages;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Timer;
+import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.cluster.Limits;
@@ -71,8 +72,9 @@ final class Reread {
         this.queued = lasting.anew();
         Program trusted = isUnchecked(state, next) ? null : running;
         doubtfulTables(trusted, next)
-                .forEach(table ->
-                        next.shardsOf(table.service()).forEach(shard -> sources.add(() -> rows(shard, table))));
+                .forEach(table -> next.shardsOf(table.service()).stream()
+                        .filter(shard -> !Move.isPartial(state, shard.name()))
+                        .forEach(shard -> sources.add(() -> rows(shard, table))));
         Erasures doubtful = Erasures.doubtful(consent.erased(), next.program(), state, running);
         List<DoubtfulKey> keys = DoubtfulKey.allFor(consent.erased(), next.program(), state, running);
         if (!doubtful.isEmpty() || !keys.isEmpty()) {

@@ -67,6 +67,11 @@ public final class SweepJob implements Job {
         if (next == null) {
             return true;
         }
+        // Those hold the fields too. A group that is apart may delete them only as it rejoins, which may wait for the
+        // sweep.
+        if (!cut.run().catalog().isApart() && Rearrangements.haveLeftCopies(state)) {
+            return false;
+        }
         if (putOff.stream().anyMatch(cut.gate()::isLent)) {
             waiter.awaitReturnOf(putOff, cut.stamp());
             return false;
