@@ -23,6 +23,7 @@ class BackfillPlacesTest {
             record Id(int user, int card) {}
             static final Table<Id, Integer> POINTS = Table.of("points", Id.class, Integer.class).%s;
             @Exposed public static void open(Update cx, @ShardKey int user) { cx.put(POINTS, new Id(user, user + 7), 0); }
+            @Exposed public static void empty(Update cx, int unused) { cx.scan(POINTS, null, null, 99).forEach(row -> cx.delete(POINTS, row.key())); }
             @Backfill("points") public static void bonus(Update cx, Row<Id, Integer> row) { cx.put(POINTS, row.key(), row.value() + 1); }
             public static List<Integer> here(Read cx, int unused) { return cx.scan(POINTS, null, null, 99).stream().map(Row::value).toList(); }
             @Exposed public static long once(Read cx, @ShardKey int any) {
@@ -49,6 +50,17 @@ class BackfillPlacesTest {
     void aDropForgetsThem(String name, boolean keepsService) {
         stage.cluster.deploy(keepsService ? NO_TABLE : NO_SERVICE, 1);
         stage.await(stage.startDrop(name)).body();
+        fill();
+        assertVisitsEachRowOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soDoesTheReturnOfATableThatLeftNoRowsToDrop(boolean keepsService) {
+        stage.update(0, "users-0.empty", 0).result();
+        stage.update(0, "users-1.empty", 0).result();
+        stage.cluster.deploy(keepsService ? NO_TABLE : NO_SERVICE, 1);
+        assertThat(stage.await(stage.startDrop("users.points")).code()).isEqualTo("not_found");
         fill();
         assertVisitsEachRowOnce();
     }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.backfill;
 
+import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.ServiceType;
@@ -73,6 +74,20 @@ public final class Backfills {
                                     : leftovers.serviceNameOf(row.shard()))) {
                 state.delete(row.key());
             }
+        }
+    }
+
+    /** For an activation. A table that returns to a shard with no rows is new there, and had nothing for a drop to find. */
+    public static void forgetReturningEmpty(WritableRows state, Placement deployed, Placement next) {
+        for (ServiceType service : next.program().services()) {
+            ServiceType former = deployed.program().service(service.name());
+            forEach(state, next.shardsOf(service), (shard, table, row) -> {
+                if ((former == null || former.rowsOf(table) == null)
+                        && !Move.isPartial(state, shard.name())
+                        && StateKeys.ofTable(state, shard.prefixOf(table), 1).isEmpty()) {
+                    state.delete(row.key());
+                }
+            });
         }
     }
 
