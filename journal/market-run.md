@@ -42,18 +42,13 @@ A backup from after a rejoin failed `ChannelAudit`, which is no bug. A sender th
 so the two ends of its channel differ in the running cluster too. `backup` and `restore` only count messages with that class. The run
 leaves that check out after a loss, and still audits the restored cluster.
 
-## Seeds that still fail
+## Seeds that failed
 
 At `1cf55d60`, 6 of the market seeds 1,000 to 1,503 failed. Of the usual seeds 700,000 to 700,842, one did, which was
 bug [1941](bugs/bug-1941-watch-is-fresh-after-suspension.md). Seed 1351 was the check's fault: after a lost split, the log shows a message
-that is passed on to its key's shard as an error. The run now excuses that for messages from before the rejoin. The rest are not fixed,
-and replay only at that commit. Their causes are read from traces and code, and not proven.
-
-| Bug | Seeds | What shows | Likely cause |
-|---|---|---|---|
-| 1942 | 1103, 1190 | Just after an erasure has answered, a row still holds the field, so a jar that has it is refused. In 1103 the next try passes | A lent row comes back after the sweep, as the old jar wrote it |
-| 1943 | 1183, 1372 | A keyed update gets `not_found` for `items-4`, which its client never named. In 1183 a forced election had lost a split | `CallJob` finds the shard again only if its own group knows of a resharding |
-| 1944 | 1160 | After a forced election, a table that was dropped and has returned keeps its backfill's place, so rows are skipped | The place outlived a drop while its group was apart. Later drops found no table |
+that is passed on to its key's shard as an error. The run now excuses that for messages from before the rejoin. The rest were bugs
+[1942](bugs/bug-1942-old-copy-keeps-erased-field.md), [1943](bugs/bug-1943-lost-resharding-misdirects-update.md) and
+[1944](bugs/bug-1944-empty-table-keeps-backfill-place.md).
 
 ## Excuses
 

@@ -74,23 +74,35 @@ public final class Rerouting {
                 .forEach(rival -> rivals.add(new Rival(rival, catalogs.placementIfLoaded(rival.release()))));
     }
 
-    /** Its sender has chosen the shard, perhaps by another release. If that is all that is wrong, the client must try again. */
-    public Parsed parse(long mostBytes, Request request, Catalog catalog) throws Refusal {
+    /**
+     * Its sender has chosen the shard, perhaps by another release, or by a resharding that a forced election has lost. If that is all
+     * that is wrong, the client must try again.
+     *
+     * @param namesShard whether the client named that shard
+     */
+    public Parsed parse(long mostBytes, Request request, boolean namesShard, Catalog catalog) throws Refusal {
         try {
             return Parsed.within(mostBytes, request, catalog, node.limits(), node.group());
         } catch (Refusal e) {
-            if (e.failure().code() != Code.BAD_REQUEST
-                    || !catalog.isShard(request.service())
-                    || rivalsOn(catalog.shard(request.service()), request).isEmpty()) {
+            Code code = e.failure().code();
+            Request byKey = request.to(catalog.serviceMeantBy(request.service()));
+            boolean hasRivals = code == Code.BAD_REQUEST
+                    && catalog.isShard(request.service())
+                    && !rivalsOn(catalog.shard(request.service()), request).isEmpty();
+            boolean wasChosen = !namesShard
+                    && (code == Code.BAD_REQUEST || code == Code.NOT_FOUND)
+                    && !byKey.service().equals(request.service());
+            if (!hasRivals && !wasChosen) {
                 throw e;
             }
-            Parsed.pastShard(
-                    mostBytes,
-                    request.to(catalog.serviceNameOf(request.service())),
-                    catalog,
-                    node.limits(),
-                    node.group());
-            throw new Refusal(Code.UNAVAILABLE, "a deployment has just changed the shard of this call");
+            Shard owner = Parsed.pastShard(mostBytes, byKey, catalog, node.limits(), node.group());
+            if (hasRivals) {
+                throw new Refusal(Code.UNAVAILABLE, "a deployment has just changed the shard of this call");
+            }
+            throw owner.name().equals(request.service())
+                    ? e
+                    : new Refusal(
+                            Code.UNAVAILABLE, "the node that took this call knows other shards of " + byKey.service());
         }
     }
 

@@ -244,7 +244,7 @@ final class CallJob implements Job {
             return bar(cut, makerOf(call));
         }
         refuseIfStopped(cut);
-        if (!namesShard && generation != 0) {
+        if (!namesShard) {
             // Its service may have had one shard when its sender chose this one.
             Shard shard = cut.run().catalog().shard(request.service());
             Arguments.requireRoutable(shard, shard.method(request.method(), ServiceMethod.Kind.UPDATE));
@@ -301,7 +301,7 @@ final class CallJob implements Job {
         ServiceType service =
                 Objects.requireNonNull(catalog.reshardedAs(request.service())).service();
         ServiceMethod method = service.method(request.method());
-        boolean current = parsed != null && catalog.isShard(parsed.shard()) && parsed.holdsFor(catalog);
+        boolean current = parsed != null && parsed.holdsFor(catalog);
         if (!current && method != null && method.hasShardKey()) {
             Request byKey = request.to(service.name());
             Subject subject = Parsed.subjectOf(byKey);
@@ -404,6 +404,7 @@ final class CallJob implements Job {
     private Parsed parseWithinRoom(BlockBuilder cut, Request call) throws Refusal {
         long mostBytes = mostDecodedBytes();
         Catalog catalog = cut.run().catalog();
-        return cut.guarded(Parsed.subjectOf(call), () -> leading.rerouting().parse(mostBytes, call, catalog));
+        return cut.guarded(
+                Parsed.subjectOf(call), () -> leading.rerouting().parse(mostBytes, call, namesShard, catalog));
     }
 }

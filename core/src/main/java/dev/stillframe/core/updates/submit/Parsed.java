@@ -76,6 +76,9 @@ public record Parsed(String shard, int group, long code, byte[] argument) {
 
     /** Whether this catalog would make the same of the update. */
     public boolean holdsFor(Catalog catalog) throws Refusal {
+        if (!catalog.isShard(shard)) {
+            return false;
+        }
         Shard own = catalog.shard(shard);
         return own.group() == group && codeOf(own) == code;
     }
