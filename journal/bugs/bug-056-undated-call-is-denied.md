@@ -30,4 +30,4 @@ it has not run. Answers and rejections are as before. Upgrading the client ends 
 By the code, a call whose date was over `idempotency_ms` less five minutes ahead when it ran can outlast its receipt. Refusing
 such tries would shut out clients whose clocks are fast, and they could not safely take a new name, since the old one would later
 be taken. A group that has run for under five minutes in all misjudges a shard that it gets from one which has run for longer than
-`idempotency_ms`.
+`idempotency_ms`. Bugs 2000 and 2160 ended both.

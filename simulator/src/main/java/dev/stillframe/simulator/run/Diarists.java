@@ -54,6 +54,7 @@ final class Diarists {
     private final List<WatchingClient> watchers = new ArrayList<>();
     private int busy;
     private final Map<String, Integer> meddled = new HashMap<>();
+    private String callName = CALL;
     private boolean stopped;
 
     Diarists(SimulatedCluster cluster, Coverage coverage, Dice dice) {
@@ -64,6 +65,7 @@ final class Diarists {
     }
 
     void start() {
+        callName = CallDates.dated(CALL, cluster);
         authors.forEach(author -> watchers.add(author.watcher()));
         watchers.forEach(WatchingClient::connect);
         letEachWrite();
@@ -163,7 +165,7 @@ final class Diarists {
         }
 
         private Request entry() {
-            return request("write", "entry " + updates).asTryOf(CALL);
+            return request("write", "entry " + updates).asTryOf(callName);
         }
 
         private void repeat(int firstLogin, int lastLogin) {
@@ -269,7 +271,12 @@ final class Diarists {
 
     private void send(Supplier<Request> request, Predicate<Failure> lasts, Consumer<Response> done) {
         cluster.submit(dice.pick(cluster.machines()).node(), request.get(), response -> {
-            if (response instanceof Failure failure && PASSING.contains(failure.code()) && !lasts.test(failure)) {
+            boolean misdated = CallDates.isMisdated(response);
+            callName = misdated ? CallDates.dated(CALL, cluster) : callName;
+            if (misdated
+                    || (response instanceof Failure failure
+                            && PASSING.contains(failure.code())
+                            && !lasts.test(failure))) {
                 cluster.timeline().after(dice.duration(5, 200), () -> send(request, lasts, done));
             } else {
                 done.accept(response);

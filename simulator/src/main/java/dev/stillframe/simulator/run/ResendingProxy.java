@@ -26,7 +26,7 @@ final class ResendingProxy {
 
     /** Has an update run once, and gives its answer. */
     void update(Request update, Consumer<Answer> done) {
-        Request call = update.asTryOf("call " + calls++);
+        Request call = update.asTryOf(CallDates.dated("call " + calls++, cluster));
         for (int tries = dice.between(1, 3); tries > 0; tries--) {
             sendLate(call);
         }
@@ -39,6 +39,11 @@ final class ResendingProxy {
                         : call)
                 .settling();
         cluster.submit(dice.pick(cluster.machines()).node(), settling, response -> {
+            if (CallDates.isMisdated(response)) {
+                // A try may have run, so the key stays.
+                cluster.timeline().after(dice.duration(5, 200), () -> update(call, done));
+                return;
+            }
             if (!(response instanceof Answer answer)) {
                 cluster.timeline().after(dice.duration(5, 200), () -> settle(call, done));
                 return;

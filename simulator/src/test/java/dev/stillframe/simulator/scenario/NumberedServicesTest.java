@@ -24,7 +24,8 @@ class NumberedServicesTest {
 
         for (int id = 0; id < 10; id++) {
             Request settling = Request.update("ledger-2027", "deposit", new byte[0], "key " + id)
-                    .asTryOf("c")
+                    .asTryOf("c@:"
+                            + stage.cluster.awaitLeader(0).replica().status().stamp())
                     .settling();
             assertThat(stage.cluster.call(0, settling)).asString().contains("has run with this idempotency key");
         }

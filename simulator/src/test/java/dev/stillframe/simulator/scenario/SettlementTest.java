@@ -20,7 +20,9 @@ import dev.stillframe.simulator.SimulatedBackup;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,7 @@ class SettlementTest {
             @Service(name = "other") class Other { @Exposed public static void run(Update cx) {} }
             """);
 
+    private final Map<Stage, Long> dates = new HashMap<>();
     private Stage stage;
 
     private static byte[] jar(String constructor, String method) {
@@ -72,9 +75,10 @@ class SettlementTest {
         stage.runFor(120_000);
         assertThat(outcome(call(2))).isEqualTo(BARRED);
 
-        String again = outcome(call(2).asTryOf("again"));
+        String again = outcome(call(2).asTryOf(named("again")));
         assertThat(again).containsOnlyDigits();
-        assertThat(List.of(outcome(call(2)), outcome(call(2).asTryOf("third")))).containsOnly(again);
+        assertThat(List.of(outcome(call(2)), outcome(call(2).asTryOf(named("third")))))
+                .containsOnly(again);
         stage.assertUnharmed();
     }
 
@@ -120,8 +124,8 @@ class SettlementTest {
 
         stage.runFor(60_000);
 
-        assertThat(settle(ran)).isEqualTo("bad_request");
-        assertThat(settle(call("app", "add", "", "key 1").asTryOf(name))).isEqualTo("bad_request");
+        assertStaysUnknown(ran);
+        assertStaysUnknown(call("app", "add", "", "key 1").asTryOf(name));
         assertThat(settle(barred)).isEqualTo(NOT_RUN);
     }
 
@@ -140,19 +144,44 @@ class SettlementTest {
     @Test
     void norIsOneWithNoDate() {
         stage = new Stage(BY_USER, 1, Limits.DEFAULTS.with(Limit.IDEMPOTENCY_MS, 305_000));
-        assertThat(outcome(call(1))).containsOnlyDigits();
+        assertThat(outcome(undated(call(1)))).containsOnlyDigits();
         stage.runFor(350_000);
-        assertThat(List.of(call(1), call("app", "add", "", "key 1"), call("none", "add", "1", "key 1")))
-                .as("refused with a code that no client retries")
-                .map(this::settle)
-                .containsOnly("bad_request");
+        List.of(call(1), call("app", "add", "", "key 1"), call("none", "add", "1", "key 1"))
+                .forEach(each -> assertStaysUnknown(undated(each)));
         for (int user = 2; user < CALLS; user++) {
-            String reply = outcome(call(user));
-            assertThat(settle(call(user))).containsOnlyDigits().isEqualTo(reply);
-            assertThat(settle(call("app", "add", "", "key " + user)))
+            String reply = outcome(undated(call(user)));
+            assertThat(settle(undated(call(user)))).containsOnlyDigits().isEqualTo(reply);
+            assertThat(settle(undated(call("app", "add", "", "key " + user))))
                     .as("one group's receipt outranks another's refusal")
                     .isEqualTo("outcome_unknown");
         }
+    }
+
+    @Test
+    void notEvenInAGroupThatHasHardlyRun() {
+        stage = new Stage(BY_USER, 2, Limits.DEFAULTS.with(Limit.IDEMPOTENCY_MS, 305_000));
+        stage.administer(0, 1, new Command.MoveShard("till-1", 0)).body();
+        stage.runFor(2_000);
+        stage.cluster.group(1).forEach(Machine::kill);
+        assertThat(outcome(undated(call(1)))).containsOnlyDigits();
+        stage.runFor(350_000);
+        stage.cluster.group(1).forEach(Machine::start);
+        stage.cluster.awaitReady();
+        for (String shard : List.of("till-0", "till-1")) {
+            stage.administer(0, 0, new Command.MoveShard(shard, 1)).body();
+            stage.runFor(2_000);
+        }
+
+        assertThat(stage.cluster.machine(0).replica().catalog().service("till")).allMatch(shard -> shard.group() == 1);
+        assertStaysUnknown(undated(call(1)));
+    }
+
+    /** Its tries are taken for ever, so they would outlast any bar. */
+    @Test
+    void aCallWithNoDateIsNeverSaidNotToRun() {
+        stage = new Stage(BY_USER, 1);
+        assertStaysUnknown(undated(call(1)));
+        assertThat(outcome(undated(call(1)))).containsOnlyDigits();
     }
 
     @Test
@@ -207,7 +236,7 @@ class SettlementTest {
     void aBarOutlastsTheOtherCallThatHadItsKey() {
         stage = new Stage(BY_USER, 1, Limits.DEFAULTS.with(Limit.IDEMPOTENCY_MS, 20_000));
         assertThat(outcome(call("app", "add", "{\"user\": 1, \"item\": 9}", "key 1")
-                        .asTryOf("other")))
+                        .asTryOf(named("other"))))
                 .containsOnlyDigits();
         stage.runFor(15_000);
         assertThat(List.of(outcome(call(1)), settle(call(1)))).containsExactly("bad_request", NOT_RUN);
@@ -223,18 +252,18 @@ class SettlementTest {
         assertThat(together(CALLS, n -> call(n).settling())).containsOnly(NOT_RUN);
         stage.cluster.deploy(jar("public Sale { if (item < 0) throw new Rejected(\"no\"); }", "add"), 1);
         rearrange();
-        assertThat(together(CALLS, SettlementTest::call)).containsOnly(BARRED);
+        assertThat(together(CALLS, this::call)).containsOnly(BARRED);
         stage.assertUnharmed();
     }
 
     @Test
     void aCallThatTodaysCodeRefusesStaysBarredUnderTomorrows() {
         stage = new Stage(jar("", "former"), 3);
-        assertThat(together(CALLS, SettlementTest::call)).containsOnly("not_found");
+        assertThat(together(CALLS, this::call)).containsOnly("not_found");
         assertThat(together(CALLS, n -> call(n).settling())).containsOnly(NOT_RUN);
         stage.cluster.deploy(BY_USER, 1);
         rearrange();
-        assertThat(together(CALLS, SettlementTest::call)).containsOnly(BARRED);
+        assertThat(together(CALLS, this::call)).containsOnly(BARRED);
         stage.assertUnharmed();
     }
 
@@ -249,7 +278,7 @@ class SettlementTest {
             stage.runFor(3_000);
             assertThat(keyBytes()).isEqualTo(before / 2 * shards);
         }
-        assertThat(together(CALLS, SettlementTest::call)).containsOnly(BARRED);
+        assertThat(together(CALLS, this::call)).containsOnly(BARRED);
     }
 
     @Test
@@ -257,7 +286,7 @@ class SettlementTest {
         stage = new Stage(OTHER, 2);
         assertThat(together(CALLS, n -> call(n).settling())).containsOnly(NOT_RUN);
         stage.cluster.deploy(BY_USER, 1);
-        assertThat(together(CALLS, SettlementTest::call)).containsOnly(BARRED);
+        assertThat(together(CALLS, this::call)).containsOnly(BARRED);
         stage.assertUnharmed();
     }
 
@@ -365,10 +394,12 @@ class SettlementTest {
         int first = shards.get(0).group();
         int second = shards.get(1).group();
         int node = stage.cluster.group(second).getFirst().node();
+        List<Request> bodiless = IntStream.range(0, CALLS)
+                .mapToObj(user -> call("app", "add", "", "key " + user).settling())
+                .toList();
         stage.cluster.group(first).forEach(Machine::kill);
-        for (int user = 0; user < CALLS; user++) {
-            Request bodiless = call("app", "add", "", "key " + user).settling();
-            assertThat(outcomeOf(stage.cluster.call(node, bodiless))).isNotEqualTo(NOT_RUN);
+        for (Request each : bodiless) {
+            assertThat(outcomeOf(stage.cluster.call(node, each))).isNotEqualTo(NOT_RUN);
         }
         stage.cluster.group(first).forEach(Machine::start);
         stage.cluster.awaitReady();
@@ -380,7 +411,7 @@ class SettlementTest {
         stage.runFor(3_000);
 
         assertThat(stage.cluster.machine(0).replica().catalog().service("till")).hasSize(1);
-        assertThat(together(CALLS, SettlementTest::call)).containsOnly(BARRED);
+        assertThat(together(CALLS, this::call)).containsOnly(BARRED);
     }
 
     private void rearrange() {
@@ -396,6 +427,18 @@ class SettlementTest {
             assertThat(stage.cluster.machine(0).replica().catalog().service("till"))
                     .hasSize(shards);
         }
+    }
+
+    /** No client retries that code, and none takes those words for the call's outcome. */
+    private void assertStaysUnknown(Request call) {
+        assertThat(stage.cluster.call(0, call.settling())).isInstanceOfSatisfying(Failure.class, failure -> {
+            assertThat(failure.code().label()).isEqualTo("bad_request");
+            assertThat(failure.message()).startsWith("the outcome stays unknown");
+        });
+    }
+
+    private static Request undated(Request call) {
+        return call.asTryOf("undated");
     }
 
     private long clock() {
@@ -415,14 +458,19 @@ class SettlementTest {
         return "{\"user\": " + user + ", \"item\": " + user / 3 + "}";
     }
 
-    private static Request call(int user) {
+    private Request call(int user) {
         return call("app", "add", sale(user), "key " + user);
     }
 
-    private static Request call(String caller, String method, String argument, String key) {
+    private Request call(String caller, String method, String argument, String key) {
         byte[] json = argument.getBytes(UTF_8);
         return new Request(true, "till", method, json, null, 0, Consistency.FRAME, key, false, false, caller, false)
-                .asTryOf("first");
+                .asTryOf(named("first"));
+    }
+
+    /** Every such name has the date of a stage's first. */
+    private String named(String name) {
+        return name + "@:" + dates.computeIfAbsent(stage, _ -> clock() - 1_000_000);
     }
 
     private List<String> together(int count, IntFunction<Request> requests) {

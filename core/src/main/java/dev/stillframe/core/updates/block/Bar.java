@@ -18,7 +18,7 @@ public final class Bar {
     public static final Failure REFUSAL = new Failure(
             Code.BAD_REQUEST, "this call has been settled without a run: to try again, give it a new Stillframe-Call");
 
-    /** Why a group that may have forgotten receipts makes no bar for a call that may be as old as they. */
+    /** Why a group makes no bar for a call that may be older than its receipts. */
     public static final Failure FORGOTTEN = new Failure(
             Code.OUTCOME_UNKNOWN,
             "this call is too old or has no date in its Stillframe-Call, so a try may have run and been forgotten");

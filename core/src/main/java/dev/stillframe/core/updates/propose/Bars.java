@@ -103,18 +103,18 @@ final class Bars {
             BlockBuilder cut, Request call, List<String> shards, boolean everywhere, Function<String, Item> item)
             throws Refusal {
         CallDate date = CallDate.of(call);
-        if (date != null) {
-            date.requireReached(cut.run());
+        if (date == null) {
+            // Its receipt may have expired, and its tries would outlast a bar.
+            throw new Refusal(Bar.FORGOTTEN);
         }
+        date.requireReached(cut.run());
         Identity.Key bar = Bar.identityOf(call);
         List<String> open = shards.stream()
                 .filter(shard ->
                         cut.findInherited(shard, bar.key(), found -> Bar.isInEveryShard(found) == everywhere) == null)
                 .toList();
-        if (date != null && !open.isEmpty()) {
+        if (!open.isEmpty()) {
             date.requireRemembered(cut.run());
-        } else if (!open.isEmpty()) {
-            CallDate.requireNothingForgotten(cut.run());
         }
         long bytes = (long) open.size() * Bar.BYTES;
         if (!open.isEmpty() && call.byUser() && ofUsers.heldBy(call.owner(), node.now()) > roomBytes / USER_PARTS) {

@@ -72,13 +72,6 @@ record CallDate(String cluster, long stamp) {
         }
     }
 
-    /** The same for a call with no date, which may be as old as its cluster. */
-    static void requireNothingForgotten(BlockRun run) throws Refusal {
-        if (run.moment().runningMicros() > LIFE_MICROS) {
-            throw new Refusal(Bar.FORGOTTEN);
-        }
-    }
-
     private boolean isOld(BlockRun run) {
         return stamp < run.stamp() - LIFE_MICROS;
     }
