@@ -207,7 +207,7 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         return new Decoder(Sha256.of(all.toBytes())).i64() >>> 16;
     }
 
-    /** A number that each step of any rotation raises, and that is the same in every folder which has had that step. */
+    /** A number that rotations raise, and that is the same in every folder which has had the same steps. No write of theirs lowers it, so a folder in which one was killed is not taken for an old copy. */
     public long rotationStep() {
         Secrets secrets = secrets();
         long retiredAtMs =
@@ -215,11 +215,13 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         long step =
                 retiredAtMs + secrets.next().size() + 2L * secrets.previous().size();
         try {
-            return !Files.exists(tlsCertificate())
-                    ? step
-                    : step
-                            + (PemFile.certificates(authorityCertificate()).size() - 1)
-                            + 2L * (Edition.of(PemFile.certificate(tlsCertificate())) + oldestEdition());
+            if (!Files.exists(tlsCertificate())) {
+                return step;
+            }
+            int edition = Edition.of(PemFile.certificate(tlsCertificate()));
+            boolean underWay = edition > oldestEdition()
+                    || PemFile.certificates(authorityCertificate()).size() > 1;
+            return step + 2L * (edition + oldestEdition()) + (underWay ? 1 : 0);
         } catch (GeneralSecurityException e) {
             throw ClusterException.of("cannot read the certificates in " + path, e);
         }

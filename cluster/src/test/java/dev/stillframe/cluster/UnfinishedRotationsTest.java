@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,24 @@ class UnfinishedRotationsTest {
         PrivateFile.write(node.path().resolve(NodeFolder.OLDEST_EDITION), "1");
         assertThat(advice(issued)).contains("`stillframe rotate` has not finished");
         assertThat(advice(node.rotationStep())).isEmpty();
+    }
+
+    @Test
+    void noWriteOfANewAuthorityLowersTheStep() throws IOException, GeneralSecurityException {
+        var next = new Authority();
+        List<Long> steps = new ArrayList<>(List.of(node.rotationStep()));
+        PemFile.write(
+                node.authorityCertificate(), PrivateFile.read(node.authorityCertificate()) + "\n" + next.certificate());
+        steps.add(node.rotationStep());
+        next.issue(node, 1);
+        steps.add(node.rotationStep());
+        PemFile.write(node.authorityCertificate(), next.certificate());
+        steps.add(node.rotationStep());
+        PrivateFile.write(node.path().resolve(NodeFolder.OLDEST_EDITION), "1");
+        steps.add(node.rotationStep());
+
+        assertThat(steps).isSorted();
+        assertThat(Set.copyOf(steps)).hasSizeGreaterThanOrEqualTo(4);
     }
 
     @Test
