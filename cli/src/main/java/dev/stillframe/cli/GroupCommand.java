@@ -46,13 +46,19 @@ final class GroupCommand {
         @Parameters(paramLabel = "GROUP", description = "Such as g3.")
         String group = "";
 
+        @Option(
+                names = "--drop-messages",
+                description =
+                        "Removes a group that is down though it once lost updates, with any messages that it has kept since.")
+        boolean dropMessages;
+
         @Mixin
         GrowthOptions options = new GrowthOptions();
 
         @Override
         public void run() {
             options.apply(growth -> {
-                growth.removeGroup(group);
+                growth.removeGroup(group, dropMessages);
                 return "Removed " + group + ".";
             });
         }

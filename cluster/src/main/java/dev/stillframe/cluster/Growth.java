@@ -6,6 +6,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,7 @@ public final class Growth implements AutoCloseable {
     }
 
     /** Refuses unless the group holds no shard, not even of a service that was removed. */
-    public void removeGroup(String name) {
+    public void removeGroup(String name, boolean dropMessages) {
         change("group remove " + name, Newcomers.BESIDE_THE_REST, () -> {
             int group = config().group(name);
             require(topology().groupNumbers().size() > 1, name + " is the only group");
@@ -96,7 +97,8 @@ public final class Growth implements AutoCloseable {
                     .sorted(Comparator.comparing(each -> each != group))
                     .toList();
             if (silent.contains(group)) {
-                writeOff(silent, nodes);
+                // The other silent groups stay, with their messages.
+                writeOff(silent, nodes, each -> dropMessages || each != group);
             } else {
                 watch.await(
                         name + " to retire",
@@ -119,7 +121,7 @@ public final class Growth implements AutoCloseable {
     }
 
     /** The rest vouch for all silent groups, since one of those may have passed a shard on to another. */
-    private void writeOff(List<Integer> silent, List<NodeStatus> nodes) {
+    private void writeOff(List<Integer> silent, List<NodeStatus> nodes, IntPredicate mayKeepMessages) {
         for (int group : silent) {
             List<String> shards = nodes.stream()
                     .filter(node ->
@@ -136,13 +138,14 @@ public final class Growth implements AutoCloseable {
                 .toList();
         require(!rest.isEmpty(), "no group answers");
         // With no epoch they only answer, so a refusal leaves no group marked.
-        askToWriteOff(silent, rest, "");
-        askToWriteOff(silent, rest, "&epoch=" + topology().epoch());
+        askToWriteOff(silent, rest, mayKeepMessages, "");
+        askToWriteOff(silent, rest, mayKeepMessages, "&epoch=" + topology().epoch());
     }
 
-    private void askToWriteOff(List<Integer> silent, List<Integer> rest, String query) {
+    private void askToWriteOff(List<Integer> silent, List<Integer> rest, IntPredicate mayKeepMessages, String query) {
         for (int group : silent) {
-            String path = "/v1/admin/write-off?silent=" + group + query;
+            String path = "/v1/admin/write-off?silent=" + group + query
+                    + (mayKeepMessages.test(group) ? "&drop_messages=1" : "");
             watch.await(
                     "the other groups to do without " + Topology.groupName(group),
                     () -> rest.stream()

@@ -205,7 +205,8 @@ public final class AdminRoutes {
     private Route writeOff(HttpRequest head) {
         long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE - 1, Retirement.ANY_EPOCH);
         int silent = (int) parameter(head, "silent", 0, Topology.MOST_GROUPS - 1);
-        return toLeader(head, _ -> new Command.WriteOff(silent, epoch));
+        boolean dropMessages = parameter(head, "drop_messages", 0, 1) == 1;
+        return toLeader(head, _ -> new Command.WriteOff(silent, epoch, dropMessages));
     }
 
     private Route proposeEpoch(HttpRequest head) {

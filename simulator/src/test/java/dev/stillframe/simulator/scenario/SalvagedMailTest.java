@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
@@ -150,6 +151,38 @@ class SalvagedMailTest {
         assertThat(coins("bank").subList(16, ACCOUNTS)).containsOnly(0);
         assertThat(coins("till").getFirst()).isOne();
         stage.assertUnharmed();
+    }
+
+    /** A new group copies what the others know, and one that has lost its blocks is told again. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "2, true", "3, false"})
+    void aGroupThatMayKeepMessagesIsWrittenOffOnlyWithConsent(int voucher, boolean forgets) {
+        sendAndReshard("till.pay", 1, false, 1);
+        if (forgets) {
+            cluster.machine(8).kill();
+        }
+        loseUpTo(1);
+        move("till", 0);
+        assertThat(triage(1, Triage.Verb.LIST, "").get("failed")).isNotEmpty();
+        if (forgets) {
+            List.of(6, 7).forEach(node -> cluster.machine(node).kill());
+            stage.forceElectionOn(8);
+        }
+        if (voucher == 3) {
+            cluster.foundGroupsFrom(cluster.machine(0));
+            cluster.begin(NextEpoch.addGroups(cluster.topology(), 1)).forEach(Machine::start);
+            cluster.machines().forEach(machine -> machine.hear(cluster.topology()));
+            stage.runFor(5_000);
+        }
+        cluster.group(1).forEach(Machine::kill);
+        long epoch = cluster.topology().epoch();
+
+        assertThat(stage.administer(0, voucher, new Command.WriteOff(1, epoch)).message())
+                .contains("--drop-messages");
+        assertThat(stage.administer(0, voucher, new Command.WriteOff(1, epoch, true))
+                        .body()
+                        .get("waiting"))
+                .isEmpty();
     }
 
     /** The last replicas of the groups up to the till's see the messages sent, and nothing after. */

@@ -167,8 +167,9 @@ public final class Mover {
     }
 
     /** The same, on behalf of another group that cannot be asked. */
-    public Answer writeOff(WritableRows state, Catalog catalog, long stamp, int group, long epoch) throws Refusal {
-        return answerOf(Retirement.writeOff(state, catalog, stamp, group, epoch, node));
+    public Answer writeOff(WritableRows state, Catalog catalog, long stamp, int group, long epoch, boolean dropMessages)
+            throws Refusal {
+        return answerOf(Retirement.writeOff(state, catalog, stamp, group, epoch, dropMessages, node));
     }
 
     private static Answer answerOf(List<String> waiting) {

@@ -7,6 +7,7 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PossibleHome;
+import dev.stillframe.core.group.catalog.PossibleKeepers;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.lent.Amendment;
@@ -139,7 +140,8 @@ public final class Retirement {
     }
 
     /** Writes a group off, or says what must end first. For {@link #ANY_EPOCH} it only says whether it would. */
-    static List<String> writeOff(WritableRows state, Catalog catalog, long stamp, int group, long epoch, Node node)
+    static List<String> writeOff(
+            WritableRows state, Catalog catalog, long stamp, int group, long epoch, boolean dropMessages, Node node)
             throws Refusal {
         List<String> underWay = check(state, catalog, stamp, group, epoch, node);
         if (!underWay.isEmpty()) {
@@ -151,6 +153,12 @@ public final class Retirement {
                     Code.BAD_REQUEST,
                     "a deployment that was interrupted may have put " + unsettled + " in " + Topology.groupName(group)
                             + ", so start that group. Deploy again first, once it runs");
+        }
+        if (!dropMessages && PossibleKeepers.has(state, group)) {
+            throw new Refusal(
+                    Code.BAD_REQUEST,
+                    Topology.groupName(group)
+                            + " once lost updates, and may still keep messages that have not run, so start that group. If it is gone for good, add --drop-messages");
         }
         if (epoch == ANY_EPOCH) {
             return List.of();

@@ -10,6 +10,7 @@ import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.catalog.PastReleases;
+import dev.stillframe.core.group.catalog.PossibleKeepers;
 import dev.stillframe.core.group.catalog.SortingKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.link.LinkMessage;
@@ -27,6 +28,7 @@ public sealed interface RejoinNote extends LinkMessage {
      * @param halfDropped those of the removed services whose drop it has yet to finish
      * @param running the services that it runs
      * @param pastVersions those that it has replaced
+     * @param keepers its {@link PossibleKeepers}
      */
     record Ties(
             long noticedAt,
@@ -37,7 +39,7 @@ public sealed interface RejoinNote extends LinkMessage {
             List<String> running,
             List<String> pastVersions,
             List<SortingKeys> sortings,
-
+            List<Integer> keepers,
             long ids)
             implements RejoinNote {
         static Ties of(long noticedAt, int group, Rows state, Catalog catalog, long ids) {
@@ -53,6 +55,7 @@ public sealed interface RejoinNote extends LinkMessage {
                             .toList(),
                     PastReleases.all(state),
                     SortingKeys.all(state),
+                    PossibleKeepers.all(state),
                     ids);
         }
 
@@ -77,6 +80,7 @@ public sealed interface RejoinNote extends LinkMessage {
                         in.list(Decoder::string),
                         in.list(Decoder::string),
                         in.list(SortingKeys::read),
+                        in.list(_ -> in.below(Topology.MOST_GROUPS)),
                         in.varint());
     }
 
@@ -98,6 +102,7 @@ public sealed interface RejoinNote extends LinkMessage {
                 out.list(ties.running(), (service, _) -> out.string(service));
                 out.list(ties.pastVersions(), (version, _) -> out.string(version));
                 out.list(ties.sortings(), SortingKeys::write);
+                out.list(ties.keepers(), (group, _) -> out.varint(group));
                 out.varint(ties.ids());
             }
         }

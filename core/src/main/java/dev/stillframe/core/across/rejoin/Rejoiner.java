@@ -13,6 +13,7 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.IndexFills;
+import dev.stillframe.core.group.catalog.PossibleKeepers;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -130,20 +131,20 @@ public final class Rejoiner {
     /** Only once it has heard of the loss, or is too late for that. It is asked again. */
     private void answer(int asker, RejoinNote.Question question, AppliedBlock certified) {
         Rows state = certified.state();
-        if (LossNotice.newTo(state, question.lost(), node.clock().now()).isEmpty()) {
+        int group = node.topology().groupOf(asker);
+        if (PossibleKeepers.has(state, group)
+                && LossNotice.newTo(state, question.lost(), node.clock().now()).isEmpty()) {
             Catalog catalog = Objects.requireNonNullElse(catalogs.of(state), Catalog.EMPTY);
             long ids = certified.header().tally().ids();
             node.send(asker, Ties.of(question.noticedAt(), node.group(), state, catalog, ids));
         } else {
-            steps.take(
-                    "the loss that " + asker + " tells of",
-                    0,
-                    edit -> hear(edit, node.topology().groupOf(asker), question));
+            steps.take("the loss that " + asker + " tells of", 0, edit -> hear(edit, group, question));
         }
     }
 
     /** A row and its entries are lent one by one. So that group may have given back some of them, and lost its changes to the rest. */
     private void hear(Steps.Edit edit, int group, RejoinNote.Question question) {
+        PossibleKeepers.add(edit.state(), group);
         long now = node.clock().now();
         Stream<Long> held = Borrowers.all(edit.state()).stream()
                 .filter(borrowing -> borrowing.group() == group)
@@ -236,6 +237,8 @@ public final class Rejoiner {
                 .filter(group -> group != node.group())
                 .map(group -> Objects.requireNonNull(answers.get(group)))
                 .toList();
+        Stream.concat(Stream.of(node.group()), others.stream().flatMap(ties -> ties.keepers().stream()))
+                .forEach(group -> PossibleKeepers.add(edit.state(), group));
         if (LossNotice.passForgotten(others, edit.state(), term, node.clock().now())) {
             answers.clear();
             return;

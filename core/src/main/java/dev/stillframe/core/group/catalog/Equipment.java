@@ -126,7 +126,7 @@ public final class Equipment {
     private static List<Entry> rowsOf(Rows state) {
         Stream<Entry> whole = SHARED.stream()
                 .flatMap(space -> StateKeys.under(state, space.key().toBytes(), Integer.MAX_VALUE).stream());
-        return Stream.of(whole, PossibleHome.rowsOf(state), SortingKeys.rowsOf(state))
+        return Stream.of(whole, PossibleHome.rowsOf(state), SortingKeys.rowsOf(state), PossibleKeepers.rowsOf(state))
                 .flatMap(rows -> rows)
                 .toList();
     }

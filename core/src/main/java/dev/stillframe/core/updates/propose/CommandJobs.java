@@ -106,7 +106,12 @@ final class CommandJobs {
                 new RequestJob(
                         ticket,
                         cut -> mover.writeOff(
-                                cut.writes(), cut.run().catalog(), cut.stamp(), off.group(), off.epoch()));
+                                cut.writes(),
+                                cut.run().catalog(),
+                                cut.stamp(),
+                                off.group(),
+                                off.epoch(),
+                                off.dropMessages()));
             case Command.RetireGroup retire ->
                 new RequestJob(
                         ticket,

@@ -107,8 +107,16 @@ public sealed interface Command {
     /** Offers a change as the one that begins an epoch, and asks which was taken. */
     record ProposeEpoch(long epoch, String change) implements Command {}
 
-    /** Has a group vouch that another, which cannot be asked, holds nothing, and give it nothing until an epoch ends. */
-    record WriteOff(int group, long epoch) implements Command {}
+    /**
+     * Has a group vouch that another, which cannot be asked, holds nothing, and give it nothing until an epoch ends.
+     *
+     * @param dropMessages whether it need not vouch for the messages that the other may have kept after a loss
+     */
+    record WriteOff(int group, long epoch, boolean dropMessages) implements Command {
+        public WriteOff(int group, long epoch) {
+            this(group, epoch, false);
+        }
+    }
 
     /** Asks where a service's shards lie. */
     record DescribeShards(String service) implements Command {}
@@ -133,7 +141,7 @@ public sealed interface Command {
             case 20 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE), true);
             case 11 -> new RetireGroup(in.i64());
             case 12 -> new ProposeEpoch(in.i64(), in.string());
-            case 13 -> new WriteOff(in.below(Topology.MOST_GROUPS), in.i64());
+            case 13 -> new WriteOff(in.below(Topology.MOST_GROUPS), in.i64(), in.bool());
             case 14 -> new Equip(in.list(_ -> new Entry(in.bytes(), in.bytes())), in.bool());
             case 19 -> new Abandon(Release.read(in), in.bool(), in.list(Decoder::i64));
             case 18 -> new Reserve(in.string());
@@ -194,7 +202,7 @@ public sealed interface Command {
                 out.u8(move.follows() ? 20 : 6).string(move.shard()).varint(move.group());
             case RetireGroup retire -> out.u8(11).i64(retire.epoch());
             case ProposeEpoch propose -> out.u8(12).i64(propose.epoch()).string(propose.change());
-            case WriteOff off -> out.u8(13).varint(off.group()).i64(off.epoch());
+            case WriteOff off -> out.u8(13).varint(off.group()).i64(off.epoch()).bool(off.dropMessages());
             case DescribeShards survey -> out.u8(8).string(survey.service());
             case ReshardService reshard -> out.u8(9).string(reshard.service()).varint(reshard.shards());
             case Condemn condemn -> condemn.named().write(out.u8(21).string(condemn.name()));
