@@ -8,6 +8,7 @@ import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.submit.Command;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +86,7 @@ public final class Rereads {
                 && progress.verdict == null
                 && progress.next.equals(release)
                 && progress.consent.equals(consent)) {
-            progress.verdict = new Reread.Verdict(List.of("another group has refused it"), false, 0);
+            progress.verdict = new Reread.Verdict(List.of(Command.StopReading.STOPPED), false, 0);
         }
         return new Answer(new byte[0]);
     }

@@ -47,7 +47,10 @@ public sealed interface Command {
     }
 
     /** Ends the reading of a group's rows for a deployment that another group has refused. */
-    record StopReading(Release release, Consent consent) implements Command {}
+    record StopReading(Release release, Consent consent) implements Command {
+        /** The refusal of a group that has stopped. */
+        public static final String STOPPED = "another group has refused it";
+    }
 
     /** Ends a deployment whose first half has failed. */
     record Withdraw(Release release) implements Command {}

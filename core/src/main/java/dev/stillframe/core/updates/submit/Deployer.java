@@ -258,9 +258,9 @@ public final class Deployer {
             if (!refused) {
                 unreserve(groups, holder, failures.getFirst(), done);
             } else if (givesWay) {
-                unreserve(groups, holder, refusals.getFirst(), withdraw);
+                unreserve(groups, holder, reasonAmong(refusals), withdraw);
             } else {
-                withdraw.accept(refusals.getFirst());
+                withdraw.accept(reasonAmong(refusals));
             }
         };
         if (willing.isEmpty()) {
@@ -268,6 +268,15 @@ public final class Deployer {
         } else {
             tell(willing, new Command.Abandon(release, refused, attempts), 0, WITHDRAWAL_MICROS, (_, _) -> end.run());
         }
+    }
+
+    /** A group that was stopped gives none. If no other has refused, an earlier try of the jar has stopped it. */
+    private static Failure reasonAmong(List<Failure> refusals) {
+        return refusals.stream()
+                .filter(refusal -> !refusal.message().contains(Command.StopReading.STOPPED))
+                .findFirst()
+                .orElse(new Failure(
+                        Code.UNAVAILABLE, "an earlier try of this jar has stopped its check: deploy it again"));
     }
 
     /** Deletes what deployments have left of a table or a service, in whichever groups have some. */
