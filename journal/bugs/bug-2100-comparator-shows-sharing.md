@@ -24,4 +24,4 @@ that holds a collection, and whose constructor assigns to a field, is copied for
 
 ## Cost
 
-In such jars, a copy of each such record at each call, whose constructor counts in the steps, also when an older proof is verified.
+In such jars, a copy of each such record at each call, whose constructor counts in the steps. Older proofs make no copy.

@@ -10,7 +10,7 @@ import java.util.Base64;
 final class BytesCodec extends Codec {
     BytesCodec() {
         super(byte[].class, "byte[]");
-        forbidSharing();
+        needs(Copying.ALWAYS);
     }
 
     @Override

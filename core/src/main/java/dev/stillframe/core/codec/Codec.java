@@ -51,7 +51,7 @@ public abstract class Codec extends Part {
     /** Whether the body of a value becomes an array on the heap. */
     private final boolean keepsBody;
 
-    private boolean shareable = true;
+    private Copying copying = Copying.NEVER;
     private @Nullable Shortcuts shortcuts;
     private volatile @Nullable KeyCodec key;
 
@@ -128,7 +128,7 @@ public abstract class Codec extends Part {
      * That is the value itself if it is immutable already. Collections that were read or isolated before are not entered.
      */
     public final @Nullable Object isolate(@Nullable Object value) {
-        if (shareable && plainDepth() < NOT_PLAIN && type.isInstance(value)) {
+        if (isShareable() && plainDepth() < NOT_PLAIN && type.isInstance(value)) {
             return value;
         }
         return visit(value, 0, Walk.isolating());
@@ -196,7 +196,12 @@ public abstract class Codec extends Part {
 
     /** False if the type can hold a {@code byte[]}, a comparator or a record with its own {@code equals}, so that a value must be isolated again for each recipient. */
     public final boolean isShareable() {
-        return shareable;
+        return copying == Copying.NEVER || (copying == Copying.SINCE_VERSION_5 && Version4.rulesApply());
+    }
+
+    /** The same under the rules of every version, for code that asks only once. */
+    public final boolean isAlwaysShareable() {
+        return copying == Copying.NEVER;
     }
 
     /** A cheap upper bound on the length of {@link #toBytes}, or {@link #SATURATED}. */
@@ -390,7 +395,21 @@ public abstract class Codec extends Part {
         return primitive;
     }
 
-    final void forbidSharing() {
-        shareable = false;
+    /** When each recipient needs a copy of a value. */
+    enum Copying {
+        NEVER,
+        SINCE_VERSION_5,
+        ALWAYS
+    }
+
+    final Copying copying() {
+        return copying;
+    }
+
+    /** Returns whether that is more than it needed before. */
+    final boolean needs(Copying needed) {
+        boolean more = needed.compareTo(copying) > 0;
+        copying = more ? needed : copying;
+        return more;
     }
 }

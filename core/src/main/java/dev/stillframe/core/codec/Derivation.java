@@ -51,9 +51,8 @@ final class Derivation {
         for (boolean changed = true; changed; ) {
             changed = false;
             for (Codec codec : made.values()) {
-                if (codec.isShareable() && !codec.parts().stream().allMatch(Codec::isShareable)) {
-                    codec.forbidSharing();
-                    changed = true;
+                for (Codec part : codec.parts()) {
+                    changed |= codec.needs(part.copying());
                 }
             }
         }
@@ -159,7 +158,7 @@ final class Derivation {
         }
         codec.define(fields, !type.arguments().isEmpty());
         if (code != null && code.mayKeepComparator(type.raw()) && codec.plainDepth() >= Codec.NOT_PLAIN) {
-            codec.forbidSharing();
+            codec.needs(Codec.Copying.SINCE_VERSION_5);
         }
         return codec;
     }

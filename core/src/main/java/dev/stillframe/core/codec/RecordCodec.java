@@ -45,7 +45,7 @@ final class RecordCodec extends Codec {
         this.hasOwnConstructor = hasOwnConstructor;
         this.hasOwnEquals = hasOwnEquals;
         if (hasOwnEquals) {
-            forbidSharing();
+            needs(Copying.SINCE_VERSION_5);
         }
         this.access = AccessGenerator.generate(declared);
         this.variant = Arrays.stream(declared.getInterfaces()).anyMatch(Class::isSealed);

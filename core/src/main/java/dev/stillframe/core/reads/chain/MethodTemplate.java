@@ -23,7 +23,7 @@ final class MethodTemplate extends CompiledMethod {
             && Number.class.isAssignableFrom(SHARD_KEY.asValue().shortcuts().type());
     private static final Shortcuts ARGUMENT = METHOD.argument().shortcuts();
     private static final Shortcuts RESULT = METHOD.result().shortcuts();
-    private static final boolean SHARES_ARGUMENT = METHOD.argument().isShareable();
+    private static final boolean SHARES_ARGUMENT = METHOD.argument().isAlwaysShareable();
 
     @Override
     @Nullable
