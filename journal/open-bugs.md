@@ -160,7 +160,7 @@ None of these is known to lose data or to answer wrongly.
 | | A starting node once failed with `ClassNotFoundException` for a class in its own jar, in `LogCommandTest`. It ran with compact headers, but without the compiler of bug 1638 |
 | | Two empty nodes that reach only each other may take a revoked admin key. A later command may prolong a key that an interrupted one retired. `key add` knows no issuer of keys that 0.4.0 revoked |
 | | Syncs of just under 100 ms in one folder may slow a shared node's other groups for good. A replica that is added to a shared node is recovered on that node's thread |
-| | The shop's watch may end for good after `bad_token`. The generated types refuse a keyed method under its shard's name |
+| | The generated types refuse a keyed method under its shard's name |
 | | The recorder's seed 916281 had two right answers whose heights also named a group that a shard had just left. It did not repeat with two groups. By the code, `TouchedGroups.follow` keeps a group that a nested call only passed through |
 | | Some [scripts failed](fixes-0.5.0.md#the-third-landing) once, and were not traced. `killed-while-cleaning-old-files` comes first, since a replica stopped |
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused |

@@ -91,6 +91,36 @@ describe("the demo, with hasty users and a bad link", { skip }, () => {
     });
   });
 
+  test("a watch and an update that have the same refused token both go on without it", async () => {
+    await fillCart();
+    await visit(`${shop}#/product/41`, async (page) => {
+      await page.getByText("Live").waitFor();
+      const json = { error: { code: "bad_token", message: "it is of another cluster" } };
+      /** @type {import("playwright-core").Route[]} */
+      const held = [];
+      let isHeld = () => {};
+      const bothAreHeld = new Promise((resolve) => {
+        isHeld = () => held.length === 2 && resolve(undefined);
+      });
+      /** @param {import("playwright-core").Route} route */
+      const hold = (route) => {
+        held.push(route);
+        isHeld();
+      };
+      await page.route(UPDATES, hold, { times: 1 });
+      await page.route(WATCHES, hold, { times: 1 });
+      await page.getByRole("button", { name: "Add to cart" }).click();
+      await page.goto(`${shop}#/product/42`);
+      await bothAreHeld;
+      await Promise.all(held.map((route) => route.fulfill({ status: 400, json })));
+      await page.locator(".stock").waitFor();
+      while ((await cart()).length === 0) {
+        assert.doesNotMatch(String(await page.locator("body").textContent()), /another cluster/);
+      }
+      assert.deepEqual(await cart(), [41]);
+    });
+  });
+
   test("in an outage, a new address does not keep the old page, and a failure's notice ends with it", () =>
     visit(`${shop}#/product/42`, async (page) => {
       await page.getByText("Live").waitFor();

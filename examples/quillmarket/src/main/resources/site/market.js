@@ -62,7 +62,8 @@ let newest = { token: "", frame: 0n };
 export async function watch(method, fields, signal, show, vouch) {
   const argument = JSON.stringify({ user: USER, ...fields });
   while (!signal.aborted) {
-    const request = { body: argument, headers: { "Stillframe-Token": newest.token }, signal };
+    const { token } = newest;
+    const request = { body: argument, headers: { "Stillframe-Token": token }, signal };
     const error = await listen(`/v1/watch/storefront/${method}`, request, (name, data, freshUntil) => {
       keepToken(data);
       if (name === "answer") show({ ...data, method, argument });
@@ -70,7 +71,7 @@ export async function watch(method, fields, signal, show, vouch) {
     }).catch(() => undefined);
     if (signal.aborted) return;
     vouch(0);
-    if (error && !dropsToken(error.code) && !WORTH_RETRYING.includes(error.code)) throw new Failure(error);
+    if (error && !dropsToken(error.code, token) && !WORTH_RETRYING.includes(error.code)) throw new Failure(error);
     await pause(PAUSE_MS);
   }
 }
@@ -86,12 +87,13 @@ export async function update(method, fields) {
   // The cluster forgets a key after ten minutes, so no try may follow a long sleep.
   const givesUpAt = now() + RETRYING_MS;
   for (let inDoubt = false; ; ) {
-    const answer = await post(`/v1/update/storefront/${method}`, body, key).catch(() => LOST_REPLY);
+    const { token } = newest;
+    const answer = await post(`/v1/update/storefront/${method}`, body, key, token).catch(() => LOST_REPLY);
     keepToken(answer);
     if (!answer.error) return answer.result;
     const { code } = answer.error;
     inDoubt ||= code === "outcome_unknown";
-    if (dropsToken(code) || WORTH_RETRYING.includes(code)) {
+    if (dropsToken(code, token) || WORTH_RETRYING.includes(code)) {
       await pause(PAUSE_MS);
       if (now() < givesUpAt) continue;
     }
@@ -104,9 +106,10 @@ export async function update(method, fields) {
  * @param {string} path
  * @param {string} body
  * @param {string} key
+ * @param {string} token
  */
-async function post(path, body, key) {
-  const headers = { "Idempotency-Key": key, "Stillframe-Token": newest.token };
+async function post(path, body, key, token) {
+  const headers = { "Idempotency-Key": key, "Stillframe-Token": token };
   return (await fetch(path, { method: "POST", body, headers, signal: AbortSignal.timeout(TRY_MS) })).json();
 }
 
@@ -118,9 +121,10 @@ function keepToken({ token, frame }) {
 /**
  * Forgets the token if the demo was started again, and it is the last cluster's.
  * @param {string} code
+ * @param {string} sent the token of the call that has failed, which another call may have forgotten already
  */
-function dropsToken(code) {
-  if (code !== "bad_token" || !newest.token) return false;
-  newest = { token: "", frame: 0n };
+function dropsToken(code, sent) {
+  if (code !== "bad_token" || !sent) return false;
+  if (newest.token === sent) newest = { token: "", frame: 0n };
   return true;
 }
