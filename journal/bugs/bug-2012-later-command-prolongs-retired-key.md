@@ -15,9 +15,7 @@ Every change of the nodes moves the one `retiring_until`, and gives its own end 
 
 A command that changes the epoch refuses to begin while `status` would name an unfinished replacement.
 
-By the code, two cases remain. A `replace` of another node still moves `retiring_until`, and refusing it would forbid two replacements at
-once. A change that was already under way, or its undoing, still gives the key its own end, and refusing it could leave it and the
-replacement waiting for each other. Both need a provisional end for each key.
+That left two cases, which are [bug 2140](bug-2140-second-replace-prolongs-retired-key.md).
 
 ## Test
 

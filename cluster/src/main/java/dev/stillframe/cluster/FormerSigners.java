@@ -50,8 +50,8 @@ final class FormerSigners {
     }
 
     /**
-     * A change gives its own end to every retired key that has none. One that is under way may still go on or be undone, since a
-     * replacement can be waiting for that.
+     * A change could remove the node, and its replacement could then never give the old key its end. One that is under way may
+     * still go on or be undone, since a replacement can be waiting for that.
      */
     private static void requireFinishedReplacements(ClusterConfig config, AdminClient admin) {
         if (!config.changes().unfinished().isEmpty() || retiredWithNoEnd(config).isEmpty()) {
@@ -66,7 +66,7 @@ final class FormerSigners {
     /** For a command whose change is in effect. It returns once the end has passed. */
     static Signers ended(ClusterConfig config, AdminClient admin, Watch watch) {
         Signers signers = config.changes().signers();
-        List<byte[]> keys = retiredWithNoEnd(config);
+        List<byte[]> keys = retiredWithNoEnd(config).stream().filter(key -> !signers.hasLimit(key)).toList();
         if (keys.isEmpty() && !signers.hasOpenVoters()) {
             return signers;
         }

@@ -142,7 +142,7 @@ public record Replacement(
                     .withKeysBegun(
                             List.of(Keys.publicKeyOf(signingKey)),
                             FormerSigners.successorsStart(cluster.config(), nodes))
-                    .withRetiringUntil(FormerSigners.predecessorsLimit(nodes, lastStamp));
+                    .withKeysLimited(old.publicKeys(), FormerSigners.predecessorsLimit(nodes, lastStamp));
             ClusterFolder changed = ClusterFileText.rewrite(
                     cluster, cluster.config().with(replaced).with(notes.with(begun)));
             Roster roster = changed.config().roster().under(running);

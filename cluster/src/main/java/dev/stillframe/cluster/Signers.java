@@ -20,7 +20,9 @@ import java.util.stream.Collectors;
  * @param keyEnds for keys that have left, the last
  * @param oldProofsUntil the last frame that a proof which names no epoch may have, or 0 if the cluster never gave one
  * @param formerSizes what such proofs are judged by
- * @param retiringUntil the last frame for retired keys and voters whose command has yet to note their end, or 0 if no command has said
+ * @param retiringUntil the last frame for the keys and voters that a change of the epoch has retired, until its command notes their
+ *     end. It is 0 if no command has said
+ * @param keyLimits the same for each key that a replacement has retired, so that no other command moves it
  */
 public record Signers(
         List<Voters> voters,
@@ -28,17 +30,26 @@ public record Signers(
         Map<String, Long> keyEnds,
         long oldProofsUntil,
         List<FormerSize> formerSizes,
-        long retiringUntil) {
+        long retiringUntil,
+        Map<String, Long> keyLimits) {
     /** An end that has yet to come. */
     public static final long OPEN = Long.MAX_VALUE;
 
-    public static final Signers NONE = new Signers(List.of(), Map.of(), Map.of(), 0, List.of(), 0);
+    public static final Signers NONE = new Signers(List.of(), Map.of(), Map.of(), 0, List.of(), 0, Map.of());
 
     static final int FIRST_VERSION_WITH_EPOCHS = 4;
     private static final String KEY_STARTS = "signed_from";
     private static final String KEY_ENDS = "signed_until";
     private static final String OLD_PROOFS = "old_proofs_until";
     private static final String RETIRING = "retiring_until";
+    private static final String KEY_LIMITS = "replacing_until";
+
+    /** A key that has its end needs no limit. */
+    public Signers {
+        var open = new HashMap<>(keyLimits);
+        open.keySet().removeAll(keyEnds.keySet());
+        keyLimits = Map.copyOf(open);
+    }
 
     /**
      * From {@code epoch} until the next entry's, the first {@code voting} replicas of each group vote.
@@ -101,7 +112,8 @@ public record Signers(
                 frames(file.table(KEY_ENDS)),
                 file.has(OLD_PROOFS) ? file.number(OLD_PROOFS, 0, OPEN) : upgraded ? 0 : OPEN,
                 file.tables("former_sizes").stream().map(FormerSize::read).toList(),
-                file.has(RETIRING) ? file.number(RETIRING, 0, OPEN) : 0);
+                file.has(RETIRING) ? file.number(RETIRING, 0, OPEN) : 0,
+ frames(file.table(KEY_LIMITS)));
     }
 
     private static Map<String, Long> frames(Fields table) {
@@ -127,6 +139,10 @@ public record Signers(
         return keyEnds.containsKey(nameOf(key));
     }
 
+    boolean hasLimit(byte[] key) {
+        return keyLimits.containsKey(nameOf(key));
+    }
+
     /** Whether an earlier number of votes still lacks its end. */
     boolean hasOpenVoters() {
         return voters.stream().filter(each -> each.untilFrame() == OPEN).count() > 1;
@@ -139,7 +155,7 @@ public record Signers(
         }
         var all = new ArrayList<>(votersUpTo(now));
         all.add(new Voters(next.epoch(), next.voting(), frame, OPEN));
-        return new Signers(List.copyOf(all), keyStarts, keyEnds, oldProofsUntil, formerSizes, retiringUntil);
+        return new Signers(List.copyOf(all), keyStarts, keyEnds, oldProofsUntil, formerSizes, retiringUntil, keyLimits);
     }
 
     /** Ends all but the present number of votes, under which every group must have committed an entry. */
@@ -149,35 +165,41 @@ public record Signers(
                         ? each
                         : new Voters(each.epoch(), each.voting(), each.fromFrame(), Math.min(each.untilFrame(), frame)))
                 .toList();
-        return new Signers(ended, keyStarts, keyEnds, oldProofsUntil, formerSizes, retiringUntil);
+        return new Signers(ended, keyStarts, keyEnds, oldProofsUntil, formerSizes, retiringUntil, keyLimits);
     }
 
     public Signers withKeysBegun(List<byte[]> keys, long frame) {
-        return new Signers(voters, with(keyStarts, keys, frame), keyEnds, oldProofsUntil, formerSizes, retiringUntil);
+        return new Signers(voters, with(keyStarts, keys, frame), keyEnds, oldProofsUntil, formerSizes, retiringUntil, keyLimits);
     }
 
     public Signers withKeysEnded(List<byte[]> keys, long frame) {
-        return new Signers(voters, keyStarts, with(keyEnds, keys, frame), oldProofsUntil, formerSizes, retiringUntil);
+        return new Signers(voters, keyStarts, with(keyEnds, keys, frame), oldProofsUntil, formerSizes, retiringUntil, keyLimits);
     }
 
     public Signers withRetiringUntil(long frame) {
-        return new Signers(voters, keyStarts, keyEnds, oldProofsUntil, formerSizes, frame);
+        return new Signers(voters, keyStarts, keyEnds, oldProofsUntil, formerSizes, frame, keyLimits);
     }
 
-    /** Gives {@link #retiringUntil} as their end to these keys, and to the former voters that have none. */
+    Signers withKeysLimited(List<byte[]> keys, long frame) {
+        return new Signers(voters, keyStarts, keyEnds, oldProofsUntil, formerSizes, retiringUntil,
+            laterOfEach(keyLimits, with(Map.of(), keys, frame)));
+    }
+
+    /** Ends each key that has a limit there. The rest of these keys, and the former voters with no end, get {@link #retiringUntil}. */
     Signers withProvisionalEnds(List<byte[]> keys) {
+        var limited = new Signers(voters, keyStarts, union(keyLimits, keyEnds), oldProofsUntil, formerSizes, retiringUntil, Map.of());
         if (retiringUntil == 0) {
-            return this;
+            return limited;
         }
         long lastEnd = voters.stream()
                 .mapToLong(Voters::untilFrame)
                 .filter(end -> end != OPEN)
                 .reduce(retiringUntil, Math::max);
-        return withVotersEnded(lastEnd).withKeysEnded(keys, retiringUntil);
+        return limited.withVotersEnded(lastEnd).withKeysEnded(keys, retiringUntil);
     }
 
     public Signers withOldProofsUntil(long frame) {
-        return new Signers(voters, keyStarts, keyEnds, frame, formerSizes, retiringUntil);
+        return new Signers(voters, keyStarts, keyEnds, frame, formerSizes, retiringUntil, keyLimits);
     }
 
     /** For notes that come from another copy of the file, which may have missed a replacement or the upgrade. */
@@ -188,7 +210,7 @@ public record Signers(
                         keyEnds,
                         own.oldProofsUntil,
                         formerSizes,
-                        retiringUntil)
+                        retiringUntil, keyLimits)
                 .keepingEnds(own);
     }
 
@@ -200,13 +222,20 @@ public record Signers(
                 union(keyEnds, earlier.keyEnds),
                 oldProofsUntil,
                 formerSizes,
-                Math.max(retiringUntil, earlier.retiringUntil));
+                Math.max(retiringUntil, earlier.retiringUntil),
+ laterOfEach(keyLimits, earlier.keyLimits));
     }
 
     private static Map<String, Long> union(Map<String, Long> later, Map<String, Long> earlier) {
         var all = new HashMap<>(later);
         all.putAll(earlier);
         return Map.copyOf(all);
+    }
+
+    private static Map<String, Long> laterOfEach(Map<String, Long> some, Map<String, Long> others) {
+        var all = new HashMap<>(some);
+        others.forEach((key, frame) -> all.merge(key, frame, Math::max));
+        return all;
     }
 
     /** A frame that is noted never moves. */
@@ -226,7 +255,8 @@ public record Signers(
                 + listed("former_sizes", formerSizes, FormerSize::toToml)
                 + listed("voters", voters, Voters::toToml)
                 + byKey(KEY_STARTS, keyStarts)
-                + byKey(KEY_ENDS, keyEnds);
+                + byKey(KEY_ENDS, keyEnds)
+ + byKey(KEY_LIMITS, keyLimits);
     }
 
     private static <T> String listed(String name, List<T> items, Function<T, String> text) {

@@ -12,7 +12,7 @@ class SignersTest {
     @Test
     void aProvisionalEndBindsOnlyWhatHasLeftAndHasNoEnd() {
         var voters = List.of(new Voters(0, 3, 0, 10), new Voters(1, 4, 5, OPEN), new Voters(2, 5, 15, OPEN));
-        var noted = new Signers(voters, Map.of(), Map.of("01", 99L), 0, List.of(), 50);
+        var noted = new Signers(voters, Map.of(), Map.of("01", 99L), 0, List.of(), 50, Map.of());
 
         Signers judged = noted.withProvisionalEnds(List.of(new byte[] {1}, new byte[] {2}));
 

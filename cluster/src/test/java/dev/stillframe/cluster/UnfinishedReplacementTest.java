@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class UnfinishedReplacementTest {
+    private static final long LIMIT = 100;
+
     @Test
     void noChangeOfTheNodesBeginsUntilTheReplacedKeyHasItsEnd(@TempDir Path dir) {
         ClusterPlan plan = ClusterPlan.loopback(1, 3, 7000);
@@ -20,6 +23,36 @@ class UnfinishedReplacementTest {
 
             assertThatThrownBy(() -> FormerSigners.begun(config, config.topology(), List.of(), admin, watch))
                     .hasMessageContaining("`stillframe replace g0-r2` has not finished");
+        }
+    }
+
+    @Test
+    void aReplacementOfAnotherNodeProlongsNeitherItsKeyNorThoseOfAChange(@TempDir Path dir) {
+        ClusterPlan plan = ClusterPlan.loopback(1, 3, 7000);
+        ClusterFolder cluster = plan.withFirstPort(FreePorts.find(plan.ports())).create(dir);
+        Member old = cluster.config().member(2);
+        ClusterFolder interrupted = ClusterFileText.rewrite(cluster, halfReplaced(cluster.config(), old));
+
+        new Replacement("g0-r1", "127.0.0.1", null, true, false, true).apply(interrupted);
+
+        Signers signers = ClusterFolder.open(dir).config().signers();
+        assertThat(signers.counts(old.publicKey(), LIMIT)).isTrue();
+        assertThat(signers.counts(old.publicKey(), LIMIT + 1)).isFalse();
+        assertThat(signers.retiringUntil()).isZero();
+    }
+
+    @Test
+    void norDoesAChangeThatWasUnderWay(@TempDir Path dir) {
+        ClusterPlan plan = ClusterPlan.loopback(1, 3, 7000);
+        ClusterFolder cluster = plan.withFirstPort(FreePorts.find(plan.ports())).create(dir);
+        Member old = cluster.config().member(2);
+        ClusterConfig config = halfReplaced(cluster.config(), old);
+        try (var admin = new AdminClient(cluster)) {
+            Signers ended = FormerSigners.ended(config, admin, new Watch(Duration.ofSeconds(1), _ -> {}));
+            ClusterConfig finished = config.with(config.changes().with(ended.withRetiringUntil(2 * LIMIT)));
+
+            assertThat(ended.hasEnd(old.publicKey())).isFalse();
+            assertThat(finished.signers().counts(old.publicKey(), LIMIT + 1)).isFalse();
         }
     }
 
@@ -37,7 +70,7 @@ class UnfinishedReplacementTest {
                         old.site(),
                         key,
                         old.publicKeys()));
-        Signers signers = config.changes().signers().withKeysBegun(List.of(key), 1);
+        Signers signers = config.changes().signers().withKeysBegun(List.of(key), 1).withKeysLimited(old.publicKeys(), LIMIT);
         return config.with(new Roster(config.topology(), members))
                 .with(config.changes().with(signers));
     }
