@@ -40,6 +40,9 @@ final class ReplaceCommand implements Runnable {
                     "No group has ever lost updates, so this machine's clock may date the old key's end if no node can.")
     boolean neverLost;
 
+    @Option(names = "--latest-keys", description = "If no node answers: no other copy has had a later rotation.")
+    boolean latestKeys;
+
     @Mixin
     SameHostOption sameHost = new SameHostOption();
 
@@ -48,7 +51,7 @@ final class ReplaceCommand implements Runnable {
 
     @Override
     public void run() {
-        Replacement.Done done = new Replacement(node, host, port, force, sameHost.allowed, neverLost)
+        Replacement.Done done = new Replacement(node, host, port, force, sameHost.allowed, neverLost, latestKeys)
                 .apply(catchUp ? Replacement.catchUp(cluster.open()) : cluster.open());
         done.untold().forEach(untold -> System.out.println("Will hear of it from a peer, " + untold));
         NodeFolder folder = done.folder();

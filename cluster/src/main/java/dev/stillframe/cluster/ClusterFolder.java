@@ -108,6 +108,22 @@ public record ClusterFolder(Path path, ClusterConfig config) {
         }
     }
 
+    /**
+     * The same, before this folder's keys are given to a node. A rotation leaves out no node, so any that answers can vouch for
+     * them. Its data cannot, since it may have moved.
+     *
+     * @param byOperatorsWord that no other copy has had a later rotation, for when no node answers
+     */
+    void requireVouchedKeys(List<NodeStatus> nodes, boolean byOperatorsWord) {
+        requireLatestKeys(nodes);
+        if (!byOperatorsWord && nodes.stream().allMatch(node -> node.isDown() || node.isUnknown())) {
+            nodes.forEach(NodeStatus::requireKnown);
+            throw new ClusterException(
+                    "nothing was changed: no node confirms that this copy of the cluster's folder has the latest"
+                            + " keys. Start one, or add --latest-keys if no other copy has had a later `stillframe rotate`");
+        }
+    }
+
     public String adminKey() {
         return PrivateFile.read(path.resolve(ADMIN_KEY));
     }

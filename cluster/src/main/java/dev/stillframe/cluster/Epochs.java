@@ -159,7 +159,7 @@ final class Epochs implements AutoCloseable {
 
     /** A new replica of an old group is blank. A new group starts with the applications that the others run. */
     private void writeNodes(ClusterFolder next, Map<Integer, byte[]> signingKeys) {
-        var issuer = new Issuer(folder, admin.survey(config().members()));
+        var issuer = new Issuer(folder, admin.survey(config().members()), false);
         Topology later = next.config().topology();
         Checkpoint first = later.groupBound() > topology().groupBound() ? Founding.checkpointOf(founding()) : null;
         signingKeys.forEach((node, key) -> {

@@ -66,7 +66,9 @@ final class FormerSigners {
     /** For a command whose change is in effect. It returns once the end has passed. */
     static Signers ended(ClusterConfig config, AdminClient admin, Watch watch) {
         Signers signers = config.changes().signers();
-        List<byte[]> keys = retiredWithNoEnd(config).stream().filter(key -> !signers.hasLimit(key)).toList();
+        List<byte[]> keys = retiredWithNoEnd(config).stream()
+                .filter(key -> !signers.hasLimit(key))
+                .toList();
         if (keys.isEmpty() && !signers.hasOpenVoters()) {
             return signers;
         }

@@ -16,8 +16,8 @@ final class Issuer {
     private final int edition;
     private final @Nullable Authority authority;
 
-    Issuer(ClusterFolder cluster, List<NodeStatus> nodes) {
-        cluster.requireLatestKeys(nodes);
+    Issuer(ClusterFolder cluster, List<NodeStatus> nodes, boolean latestKeys) {
+        cluster.requireVouchedKeys(nodes, latestKeys);
         path = cluster.path();
         NodeFolder model = cluster.anyNode();
         secrets = model.secrets();

@@ -22,11 +22,18 @@ import org.jspecify.annotations.Nullable;
  * @param force the operator's word that the old machine will never run again, in place of the fence
  * @param allowSameHost the operator's consent to break the rule of {@link HostSpread}
  * @param neverLost the operator's word that no group has ever lost updates, in place of a {@link LastStamp}
+ * @param latestKeys the operator's word that no other copy has had a later rotation, in place of a node's
  */
 public record Replacement(
-        String id, String host, @Nullable Integer port, boolean force, boolean allowSameHost, boolean neverLost) {
+        String id,
+        String host,
+        @Nullable Integer port,
+        boolean force,
+        boolean allowSameHost,
+        boolean neverLost,
+        boolean latestKeys) {
     public Replacement(String id, String host, @Nullable Integer port, boolean force) {
-        this(id, host, port, force, false, false);
+        this(id, host, port, force, false, false, false);
     }
 
     /** The new node's folder, and each node that could not be told, with the reason. */
@@ -94,7 +101,7 @@ public record Replacement(
                 var admin = new AdminClient(cluster.requireUpgraded())) {
             List<NodeStatus> nodes =
                     admin.requireCurrent(admin.survey(cluster.config().members()));
-            var issuer = new Issuer(cluster, nodes);
+            var issuer = new Issuer(cluster, nodes, latestKeys);
             requireNoGroupAwaited(cluster.config(), nodes);
             Topology topology = cluster.config().topology();
             requireNoAgreedSuccessor(cluster.config(), admin, old);

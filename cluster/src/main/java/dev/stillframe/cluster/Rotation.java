@@ -66,20 +66,14 @@ public final class Rotation {
         return renamed;
     }
 
-    /** A rotation leaves out no node, so any that answers can vouch for a folder's keys. Its data cannot, since it may have moved. */
-    private static void requireLatestKeys(ClusterFolder folder, boolean byOperatorsWord)
-            throws GeneralSecurityException {
-        List<NodeStatus> up;
+    /** A node whose certificate lacks its new host is untrusted, which says nothing of this folder's keys. */
+    private static void requireLatestKeys(ClusterFolder folder, boolean byOperatorsWord) {
         try (AdminClient admin = KeyCheck.clientOf(folder)) {
-            up = admin.survey(folder.config().processes()).stream()
-                    .filter(node -> !node.isDown() && !node.isUnknown())
-                    .toList();
-        }
-        folder.requireLatestKeys(up);
-        if (up.isEmpty() && !byOperatorsWord) {
-            throw new ClusterException(
-                    "nothing was changed: no node confirms that this copy of the cluster's folder has the latest"
-                            + " keys. Start one, or add --latest-keys if no other copy has had a later `stillframe rotate`");
+            folder.requireVouchedKeys(
+                    admin.survey(folder.config().processes()).stream()
+                            .filter(node -> !node.isDown() && !node.isUnknown())
+                            .toList(),
+                    byOperatorsWord);
         }
     }
 

@@ -113,7 +113,7 @@ public record Signers(
                 file.has(OLD_PROOFS) ? file.number(OLD_PROOFS, 0, OPEN) : upgraded ? 0 : OPEN,
                 file.tables("former_sizes").stream().map(FormerSize::read).toList(),
                 file.has(RETIRING) ? file.number(RETIRING, 0, OPEN) : 0,
- frames(file.table(KEY_LIMITS)));
+                frames(file.table(KEY_LIMITS)));
     }
 
     private static Map<String, Long> frames(Fields table) {
@@ -169,11 +169,13 @@ public record Signers(
     }
 
     public Signers withKeysBegun(List<byte[]> keys, long frame) {
-        return new Signers(voters, with(keyStarts, keys, frame), keyEnds, oldProofsUntil, formerSizes, retiringUntil, keyLimits);
+        return new Signers(
+                voters, with(keyStarts, keys, frame), keyEnds, oldProofsUntil, formerSizes, retiringUntil, keyLimits);
     }
 
     public Signers withKeysEnded(List<byte[]> keys, long frame) {
-        return new Signers(voters, keyStarts, with(keyEnds, keys, frame), oldProofsUntil, formerSizes, retiringUntil, keyLimits);
+        return new Signers(
+                voters, keyStarts, with(keyEnds, keys, frame), oldProofsUntil, formerSizes, retiringUntil, keyLimits);
     }
 
     public Signers withRetiringUntil(long frame) {
@@ -181,13 +183,20 @@ public record Signers(
     }
 
     Signers withKeysLimited(List<byte[]> keys, long frame) {
-        return new Signers(voters, keyStarts, keyEnds, oldProofsUntil, formerSizes, retiringUntil,
-            laterOfEach(keyLimits, with(Map.of(), keys, frame)));
+        return new Signers(
+                voters,
+                keyStarts,
+                keyEnds,
+                oldProofsUntil,
+                formerSizes,
+                retiringUntil,
+                laterOfEach(keyLimits, with(Map.of(), keys, frame)));
     }
 
     /** Ends each key that has a limit there. The rest of these keys, and the former voters with no end, get {@link #retiringUntil}. */
     Signers withProvisionalEnds(List<byte[]> keys) {
-        var limited = new Signers(voters, keyStarts, union(keyLimits, keyEnds), oldProofsUntil, formerSizes, retiringUntil, Map.of());
+        var limited = new Signers(
+                voters, keyStarts, union(keyLimits, keyEnds), oldProofsUntil, formerSizes, retiringUntil, Map.of());
         if (retiringUntil == 0) {
             return limited;
         }
@@ -210,7 +219,8 @@ public record Signers(
                         keyEnds,
                         own.oldProofsUntil,
                         formerSizes,
-                        retiringUntil, keyLimits)
+                        retiringUntil,
+                        keyLimits)
                 .keepingEnds(own);
     }
 
@@ -223,7 +233,7 @@ public record Signers(
                 oldProofsUntil,
                 formerSizes,
                 Math.max(retiringUntil, earlier.retiringUntil),
- laterOfEach(keyLimits, earlier.keyLimits));
+                laterOfEach(keyLimits, earlier.keyLimits));
     }
 
     private static Map<String, Long> union(Map<String, Long> later, Map<String, Long> earlier) {
@@ -256,7 +266,7 @@ public record Signers(
                 + listed("voters", voters, Voters::toToml)
                 + byKey(KEY_STARTS, keyStarts)
                 + byKey(KEY_ENDS, keyEnds)
- + byKey(KEY_LIMITS, keyLimits);
+                + byKey(KEY_LIMITS, keyLimits);
     }
 
     private static <T> String listed(String name, List<T> items, Function<T, String> text) {

@@ -48,7 +48,8 @@ class GrowthLimitTest {
     }
 
     private static ClusterConfig formerly(int size, ClusterConfig config) {
-        var notes = new Signers(List.of(), Map.of(), Map.of(), 2, List.of(new FormerSize(size, Signers.OPEN, 1)), 0, Map.of());
+        var notes = new Signers(
+                List.of(), Map.of(), Map.of(), 2, List.of(new FormerSize(size, Signers.OPEN, 1)), 0, Map.of());
         return config.with(Changes.NONE.with(notes));
     }
 

@@ -14,7 +14,7 @@ class IssuerTest {
     @Test
     void aFolderThatWasNotFinishedIsNoModelForOthers(@TempDir Path dir) throws IOException {
         ClusterFolder folder = ClusterPlan.loopback(1, 3, 7000).withTls().create(dir);
-        var issuer = new Issuer(folder, List.of());
+        var issuer = new Issuer(folder, List.of(), true);
         Files.delete(folder.authorityCertificate());
 
         assertThatThrownBy(() -> issuer.issue(folder.node(0), Keys.newKey())).isInstanceOf(ClusterException.class);

@@ -68,7 +68,8 @@ class RosterTest {
                                 List.of(
                                         new Signers.FormerSize(1, Signers.OPEN, 99),
                                         new Signers.FormerSize(5, 99, 200)),
-                                330, Map.of("ef", 340L)),
+                                330,
+                                Map.of("ef", 340L)),
                         null));
 
         ClusterFolder last = ClusterFileText.rewrite(ClusterFileText.rewrite(folder, grown), shrunk);

@@ -33,7 +33,7 @@ class UnfinishedReplacementTest {
         Member old = cluster.config().member(2);
         ClusterFolder interrupted = ClusterFileText.rewrite(cluster, halfReplaced(cluster.config(), old));
 
-        new Replacement("g0-r1", "127.0.0.1", null, true, false, true).apply(interrupted);
+        new Replacement("g0-r1", "127.0.0.1", null, true, false, true, true).apply(interrupted);
 
         Signers signers = ClusterFolder.open(dir).config().signers();
         assertThat(signers.counts(old.publicKey(), LIMIT)).isTrue();
@@ -70,7 +70,8 @@ class UnfinishedReplacementTest {
                         old.site(),
                         key,
                         old.publicKeys()));
-        Signers signers = config.changes().signers().withKeysBegun(List.of(key), 1).withKeysLimited(old.publicKeys(), LIMIT);
+        Signers signers =
+                config.changes().signers().withKeysBegun(List.of(key), 1).withKeysLimited(old.publicKeys(), LIMIT);
         return config.with(new Roster(config.topology(), members))
                 .with(config.changes().with(signers));
     }

@@ -163,13 +163,32 @@ class EndedAccessTest {
     }
 
     @Test
+    void norDoesAReplacementTakeItsWordThatItHasTheLatestKeys() {
+        TestCluster.start(TestCluster.plan(1, 3), dir).close();
+
+        assertThat(Cli.run("replace", "g0-r1", "--host", "127.0.0.1", "--force", "--cluster", dir)
+                        .complaint())
+                .contains("nothing was changed", "--latest-keys");
+        assertThat(ClusterFolder.open(dir).config().member(1).generation()).isZero();
+    }
+
+    @Test
     void aReplacementEndsTheOldKeyThoughNoNodeAnswers() {
         Member old = TestCluster.plan(1, 3).create(dir).config().member(1);
-        assertThat(Cli.run("replace", old.id(), "--host", "127.0.0.1", "--force", "--cluster", dir)
+        assertThat(Cli.run("replace", old.id(), "--host", "127.0.0.1", "--force", "--latest-keys", "--cluster", dir)
                         .complaint())
                 .contains("nothing was changed", "--never-lost-updates");
         long beforeMicros = System.currentTimeMillis() * 1000;
-        Cli.run("replace", old.id(), "--host", "127.0.0.1", "--force", "--never-lost-updates", "--cluster", dir)
+        Cli.run(
+                        "replace",
+                        old.id(),
+                        "--host",
+                        "127.0.0.1",
+                        "--force",
+                        "--latest-keys",
+                        "--never-lost-updates",
+                        "--cluster",
+                        dir)
                 .output();
 
         assertThat(ClusterFolder.open(dir)
@@ -187,7 +206,15 @@ class EndedAccessTest {
         long beforeMicros = System.currentTimeMillis() * 1000;
 
         Process replacing = Cli.start(
-                "replace", old.id(), "--host", "127.0.0.1", "--force", "--never-lost-updates", "--cluster", dir);
+                "replace",
+                old.id(),
+                "--host",
+                "127.0.0.1",
+                "--force",
+                "--latest-keys",
+                "--never-lost-updates",
+                "--cluster",
+                dir);
         try {
             eventually(
                     "the file has the successor",

@@ -119,7 +119,16 @@ class OwnDataTest {
                         "--name",
                         "127.0.0.9")
                 .output();
-        Cli.run("replace", "g0-r1", "--host", "127.0.0.1", "--force", "--never-lost-updates", "--cluster", dir)
+        Cli.run(
+                        "replace",
+                        "g0-r1",
+                        "--host",
+                        "127.0.0.1",
+                        "--force",
+                        "--latest-keys",
+                        "--never-lost-updates",
+                        "--cluster",
+                        dir)
                 .output();
 
         for (int node = 0; node < 3; node++) {

@@ -75,7 +75,13 @@ class RetiredKeysTest {
 
     private static Signers formerly(int voting, long after, long until) {
         return new Signers(
-                List.of(), Map.of(), Map.of(), Signers.OPEN, List.of(new FormerSize(voting, after, until)), 0, Map.of());
+                List.of(),
+                Map.of(),
+                Map.of(),
+                Signers.OPEN,
+                List.of(new FormerSize(voting, after, until)),
+                0,
+                Map.of());
     }
 
     private static List<byte[]> keyOf(int node) {
