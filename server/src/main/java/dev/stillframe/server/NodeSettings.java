@@ -1,5 +1,6 @@
 package dev.stillframe.server;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
@@ -24,6 +25,8 @@ final class NodeSettings {
     /** From this size on, the default heap leaves enough for the rest. A heap that does not is the operator's own choice. */
     private static final long LEAST_MACHINE_BYTES = 448 << 20;
 
+    private static final long LEAST_REPLICA_HEAP_BYTES = 128 << 20;
+
     /** Even a small budget has room for this on each of a replica's four threads. */
     private static final long SMALL_RUN_BYTES = 2 << 20;
 
@@ -34,6 +37,9 @@ final class NodeSettings {
         // In a container, this is the container's limit.
         long machineBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
         checkThatItFits(heapBytes, machineBytes);
+        if (!config.topology().replicasOn(folder.member().node()).isEmpty()) {
+            requireLeastHeap();
+        }
         return new Settings(
                 config.topology(),
                 folder.member().node(),
@@ -85,6 +91,18 @@ final class NodeSettings {
         }
         long mostBytes = Math.max(whole.limits().get(Limit.ALLOCATION_BYTES), Balance.LEAST_BUILT_BYTES);
         return new LargeRuns(SMALL_RUN_BYTES, Math.clamp(whole.heapBytes() / 4 / mostBytes, 1, Integer.MAX_VALUE));
+    }
+
+    /** A replica cannot refuse what its group commits. This goes by the flag, of which some collectors report only a part as usable. */
+    private static void requireLeastHeap() {
+        long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("MaxHeapSize")
+                .getValue());
+        if (heapBytes < LEAST_REPLICA_HEAP_BYTES) {
+            throw new ClusterException(
+                    "a node with a replica needs a heap of at least %1$d MiB, and this one has %2$d MiB. Set STILLFRAME_JAVA_OPTS=-Xmx%1$dm, or more"
+                            .formatted(LEAST_REPLICA_HEAP_BYTES >> 20, heapBytes >> 20));
+        }
     }
 
     /** Otherwise the kernel would end the node at some later time, under load and with no word of why. */

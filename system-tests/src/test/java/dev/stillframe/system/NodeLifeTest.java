@@ -86,6 +86,19 @@ class NodeLifeTest {
         assertThatThrownBy(() -> cluster.admin().inject(1, Faults.NONE)).hasMessageContaining("--allow-faults");
     }
 
+    @Test
+    void aReplicaWithLessThanTheLeastHeapIsRefused() {
+        cluster.nodes.stop(1);
+        cluster.nodes.start(1, new LocalCluster.Options(96, false));
+
+        eventually("the node stops", () -> cluster.nodes.exitedUnplanned(1));
+        assertThat(cluster.nodes.logFile(1)).content().contains("at least 128 MiB, and this one has 96 MiB");
+
+        cluster.nodes.start(1, new LocalCluster.Options(128, false, List.of("-XX:+UseSerialGC")));
+        cluster.nodes.awaitReady(TestCluster.PATIENCE);
+        cluster.nodes.stop(1);
+    }
+
     private static void assertStopsWith(DiskFaults faults, String cause) {
         cluster.admin().inject(2, Faults.of(faults));
 
