@@ -6,9 +6,10 @@ import java.io.IOException;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import org.jspecify.annotations.Nullable;
 
 /** A file in a {@link DataFolder}. */
-record DataFile(String name, FileChannel channel, Check afterSync) implements DiskFile {
+record DataFile(String name, FileChannel channel, @Nullable Headroom headroom, Check afterSync) implements DiskFile {
     /** The JDK copies through a native buffer as large as the call, and each thread keeps its largest. */
     private static final int STEP_BYTES = 256 << 10;
 
@@ -18,7 +19,7 @@ record DataFile(String name, FileChannel channel, Check afterSync) implements Di
     }
 
     DataFile(String name, FileChannel channel) {
-        this(name, channel, () -> {});
+        this(name, channel, null, () -> {});
     }
 
     @Override
@@ -44,7 +45,11 @@ record DataFile(String name, FileChannel channel, Check afterSync) implements Di
     @Override
     public void write(long position, byte[] from, int offset, int length) throws IOException {
         for (int done = 0; done < length; ) {
-            done += channel.write(step(from, offset + done, length - done), position + done);
+            ByteBuffer next = step(from, offset + done, length - done);
+            if (headroom != null) {
+                headroom.beforeWriting(next.remaining());
+            }
+            done += channel.write(next, position + done);
         }
     }
 

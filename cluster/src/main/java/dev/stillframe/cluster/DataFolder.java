@@ -11,7 +11,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
@@ -47,13 +46,14 @@ public final class DataFolder implements Disk, Closeable {
     private static final Path ITSELF = Path.of(".");
 
     private final SecureDirectoryStream<Path> folder;
-    private final FileStore store;
+    private final Headroom.FreeSpace store;
+    private final Headroom headroom = new Headroom(this::lookAtFreeBytes);
     private final List<Closeable> locks = new ArrayList<>();
     private volatile long freeBytes;
     private volatile boolean crowded;
     private volatile @Nullable Count counted;
 
-    private DataFolder(SecureDirectoryStream<Path> folder, FileStore store) {
+    private DataFolder(SecureDirectoryStream<Path> folder, Headroom.FreeSpace store) {
         this.store = store;
         this.folder = folder;
     }
@@ -65,7 +65,11 @@ public final class DataFolder implements Disk, Closeable {
                     path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
             sync(path.resolve(".."));
         }
-        var data = new DataFolder(hold(path), Files.getFileStore(path));
+        return lock(path, Files.getFileStore(path)::getUsableSpace);
+    }
+
+    static DataFolder lock(Path path, Headroom.FreeSpace store) throws IOException {
+        var data = new DataFolder(hold(path), store);
         boolean locked = false;
         try {
             locked = data.tryToLock(path);
@@ -134,18 +138,20 @@ public final class DataFolder implements Disk, Closeable {
         return names.stream().sorted().toList();
     }
 
-    /**
-     * {@link DeletedFiles} count as free, and are made so if the disk is short of room. A folder that has been moved is taken to have
-     * the free space that it last had.
-     */
-    @Override
-    public long capacityBytes() throws IOException {
+    /** A folder that has been moved is taken to have the free space that it last had. */
+    private long lookAtFreeBytes() throws IOException {
         try {
-            freeBytes = store.getUsableSpace();
+            freeBytes = store.bytes();
         } catch (NoSuchFileException _) {
             // The store knows the folder only by its path.
         }
-        DeletedFiles.makeRoom(freeBytes);
+        return freeBytes;
+    }
+
+    /** {@link DeletedFiles} count as free, and are made so if the disk is short of room. */
+    @Override
+    public long capacityBytes() throws IOException {
+        DeletedFiles.makeRoom(lookAtFreeBytes());
         long deletedBytes = DeletedFiles.bytes();
         long capacityBytes = freeBytes + deletedBytes + fileBytes();
         crowded = freeBytes < Math.min(deletedBytes, Math.max(NEARLY_FULL_BYTES, capacityBytes / NEARLY_FULL_PART));
@@ -185,7 +191,7 @@ public final class DataFolder implements Disk, Closeable {
     public DiskFile open(String name) throws IOException {
         FileChannel channel = channel(Path.of(name), CREATE, READ, WRITE);
         Object opened = keyOf(name);
-        return new DataFile(name, channel, () -> {
+        return new DataFile(name, channel, headroom, () -> {
             if (!Objects.equals(opened, keyOf(name))) {
                 throw new IOException(name + " was deleted or replaced while this node was using it");
             }

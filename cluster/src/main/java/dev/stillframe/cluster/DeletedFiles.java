@@ -56,12 +56,13 @@ public final class DeletedFiles {
     }
 
     private static void close(FileChannel channel, long size) {
-        BYTES.addAndGet(-size);
-        FILES.decrementAndGet();
         try {
             channel.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            BYTES.addAndGet(-size);
+            FILES.decrementAndGet();
         }
     }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +48,26 @@ class DataFolderTest {
                 Thread.sleep(10);
             }
             assertThat(disk.list()).isEmpty();
+        }
+    }
+
+    @Test
+    @Timeout(60)
+    void writesThatNeedTheRoomOfDeletedFilesFreeIt(@TempDir Path dir) throws IOException {
+        byte[] bytes = new byte[1 << 20];
+        var looks = new AtomicInteger();
+        Headroom.FreeSpace full = () -> {
+            looks.incrementAndGet();
+            return 0;
+        };
+        try (DataFolder disk = DataFolder.lock(dir, full);
+                DiskFile copy = disk.open("copy")) {
+            deleteWhileOpen(disk);
+            for (int writes = 0; writes < 50 && DeletedFiles.bytes() > 0; writes++) {
+                copy.write(0, bytes, 0, bytes.length);
+            }
+            assertThat(looks).hasPositiveValue();
+            assertThat(DeletedFiles.bytes()).isZero();
         }
     }
 

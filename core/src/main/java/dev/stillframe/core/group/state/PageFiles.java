@@ -80,7 +80,7 @@ public final class PageFiles {
     private long condemnedBeforeHeight;
 
     /** The files after this one hold only what the last copy from a peer wrote, or -1. */
-    private long beforeCopy = -1;
+    private volatile long beforeCopy = -1;
 
     public PageFiles(Disk disk, PageCache cache, long leastFileBytes) {
         this.disk = disk;
@@ -284,9 +284,16 @@ public final class PageFiles {
         return isOver(HURRY_AT_PERCENT) && diskBytes() > bytesAfterPass + liveBytes / 2;
     }
 
-    /** Whether cleaning all files would free a good part of them. Any thread may ask. */
+    /** Whether cleaning all files would free a good part of them. A peer's state that is being copied is no such part. Any thread may ask. */
     public boolean areLoose() {
-        return isOver(LOOSE_PERCENT);
+        PageFile[] present = files;
+        long last = beforeCopy;
+        return isOver(
+                LOOSE_PERCENT,
+                Arrays.stream(present)
+                        .filter(file -> last < 0 || file.number <= last)
+                        .mapToLong(PageFile::size)
+                        .sum());
     }
 
     /** Has cleaning empty every file that an earlier state than this one has written, starting with this one's save. */
@@ -389,7 +396,11 @@ public final class PageFiles {
     }
 
     private boolean isOver(int percent) {
-        return diskBytes() > liveBytes * percent / 100 + 2 * leastFileBytes;
+        return isOver(percent, diskBytes());
+    }
+
+    private boolean isOver(int percent, long bytes) {
+        return bytes > liveBytes * percent / 100 + 2 * leastFileBytes;
     }
 
     private void retire(LongPredicate unneeded) throws IOException {

@@ -6,6 +6,7 @@ import static dev.stillframe.core.group.state.PagedState.writes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.base.thread.DiskWaits;
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.checkpoint.CheckpointFile;
@@ -102,6 +103,24 @@ class PageFilesTest {
 
         assertThat(paged.pageFiles()).doesNotContainAnyElementsOf(firstFiles);
         assertSame(first, pinned);
+    }
+
+    /** A replica on a half-full disk would drop the copy, and write all of its own pages again. */
+    @Test
+    void aPeersStateThatIsBeingCopiedIsNoReasonToClean() throws IOException {
+        var paged = new PagedState(disk).write(rows(0, 10_000, 50)).save();
+        long before = paged.bytesOnDisk();
+        Snapshot peers = PagedState.after(Snapshot.EMPTY, rows(0, 10_000, 51));
+
+        ChunkReader copy = paged.checkpoints.pages().beginCopy(Snapshot.EMPTY, 2);
+        for (int index = 0; index < Chunks.count(peers); index++) {
+            var chunk = new Encoder();
+            Chunks.write(peers, index, chunk);
+            copy.read(new Decoder(chunk.toBytes()));
+        }
+
+        assertThat(paged.bytesOnDisk()).isGreaterThan(before * 3 / 2);
+        assertThat(paged.checkpoints.isWorthCompacting()).isFalse();
     }
 
     /** A long replay waits for that. */
