@@ -27,7 +27,6 @@ the target hear first.
 20 bytes in that parcel for each table and borrower. The target also refuses the lost tokens if the late return was to another shard
 of the source.
 
-## What is left
+## What was left
 
-By the code, the table's indexes are not filled again if it was resharded meanwhile, or if the target heard of the loss before the
-shard arrived and the source only after.
+The indexes were not always filled again, which is bug 2110.

@@ -1,12 +1,16 @@
 package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.IndexFills;
 import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.Skew;
+import dev.stillframe.core.group.lent.Borrowers;
 import dev.stillframe.core.group.lent.LateReturns;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -15,6 +19,7 @@ import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One term's part as the target of moves. It reports its row, and takes the step that the source's answer allows. */
@@ -22,12 +27,14 @@ final class Arrivals {
 
     private final Node node;
     private final Ledger ledger;
+    private final Catalogs catalogs;
     private final Leaders leaders;
     private final Steps steps;
 
-    Arrivals(Node node, Ledger ledger, Leaders leaders, Steps steps) {
+    Arrivals(Node node, Ledger ledger, Catalogs catalogs, Leaders leaders, Steps steps) {
         this.node = node;
         this.ledger = ledger;
+        this.catalogs = catalogs;
         this.leaders = leaders;
         this.steps = steps;
     }
@@ -64,15 +71,28 @@ final class Arrivals {
             decline(move, "is being removed");
         } else if (mayBegin(ledger.certified().state(), offer)) {
             steps.take(move.shard(), move.bookmark().stamp(), edit -> {
-                if (runs(edit.state(), offer) && mayBegin(edit.state(), offer)) {
+                Catalog catalog = catalogs.of(edit.state());
+                if (catalog != null && runs(edit.state(), offer) && mayBegin(edit.state(), offer)) {
                     move.store(edit.state());
-                    // The shard may lack what its source's lost entries showed.
-                    if (LostTime.add(
-                            edit.state(), LostTime.own(offer.deployment().lost()))) {
-                        edit.place(Homes.of(edit.state()));
-                    }
+                    learn(LostTime.own(offer.deployment().lost()), catalog, edit);
                 }
             });
+        }
+    }
+
+    /** The shard may lack what its source's lost entries showed. If this group first hears of a loss so, it cannot tell whose that is. */
+    private void learn(List<LostTime> times, Catalog catalog, Steps.Edit edit) {
+        WritableRows state = edit.state();
+        List<LostTime> news = LostTime.unheard(times, lostOf(state));
+        if (!news.isEmpty()) {
+            List<Long> lent = Stream.concat(
+                            Borrowers.all(state).stream().map(Borrowers.Borrowing::table),
+                            tablesReturnedIn(news, LateReturns.all(state)))
+                    .toList();
+            IndexFills.beginWhereLent(state, catalog, shard -> shard.group() == node.group(), lent);
+        }
+        if (LostTime.add(state, times)) {
+            edit.place(Homes.of(state));
         }
     }
 
@@ -89,7 +109,12 @@ final class Arrivals {
                                 ledger.certified().state(), parcel.changes().bytes())) {
             decline(move, "has no room for it (" + steps.room().describe() + ")");
         } else {
-            steps.from(move, parcel.to().stamp(), edit -> unpack(move, parcel, edit));
+            steps.from(move, parcel.to().stamp(), edit -> {
+                Catalog catalog = catalogs.of(edit.state());
+                if (catalog != null) {
+                    unpack(move, parcel, catalog, edit);
+                }
+            });
         }
     }
 
@@ -111,7 +136,7 @@ final class Arrivals {
         }
     }
 
-    private void unpack(Move move, MoveNote.Parcel parcel, Steps.Edit edit) {
+    private void unpack(Move move, MoveNote.Parcel parcel, Catalog catalog, Steps.Edit edit) {
         for (Changes.Cursor row = parcel.changes().cursor(); row.next(); ) {
             if (row.isDelete()) {
                 edit.state().delete(row.key());
@@ -127,21 +152,38 @@ final class Arrivals {
             node.counters().increment(Counter.SHARDS_TAKEN_OVER);
             edit.raiseIds(parcel.ids());
             raiseTime(parcel, edit.state());
-            inherit(parcel.lateReturns(), edit.state());
+            inherit(parcel, catalog, edit.state());
             edit.place(Homes.of(edit.state()).with(move.shard(), new Homes.Home(node.group(), move.epoch())));
         }
     }
 
     /** The shard may lack what a borrower has lost. This group may have heard of that loss already, before the source did. */
-    private static void inherit(List<LateReturns.Return> returns, WritableRows state) {
+    private static void inherit(MoveNote.Parcel parcel, Catalog catalog, WritableRows state) {
+        List<LateReturns.Return> returns = parcel.lateReturns();
         returns.forEach(late -> LateReturns.keep(state, late));
+        List<LostTime> known = lostOf(state);
+        IndexFills.beginWhereLent(
+                state,
+                catalog,
+                shard -> shard.name().equals(parcel.shard()),
+                tablesReturnedIn(LostTime.unheard(known, parcel.lost()), returns)
+                        .toList());
         var _ = LostTime.add(
                 state,
-                Deployment.of(state.get(Deployment.key())).lost().stream()
-                        .filter(time -> returns.stream()
-                                .anyMatch(late -> time.after() < late.stamp() && late.stamp() <= time.until()))
+                known.stream()
+                        .filter(time -> returns.stream().anyMatch(late -> time.spans(late.stamp())))
                         .map(time -> time.elsewhere(false))
                         .toList());
+    }
+
+    private static Stream<Long> tablesReturnedIn(List<LostTime> times, List<LateReturns.Return> returns) {
+        return returns.stream()
+                .filter(late -> times.stream().anyMatch(time -> time.spans(late.stamp())))
+                .map(LateReturns.Return::table);
+    }
+
+    private static List<LostTime> lostOf(Rows state) {
+        return Deployment.of(state.get(Deployment.key())).lost();
     }
 
     /** The shard's next update must not be told an earlier time than its last. */

@@ -173,7 +173,8 @@ final class Departures {
                         last,
                         ids,
                         timeMicros,
-                        last ? LateReturns.all(state()) : List.of()));
+                        last ? LateReturns.all(state()) : List.of(),
+                        last ? Deployment.of(state().get(Deployment.key())).lost() : List.of()));
         // A borrower that is down would keep the whole shard frozen, where now it holds only some rows.
         long overdue = ledger.certified().stamp() - OVERDUE_LOAN_MICROS;
         if (!frozen

@@ -1,6 +1,7 @@
 package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -24,11 +25,11 @@ public final class Gathering {
     /** By its id, when each move that this term has begun or accepted was last heard of. */
     private final Map<Long, Long> heardAt = new HashMap<>();
 
-    public Gathering(Node node, Ledger ledger, Leaders leaders, Steps steps) {
+    public Gathering(Node node, Ledger ledger, Catalogs catalogs, Leaders leaders, Steps steps) {
         this.node = node;
         this.ledger = ledger;
         // No read sees either group, so no reply needs to be held for it.
-        this.mover = new Mover(node, ledger, leaders, steps, (tell, _) -> tell.run(), () -> {});
+        this.mover = new Mover(node, ledger, catalogs, leaders, steps, (tell, _) -> tell.run(), () -> {});
     }
 
     public void begin(WritableRows state, Catalog catalog, String shard, int to) throws Refusal {

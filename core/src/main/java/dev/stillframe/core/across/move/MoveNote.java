@@ -5,6 +5,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.lent.LateReturns;
 import dev.stillframe.core.runtime.link.LinkMessage;
@@ -30,6 +31,7 @@ public sealed interface MoveNote extends LinkMessage {
      * @param ids how many ids the source has handed out
      * @param timeMicros the latest time that the source has told
      * @param lateReturns all of the source's, in the last parcel. A resharding may have put their rows into other tables
+     * @param lost the times that the source knows of, in the last parcel. It has begun to fill the indexes that those concern
      */
     record Parcel(
             String shard,
@@ -41,7 +43,8 @@ public sealed interface MoveNote extends LinkMessage {
             boolean last,
             long ids,
             long timeMicros,
-            List<LateReturns.Return> lateReturns)
+            List<LateReturns.Return> lateReturns,
+            List<LostTime> lost)
             implements MoveNote {}
 
     /** The source has forgotten what has changed since a bookmark. */
@@ -76,7 +79,8 @@ public sealed interface MoveNote extends LinkMessage {
                         in.bool(),
                         in.varint(),
                         kind == 7 ? in.i64() : 0,
-                        in.list(LateReturns.Return::read));
+                        in.list(LateReturns.Return::read),
+                        in.list(LostTime::read));
             case 4 -> new Restart(in.string(), in.i64(), Bookmark.read(in));
             case 5 -> new Gone(in.string(), in.i64(), in.i64());
             default -> new Whereabouts(in.below(Topology.MOST_GROUPS), Homes.read(in), in.i64(), in.bool(), in.bool());
@@ -107,7 +111,7 @@ public sealed interface MoveNote extends LinkMessage {
                 if (parcel.timeMicros() != 0) {
                     out.i64(parcel.timeMicros());
                 }
-                out.list(parcel.lateReturns(), LateReturns.Return::write);
+                out.list(parcel.lateReturns(), LateReturns.Return::write).list(parcel.lost(), LostTime::write);
             }
             case Restart restart ->
                 restart.lost().write(out.u8(4).string(restart.shard()).i64(restart.id()));

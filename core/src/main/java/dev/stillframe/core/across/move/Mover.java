@@ -2,6 +2,7 @@ package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
@@ -48,14 +49,22 @@ public final class Mover {
     private long repeatAt;
 
     /** {@code rearranged} hears when a shard has been paused or resumed here, or is known to lie elsewhere. */
-    public Mover(Node node, Ledger ledger, Leaders leaders, Steps steps, Seals seals, Runnable rearranged) {
-        this(node, ledger, leaders, steps, seals::whenReleased, rearranged);
+    public Mover(
+            Node node,
+            Ledger ledger,
+            Catalogs catalogs,
+            Leaders leaders,
+            Steps steps,
+            Seals seals,
+            Runnable rearranged) {
+        this(node, ledger, catalogs, leaders, steps, seals::whenReleased, rearranged);
     }
 
     /** {@code released} tells a target that a shard is its own, once a reply with that stamp could go out. */
     Mover(
             Node node,
             Ledger ledger,
+            Catalogs catalogs,
             Leaders leaders,
             Steps steps,
             ObjLongConsumer<Runnable> released,
@@ -64,7 +73,7 @@ public final class Mover {
         this.ledger = ledger;
         this.steps = steps;
         this.departures = new Departures(node, ledger, leaders, steps, released);
-        this.arrivals = new Arrivals(node, ledger, leaders, steps);
+        this.arrivals = new Arrivals(node, ledger, catalogs, leaders, steps);
         this.forwarding = new Forwarding(node, ledger, leaders, steps);
         this.rearranged = rearranged;
     }

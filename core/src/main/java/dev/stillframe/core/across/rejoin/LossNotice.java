@@ -64,8 +64,7 @@ final class LossNotice {
         List<LostTime> known = Deployment.of(state.get(Deployment.key())).lost();
         List<LostTime> forgotten = others.stream()
                 .filter(ties -> !ties.isApart())
-                .flatMap(ties -> LostTime.asHeard(LostTime.own(ties.deployment().lost())).stream())
-                .filter(time -> !time.isAmong(known))
+                .flatMap(ties -> LostTime.unheard(LostTime.own(ties.deployment().lost()), known).stream())
                 .toList();
         if (!LostTime.add(state, forgotten)) {
             return false;

@@ -7,14 +7,12 @@ import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
 import dev.stillframe.core.across.reshard.LostReshardings;
-import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.IndexFills;
 import dev.stillframe.core.group.catalog.PossibleKeepers;
-import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
@@ -80,7 +78,7 @@ public final class Rejoiner {
         this.steps = steps;
         this.dropper = dropper;
         this.reshardings = new LostReshardings(node, ledger, catalogs, leaders, steps);
-        this.gathering = new Gathering(node, ledger, leaders, steps);
+        this.gathering = new Gathering(node, ledger, catalogs, leaders, steps);
         this.term = raft.term();
         this.begunAt = node.clock().now();
         this.apart = HistoryLoss.keepsApart(ledger.certified());
@@ -142,7 +140,7 @@ public final class Rejoiner {
         }
     }
 
-    /** A row and its entries are lent one by one. So that group may have given back some of them, and lost its changes to the rest. */
+    /** A group fills the indexes that a loss may have spoilt in the very block in which it learns of it. */
     private void hear(Steps.Edit edit, int group, RejoinNote.Question question) {
         PossibleKeepers.add(edit.state(), group);
         long now = node.clock().now();
@@ -156,13 +154,7 @@ public final class Rejoiner {
         if (catalog == null) {
             return;
         }
-        for (Shard shard : catalog.shards()) {
-            for (IndexType index : shard.service().indexes()) {
-                if (lent.contains(shard.prefixOf(index.table())) || lent.contains(shard.prefixOf(index.entries()))) {
-                    IndexFills.begin(edit.state(), shard, index);
-                }
-            }
-        }
+        IndexFills.beginWhereLent(edit.state(), catalog, shard -> shard.group() == node.group(), lent);
         LossNotice.hear(edit, question.lost(), !lent.isEmpty(), now);
     }
 

@@ -7,6 +7,10 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Gives shards their {@link IndexFill}s, in the very block from which their entries cannot be relied on. */
@@ -25,6 +29,29 @@ public final class IndexFills {
                 } else if (index.isUnique() && find(state, shard, index).stage().hasSkipped()) {
                     // The new function may give keys to the rows that were passed over.
                     store(state, shard, index, IndexFill.beginning(Stage.FILLING));
+                }
+            }
+        });
+    }
+
+    /**
+     * A row and its entries are lent one by one. So a borrower may have given back some of them, and lost its changes to the rest.
+     *
+     * @param shards which of this group's to look at
+     * @param lent the prefixes of the tables in which it had borrowed. One that no shard has may be from before any resharding
+     */
+    public static void beginWhereLent(WritableRows state, Catalog catalog, Predicate<Shard> shards, List<Long> lent) {
+        Set<Long> former = new HashSet<>(lent);
+        catalog.shards()
+                .forEach(shard -> shard.service().tables().forEach(table -> former.remove(shard.prefixOf(table))));
+        catalog.shards().stream().filter(shards).forEach(shard -> {
+            boolean mayBeHeir = !former.isEmpty()
+                    && catalog.homes().generationOf(shard.service().name()) != 0;
+            for (IndexType index : shard.service().indexes()) {
+                if (mayBeHeir
+                        || lent.contains(shard.prefixOf(index.table()))
+                        || lent.contains(shard.prefixOf(index.entries()))) {
+                    begin(state, shard, index);
                 }
             }
         });

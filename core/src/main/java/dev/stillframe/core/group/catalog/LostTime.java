@@ -92,6 +92,11 @@ public record LostTime(long seenAfter, long after, long until, boolean elsewhere
         return times.stream().map(time -> time.elsewhere(true)).toList();
     }
 
+    /** Those of some times that a group with another list has not even heard of. */
+    public static List<LostTime> unheard(List<LostTime> times, List<LostTime> known) {
+        return asHeard(times).stream().filter(time -> !time.isAmong(known)).toList();
+    }
+
     /** Adds times to those of a state's group, and returns whether any was new. */
     public static boolean add(WritableRows state, List<LostTime> times) {
         Deployment before = Deployment.of(state.get(Deployment.key()));
@@ -100,6 +105,10 @@ public record LostTime(long seenAfter, long after, long until, boolean elsewhere
         }
         state.put(Deployment.key(), before.lost(union(before.lost(), times)).toBytes());
         return true;
+    }
+
+    public boolean spans(long stamp) {
+        return after < stamp && stamp <= until;
     }
 
     public boolean isAmong(List<LostTime> times) {

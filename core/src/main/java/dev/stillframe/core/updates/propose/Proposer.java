@@ -226,7 +226,8 @@ public final class Proposer {
                 KeyInheritance::bytesForEveryHeir,
                 loads,
                 parts.room());
-        this.mover = new Mover(node, ledger, parts.leaders(), steps, seals, leading.courier()::rearranged);
+        this.mover =
+                new Mover(node, ledger, parts.catalogs(), parts.leaders(), steps, seals, leading.courier()::rearranged);
         this.resharder = new Resharder(node, ledger, parts.catalogs(), parts.leaders(), steps);
         this.commandJobs = new CommandJobs(leading, bars, mail, mover, resharder);
         this.rejoiner = new Rejoiner(
