@@ -20,4 +20,4 @@ It is, for reads and updates alike, unless the code knows the service and has al
 
 ## Cost
 
-None. If every group has lost the deployment, a node whose group has no shard of the service still says `not_found`.
+None. If every group has lost the deployment, a node whose group has no shard of the service still said `not_found`, which is bug 2111.

@@ -3,10 +3,12 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.simulator.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A cluster's only group loses a deployment. A client that was written for it is told of the loss. */
+/** Every group of a cluster loses a deployment. A client that was written for it is told of the loss. */
 class LostCodeTest {
     private static final String SOURCE = """
             @Application(name = "shop", services = Cells.class) class Shop {}
@@ -43,5 +45,31 @@ class LostCodeTest {
                 .containsExactly("bad_token", "bad_token", "bad_token");
         assertThat(stage.read(0, "cells.get2", 1).code()).isEqualTo("not_found");
         assertThat(stage.update(0, "cells.put2", 1).code()).isEqualTo("not_found");
+    }
+
+    /** g1 has no shard of the service. */
+    @Test
+    void alsoAtAnotherGroupsNodeIfAllHaveLostIt() {
+        var stage = new Stage(TestJars.compile(SOURCE.formatted(1, "")), 2);
+        stage.runFor(1_500);
+        List.of(2, 5).forEach(node -> stage.cluster.machine(node).kill());
+        stage.runFor(3_000);
+        stage.cluster.submitDeployment(0, TestJars.compile(SOURCE.formatted(2, OLD_METHODS)), 1, _ -> {});
+        stage.runFor(3_000);
+        String lost = stage.update(0, "cells.put2", 1).body().get("token").asText();
+        for (int node : List.of(0, 1, 3, 4)) {
+            stage.cluster.machine(node).kill();
+            stage.cluster.machine(node).drive().insert(new MemoryDisk());
+        }
+        stage.cluster.machines().forEach(Machine::start);
+        stage.runFor(10_000);
+        stage.cluster.awaitReady();
+
+        assertThat(List.of(
+                        stage.readAfter(lost, 3, "cells.get2", 1), stage.updateAfter(lost, 3, "cells.put2", 1, "key")))
+                .extracting(Stage.Reply::code)
+                .containsExactly("bad_token", "bad_token");
+        String later = stage.update(3, "cells.put1", 1).body().get("token").asText();
+        assertThat(stage.readAfter(later, 3, "cells.get2", 1).code()).isEqualTo("not_found");
     }
 }

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Gets every other group to hear of a {@link LostTime} before it ends. The group that is apart sets the end a little ahead, the
@@ -91,6 +92,18 @@ final class LossNotice {
                 ownOf(state).stream()
                         .filter(time -> time.until() >= noticedAt)
                         .map(time -> time.lentAt(LateReturns.anyBetween(state, time.after(), noticedAt) ? 0 : lentAt))
+                        .toList());
+    }
+
+    /** For a group whose loss all have heard of: marks the part of it, if any, whose tokens they all refuse as well. */
+    static void noteShared(Collection<Ties> others, WritableRows state, long noticedAt) {
+        List<List<LostTime>> theirs =
+                others.stream().map(ties -> ties.deployment().lost()).toList();
+        var _ = LostTime.add(
+                state,
+                ownOf(state).stream()
+                        .filter(time -> !others.isEmpty() && time.until() > noticedAt)
+                        .flatMap(time -> Stream.ofNullable(time.sharedWith(theirs)))
                         .toList());
     }
 

@@ -105,6 +105,7 @@ final class Reconciliation {
             long ids = all().mapToLong(Ties::ids).max().orElseThrow();
             edit.raiseIds(Tally.leapOfIds(ids, node.host().random()));
         }
+        LossNotice.noteShared(others, edit.state(), noticedAt);
         refillIndexes();
         HistoryLoss.end(edit.state());
     }

@@ -8,6 +8,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.TokenMark;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The frames whose tokens may have seen entries that a group then lost with its majority. That group refuses such tokens.
@@ -18,26 +19,45 @@ import java.util.List;
  * @param seenAfter the last frame that showed nothing of what was lost. It is before {@code after} if rows were lent then
  * @param after the stamp of the last block that was kept
  * @param elsewhere whether this group has only heard of it, and has no shard that it concerns
+ * @param byAll whether every group refuses its tokens. Only then can a whole deployment have been lost
  */
-public record LostTime(long seenAfter, long after, long until, boolean elsewhere) {
+public record LostTime(long seenAfter, long after, long until, boolean elsewhere, boolean byAll) {
+    /** Comes before one that is {@link #byAll}. No stamp is this far out. */
+    private static final long BY_ALL = Long.MIN_VALUE;
+
     /** What every group of a restored cluster has. */
-    public static final LostTime OF_RESTORE = new LostTime(1, 1, 1, true);
+    public static final LostTime OF_RESTORE = new LostTime(1, 1, 1, true, false);
 
     public LostTime(long after, long until) {
-        this(after, after, until, false);
+        this(after, after, until, false, false);
     }
 
     /** The same, for a group that may also have lost what was written to its rows elsewhere since a stamp. */
     public LostTime lentAt(long stamp) {
-        return new LostTime(Math.min(seenAfter, stamp), after, until, elsewhere);
+        return new LostTime(Math.min(seenAfter, stamp), after, until, elsewhere, byAll);
     }
 
     public LostTime until(long changed) {
-        return new LostTime(seenAfter, after, changed, elsewhere);
+        return new LostTime(seenAfter, after, changed, elsewhere, byAll);
     }
 
     public LostTime elsewhere(boolean changed) {
-        return new LostTime(seenAfter, after, until, changed);
+        return new LostTime(seenAfter, after, until, changed, byAll && !changed);
+    }
+
+    /** The part of this time that all other groups refuse too, given the list of each. Null if there is none. */
+    public @Nullable LostTime sharedWith(List<List<LostTime>> lists) {
+        long since = after;
+        for (List<LostTime> list : lists) {
+            since = Math.max(
+                    since,
+                    own(list).stream()
+                            .filter(time -> time.overlaps(after, until))
+                            .mapToLong(LostTime::after)
+                            .min()
+                            .orElse(until));
+        }
+        return since < until ? new LostTime(since, since, until, false, true) : null;
     }
 
     /** Refuses a token if its client has been in one of these times. One with a mark may have been in any frame since that. */
@@ -51,10 +71,15 @@ public record LostTime(long seenAfter, long after, long until, boolean elsewhere
         }
     }
 
-    /** Whether a call that a group's code refuses touches that group, which may have lost the deployment that the caller knew. */
-    public static boolean mayExplainRefusal(Catalog code, String service, int group) {
+    /**
+     * Those of some times that count against a call which a group's code refuses. The caller may have known a deployment that is lost. But if
+     * the service lies wholly in other groups, this one's own loss says nothing of that.
+     */
+    public static List<LostTime> explainingRefusal(List<LostTime> times, Catalog code, String service, int group) {
         List<Shard> shards = code.service(code.serviceMeantBy(service));
-        return shards == null || shards.stream().anyMatch(shard -> shard.group() == group);
+        return shards == null || shards.stream().anyMatch(shard -> shard.group() == group)
+                ? times
+                : times.stream().filter(LostTime::byAll).toList();
     }
 
     /** The mark of the token that answers one with this frame and mark. */
@@ -117,13 +142,17 @@ public record LostTime(long seenAfter, long after, long until, boolean elsewhere
 
     /** The end of one that lies elsewhere is stored negated. An earlier {@link #seenAfter} comes first, with its bits inverted. */
     public static LostTime read(Decoder in) {
-        long first = in.i64();
+        long mark = in.i64();
+        long first = mark == BY_ALL ? in.i64() : mark;
         long after = first < 0 ? in.i64() : first;
         long until = in.i64();
-        return new LostTime(first < 0 ? ~first : first, after, Math.abs(until), until < 0);
+        return new LostTime(first < 0 ? ~first : first, after, Math.abs(until), until < 0, mark == BY_ALL);
     }
 
     public void write(Encoder out) {
+        if (byAll) {
+            out.i64(BY_ALL);
+        }
         if (seenAfter < after) {
             out.i64(~seenAfter);
         }
@@ -138,6 +167,7 @@ public record LostTime(long seenAfter, long after, long until, boolean elsewhere
         return seenAfter <= other.seenAfter
                 && after <= other.after
                 && until >= other.until
-                && (other.elsewhere || !elsewhere);
+                && (other.elsewhere || !elsewhere)
+                && (byAll || !other.byAll);
     }
 }

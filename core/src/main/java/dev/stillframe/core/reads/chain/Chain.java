@@ -123,9 +123,12 @@ public final class Chain {
     /** Once it has ended: refuses a token if a group that it entered may have lost what that has seen, or returns the next token's mark. */
     public long requireKept(String service, long frame, long mark) throws Refusal {
         List<LostTime> lost = groups.lost();
-        if (refusedBy == null || LostTime.mayExplainRefusal(refusedBy, service, ChainHost.homeGroup(host.settings))) {
-            LostTime.requireKept(lost, frame, mark);
-        }
+        LostTime.requireKept(
+                refusedBy == null
+                        ? lost
+                        : LostTime.explainingRefusal(lost, refusedBy, service, ChainHost.homeGroup(host.settings)),
+                frame,
+                mark);
         return LostTime.markAfter(lost, frame, mark);
     }
 

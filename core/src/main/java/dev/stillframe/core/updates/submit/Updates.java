@@ -199,9 +199,12 @@ public final class Updates {
         Code code = refused.failure().code();
         int home = Chains.homeGroup(node.settings());
         try {
-            if ((code == Code.NOT_FOUND || code == Code.BAD_REQUEST)
-                    && LostTime.mayExplainRefusal(refused.catalog(), request.service(), home)) {
-                LostTime.requireKept(refused.catalog().lost(), refused.update().after(), TokenMark.of(request.token()));
+            if (code == Code.NOT_FOUND || code == Code.BAD_REQUEST) {
+                Catalog catalog = refused.catalog();
+                LostTime.requireKept(
+                        LostTime.explainingRefusal(catalog.lost(), catalog, request.service(), home),
+                        refused.update().after(),
+                        TokenMark.of(request.token()));
             }
             return refused.failure();
         } catch (Refusal e) {
