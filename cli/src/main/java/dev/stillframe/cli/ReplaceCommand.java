@@ -1,7 +1,11 @@
 package dev.stillframe.cli;
 
+import dev.stillframe.cluster.CatchUp;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Replacement;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +39,17 @@ final class ReplaceCommand implements Runnable {
     boolean catchUp;
 
     @Option(
+            names = "--other-copy",
+            paramLabel = "FILE",
+            description = "For --catch-up: the cluster.toml of such a copy. It may be repeated.")
+    List<Path> otherCopies = new ArrayList<>();
+
+    @Option(
+            names = "--other-copy-lost",
+            description = "For --catch-up: let the keys that a lost copy replaced count for frames up to now.")
+    boolean otherCopyLost;
+
+    @Option(
             names = "--never-lost-updates",
             description =
                     "No group has ever lost updates, so this machine's clock may date the old key's end if no node can.")
@@ -52,7 +67,7 @@ final class ReplaceCommand implements Runnable {
     @Override
     public void run() {
         Replacement.Done done = new Replacement(node, host, port, force, sameHost.allowed, neverLost, latestKeys)
-                .apply(catchUp ? Replacement.catchUp(cluster.open()) : cluster.open());
+                .apply(catchUp ? new CatchUp(otherCopies, otherCopyLost).apply(cluster.open()) : cluster.open());
         done.untold().forEach(untold -> System.out.println("Will hear of it from a peer, " + untold));
         NodeFolder folder = done.folder();
         System.out.printf(

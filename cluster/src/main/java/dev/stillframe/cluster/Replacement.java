@@ -52,30 +52,6 @@ public record Replacement(
         }
     }
 
-    /** Takes into the file the replacements that other copies of it have made, and returns the folder as it then is. */
-    public static ClusterFolder catchUp(ClusterFolder cluster) {
-        ClusterConfig config = cluster.config();
-        try (var _ = ChangeLock.ofAll(cluster);
-                var admin = new AdminClient(cluster.requireUpgraded())) {
-            List<NodeStatus> nodes = admin.requireCurrent(admin.status());
-            Roster known = admin.withWhatIsKnownTo(nodes);
-            List<Member> successors = known.everyMember().stream()
-                    .filter(member -> member.generation() > config.roster().generationOf(member.node()))
-                    .toList();
-            // Only the other copy knows when each key began and ended, so here they count for longer.
-            Signers signers = config.changes()
-                    .signers()
-                    .withKeysBegun(successors.stream().map(Member::publicKey).toList(), 0)
-                    .withKeysEnded(
-                            successors.stream()
-                                    .flatMap(member -> member.retiredKeys().stream())
-                                    .toList(),
-                            FormerSigners.predecessorsEnd(nodes, LastStamp.of(cluster, nodes)));
-            return ClusterFileText.rewrite(
-                    cluster, config.with(known).with(config.changes().with(signers)));
-        }
-    }
-
     /** A line of advice for each replacement that is in the file, and stopped before its fence. It has made no folder. */
     public static List<String> unfinished(ClusterConfig config, List<NodeStatus> nodes) {
         Signers signers = config.changes().signers();
@@ -139,7 +115,7 @@ public record Replacement(
             byte[] signingKey = Keys.newKey();
             var members = new ArrayList<>(cluster.config().everyMember());
             members.set(old.node(), successorOf(old, address, signingKey));
-            var replaced = new Roster(topology, members);
+            var replaced = new Roster(topology, members).withReplicasHeldUnder(running);
             if (!allowSameHost) {
                 HostSpread.of(replaced)
                         .requireNoHarmSince(HostSpread.of(cluster.config().roster()), "Name another host");

@@ -81,6 +81,11 @@ public record Roster(Topology topology, List<Member> everyMember) {
                 : this;
     }
 
+    /** A replica that this epoch removes follows its node too, while the nodes still run under an earlier one. */
+    Roster withReplicasHeldUnder(Topology running) {
+        return merge(under(running));
+    }
+
     /** -1 for a number that it has never heard of. */
     public int generationOf(int node) {
         return node < everyMember.size() ? everyMember.get(node).generation() : -1;

@@ -224,6 +224,24 @@ public record Signers(
                 .keepingEnds(own);
     }
 
+    /** Adds what another copy of the file says of when these keys began, and those ended. */
+    Signers withDatesOf(Signers other, List<byte[]> begun, List<byte[]> retired) {
+        return new Signers(
+                voters,
+                union(only(begun, other.keyStarts), keyStarts),
+                union(only(retired, other.keyEnds), keyEnds),
+                oldProofsUntil,
+                formerSizes,
+                retiringUntil,
+                laterOfEach(only(retired, other.keyLimits), keyLimits));
+    }
+
+    private static Map<String, Long> only(List<byte[]> keys, Map<String, Long> frames) {
+        var some = new HashMap<>(frames);
+        some.keySet().retainAll(keys.stream().map(Signers::nameOf).toList());
+        return some;
+    }
+
     /** No key that has ended counts again. */
     Signers keepingEnds(Signers earlier) {
         return new Signers(

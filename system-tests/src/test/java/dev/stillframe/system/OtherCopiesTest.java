@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies of the cluster file that are behind the cluster, or ahead of it. */
 class OtherCopiesTest {
@@ -136,8 +138,9 @@ class OtherCopiesTest {
         }
     }
 
-    @Test
-    void itCanCatchUpWithThatReplacement() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itCanCatchUpWithThatReplacement(boolean otherIsLost) throws IOException {
         try (var nodes =
                 LocalCluster.start(TestCluster.plan(1, 3).create(dir.resolve("cluster")), TestCluster.OPTIONS)) {
             Path folder = nodes.folder().path();
@@ -146,12 +149,21 @@ class OtherCopiesTest {
             run("replace g0-r1 --host 127.0.0.1", folder).output();
             nodes.start(1);
             eventually("it is ready", () -> nodes.admin().status(1).isReady());
+            Path other = deskOf(folder, "other");
             Files.writeString(folder.resolve(ClusterFile.NAME), before);
             nodes.kill(2);
 
             assertThat(run("replace g0-r2 --host 127.0.0.1", folder).complaint())
                     .contains("--catch-up");
-            run("replace g0-r2 --host 127.0.0.1 --catch-up", folder).output();
+            String catchUp = "replace g0-r2 --host 127.0.0.1 --catch-up";
+            assertThat(run(catchUp, folder).complaint()).contains("nothing was changed", "--other-copy");
+            run(
+                            catchUp
+                                    + (otherIsLost
+                                            ? " --other-copy-lost"
+                                            : " --other-copy " + other.resolve(ClusterFile.NAME)),
+                            folder)
+                    .output();
 
             var config = ClusterFolder.open(folder).config();
             assertThat(config.members()).map(member -> member.generation()).containsExactly(0, 1, 1);
@@ -159,6 +171,11 @@ class OtherCopiesTest {
                             .signers()
                             .counts(config.member(1).retiredKeys().getFirst(), Long.MAX_VALUE - 1))
                     .isFalse();
+            if (!otherIsLost) {
+                var exact = ClusterFolder.open(other).config().signers();
+                assertThat(config.signers().keyEnds()).containsAllEntriesOf(exact.keyEnds());
+                assertThat(config.signers().keyStarts()).containsAllEntriesOf(exact.keyStarts());
+            }
         }
     }
 
