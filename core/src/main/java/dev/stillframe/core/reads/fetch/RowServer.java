@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.fetch;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.ledger.Range;
@@ -15,6 +16,7 @@ import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.runtime.time.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -275,13 +277,27 @@ public final class RowServer {
             node.counters().increment(Counter.FETCHES_SHED);
             return null;
         }
-        AppliedBlock block =
-                serving.getAsBoolean() ? ledger.atFrame(asked.fetch().frame()) : null;
+        long frame = asked.fetch().frame();
+        AppliedBlock block = serving.getAsBoolean() && !isLost(frame) ? ledger.atFrame(frame) : null;
         if (block == null || isKnownUnsound(block)) {
             decline(asked);
             return null;
         }
         return block;
+    }
+
+    /**
+     * Whether a frame lies between the block that noticed a loss and the leap of the stamps. The asker may hold the lost history's
+     * rows at that frame, and would mix these with them.
+     */
+    private boolean isLost(long frame) {
+        AppliedBlock block = ledger.hasSealed(frame + ClusterClock.HISTORY_MICROS / 2) ? ledger.atFrame(frame) : null;
+        try {
+            return block != null
+                    && Deployment.of(block.state().get(Deployment.key())).apart();
+        } catch (PageMiss _) {
+            return true;
+        }
     }
 
     /** A state that must be worked out from the disk is checked by the worker that does so. */
@@ -296,7 +312,8 @@ public final class RowServer {
     }
 
     private void decline(Waiting asked) {
-        boolean tooOld = asked.fetch().frame() < ledger.oldest().stamp();
+        boolean tooOld = asked.fetch().frame() < ledger.oldest().stamp()
+                || isLost(asked.fetch().frame());
         node.send(asked.from(), new Behind(asked.fetch().id(), tooOld, expectsSeals(), false));
     }
 
