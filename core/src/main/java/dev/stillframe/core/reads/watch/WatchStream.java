@@ -152,7 +152,7 @@ public final class WatchStream {
         tokenless = false;
         if (verdict == Verdict.WAIT && mayOmitToken) {
             Choice without = watches.frames.chooseLasting(0, false);
-            if (without.begin() == Verdict.RUN && without.frame() >= token) {
+            if (without.beginsFrom(token)) {
                 choice = without;
                 verdict = Verdict.RUN;
                 tokenless = true;

@@ -84,6 +84,13 @@ public final class Choice {
                 : Verdict.WAIT;
     }
 
+    /** In place of {@link #begin}: returns whether it can run at once at this frame or a later one. It then never steps below that. */
+    public boolean beginsFrom(long least) {
+        boolean begins = begin() == Verdict.RUN && frame >= least;
+        oldest = Math.max(oldest, least);
+        return begins;
+    }
+
     public long frame() {
         return frame;
     }

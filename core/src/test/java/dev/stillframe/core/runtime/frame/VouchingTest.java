@@ -85,6 +85,17 @@ class VouchingTest {
     }
 
     @Test
+    void aStreamThatOmitsItsTokenNeverStepsBelowIt() {
+        word(0, ERA, 500, 3_000);
+        word(1, ERA, 500, 3_000);
+        Choice choice = frames.chooseLasting(0, false);
+
+        assertThat(choice.beginsFrom(2_000 * MS)).isTrue();
+        assertThat(choice.judge(groups(0, 2))).isEqualTo(Verdict.WAIT);
+        assertThat(frames.chooseLasting(0, false).beginsFrom(3_001 * MS)).isFalse();
+    }
+
+    @Test
     void aFreshReadNeedsAFrameStrictlyAboveARoundOfItsEra() {
         process.pass(1);
         Choice choice = frames.choose(0, true);
