@@ -20,6 +20,9 @@ All commands shared one `retiring_until`, and a change gave its own end to every
 
 Two tests in `UnfinishedReplacementTest`. They failed with the callers' halves of the fix undone, and pass with them.
 
+As first written, the fix left the limit in the file when the nodes refused the replacement, so a key that was still in use ended. Its author
+saw that in the code. `oneThatIsTakenBackLeavesItsKeyNoLimit` failed then, and passes now.
+
 ## Cost
 
 `cluster.toml` has one more kind of entry under cluster version 5, while a `replace` is unfinished.

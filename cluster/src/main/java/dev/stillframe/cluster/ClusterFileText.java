@@ -116,8 +116,12 @@ final class ClusterFileText {
             old.keySet().removeAll(List.of("limits", "client_keys"));
         }
         // A `replace` may have ended a key since the caller read the file.
-        Signers signers =
-                changed.changes().signers().keepingEnds(found.changes().signers());
+        Signers signers = changed.changes()
+                .signers()
+                .keepingEnds(found.changes().signers())
+                .withLimitsOnlyFor(changed.everyMember().stream()
+                        .flatMap(member -> member.retiredKeys().stream())
+                        .toList());
         return TomlEdit.apply(text, old, head(changed.with(changed.changes().with(signers))) + nodes(changed));
     }
 

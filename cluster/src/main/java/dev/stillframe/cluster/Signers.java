@@ -193,6 +193,12 @@ public record Signers(
                 laterOfEach(keyLimits, with(Map.of(), keys, frame)));
     }
 
+    /** A replacement that was refused leaves its key in use, with no limit. */
+    Signers withLimitsOnlyFor(List<byte[]> retired) {
+        return new Signers(
+                voters, keyStarts, keyEnds, oldProofsUntil, formerSizes, retiringUntil, only(retired, keyLimits));
+    }
+
     /** Ends each key that has a limit there. The rest of these keys, and the former voters with no end, get {@link #retiringUntil}. */
     Signers withProvisionalEnds(List<byte[]> keys) {
         var limited = new Signers(
@@ -251,7 +257,7 @@ public record Signers(
                 oldProofsUntil,
                 formerSizes,
                 Math.max(retiringUntil, earlier.retiringUntil),
-                laterOfEach(keyLimits, earlier.keyLimits));
+                union(earlier.keyLimits, keyLimits));
     }
 
     private static Map<String, Long> union(Map<String, Long> later, Map<String, Long> earlier) {

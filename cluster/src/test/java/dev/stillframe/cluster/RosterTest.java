@@ -69,7 +69,7 @@ class RosterTest {
                                         new Signers.FormerSize(1, Signers.OPEN, 99),
                                         new Signers.FormerSize(5, 99, 200)),
                                 330,
-                                Map.of("ef", 340L)),
+                                Map.of()),
                         null));
 
         ClusterFolder last = ClusterFileText.rewrite(ClusterFileText.rewrite(folder, grown), shrunk);

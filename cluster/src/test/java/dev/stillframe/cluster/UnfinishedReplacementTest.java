@@ -56,6 +56,18 @@ class UnfinishedReplacementTest {
         }
     }
 
+    @Test
+    void oneThatIsTakenBackLeavesItsKeyNoLimit(@TempDir Path dir) {
+        ClusterFolder cluster = ClusterPlan.loopback(1, 3, 7000).create(dir);
+        Member old = cluster.config().member(2);
+        ClusterFolder begun = ClusterFileText.rewrite(cluster, halfReplaced(cluster.config(), old));
+
+        ClusterFolder refused = ClusterFileText.rewrite(begun, cluster.config());
+
+        assertThat(refused.config().signers().counts(old.publicKey(), LIMIT + 1))
+                .isTrue();
+    }
+
     private static ClusterConfig halfReplaced(ClusterConfig config, Member old) {
         byte[] key = Keys.publicKeyOf(Keys.newKey());
         var members = new ArrayList<>(config.everyMember());
