@@ -14,8 +14,7 @@ merge, and include other groups' losses, which come with shards and loans.
 ## Fix
 
 A group keeps its own losses in a row of their own (`OwnLosses`), and `torn` goes by that. If a group on old disks cannot tell when
-its loss began, `torn` fails and says so. The rows of the group's earlier losses are still named, since nothing shows that they
-were mended.
+its loss began, `torn` fails and says so. The rows of the group's earlier losses were still named, which is bug 2112.
 
 ## Test
 

@@ -7,9 +7,11 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.TornUpdates;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -24,6 +26,13 @@ final class TornCommand implements Callable<Integer> {
     @Parameters(paramLabel = "GROUP", description = "The group that had the forced election, such as g0.")
     String group = "";
 
+    @Option(
+            names = "--from-loss",
+            paramLabel = "N",
+            description =
+                    "Names the rows of the group's Nth loss and all later ones. By default, only those of the last.")
+    Optional<Integer> fromLoss = Optional.empty();
+
     @Mixin
     ClusterOption cluster = new ClusterOption();
 
@@ -31,8 +40,11 @@ final class TornCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ClusterFolder folder = cluster.open();
         try (var admin = new AdminClient(folder)) {
-            TornUpdates torn =
-                    TornUpdates.of(admin, folder.config(), folder.config().group(group));
+            TornUpdates torn = TornUpdates.of(
+                    admin,
+                    folder.config(),
+                    folder.config().group(group),
+                    fromLoss.stream().mapToInt(Integer::intValue).findAny());
             torn.rows().forEach(row -> System.out.writeBytes((row + "\n").getBytes(UTF_8)));
             if (!torn.doubts().isEmpty()) {
                 throw new ClusterException("there may be more rows: " + String.join("; ", torn.doubts())

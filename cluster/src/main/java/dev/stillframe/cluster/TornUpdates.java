@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -17,9 +18,37 @@ import java.util.stream.IntStream;
  * @param doubts the reasons for which there may be more
  */
 public record TornUpdates(boolean hasLostTime, Set<String> rows, Set<String> doubts) {
-    public static TornUpdates of(AdminClient admin, ClusterConfig config, int group) throws IOException {
-        JsonNode times = admin.get(admin.anyReady(config.membersOf(group)).node(), "/v1/admin/lost")
-                .path("lost");
+    /**
+     * Nothing shows whether an earlier loss's rows were mended, and to mend one twice would spoil it again.
+     *
+     * @param fromLoss the first of the group's losses to look at, from 1. With none, it is the last, and any earlier one with rows is a doubt
+     */
+    public static TornUpdates of(AdminClient admin, ClusterConfig config, int group, OptionalInt fromLoss)
+            throws IOException {
+        String name = Topology.groupName(group);
+        List<JsonNode> times = new ArrayList<>();
+        admin.get(admin.anyReady(config.membersOf(group)).node(), "/v1/admin/lost")
+                .path("lost")
+                .forEach(times::add);
+        times.sort(Comparator.comparingLong(time -> time.path(1).asLong()));
+        int first = fromLoss.orElse(Math.max(1, times.size()));
+        if (first < 1 || first > Math.max(1, times.size())) {
+            throw new ClusterException(name + " has had " + times.size() + " losses, so none has the number " + first);
+        }
+        TornUpdates torn = in(times.subList(first - 1, times.size()), admin, config, group);
+        if (fromLoss.isEmpty()) {
+            TornUpdates earlier = in(times.subList(0, first - 1), admin, config, group);
+            if (!earlier.rows.isEmpty() || !earlier.doubts.isEmpty()) {
+                torn.doubts.add("these are of loss " + first + " of " + name
+                        + ", and an earlier one may have torn others. Add --from-loss " + first
+                        + " if you have mended those, or else the number of the first loss that you have not");
+            }
+        }
+        return torn;
+    }
+
+    private static TornUpdates in(List<JsonNode> times, AdminClient admin, ClusterConfig config, int group)
+            throws IOException {
         var torn = new TornUpdates(!times.isEmpty(), new LinkedHashSet<>(), new LinkedHashSet<>());
         List<Integer> groups = config.topology().groupNumbers();
         for (JsonNode time : times) {

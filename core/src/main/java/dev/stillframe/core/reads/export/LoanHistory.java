@@ -34,6 +34,7 @@ import java.util.stream.Stream;
  */
 final class LoanHistory {
     private static final int ROW_OVERHEAD_BYTES = 64;
+    private static final int MOST_SPANS = 16;
 
     /** Stands for the lender of an amendment from before its first block, which may be any group. */
     private static final int UNKNOWN_PEER = Topology.NO_GROUP;
@@ -53,7 +54,7 @@ final class LoanHistory {
 
     private record MovedShard(int peer, String shard) {}
 
-    /** The stamps of a shard's first and last move to or from one group. */
+    /** The stamps of the first and last of some moves of a shard to or from one group. Only the oldest span has more than one. */
     private record Span(long first, long last) {}
 
     private record Open(int peer, byte[] row, long lentAt) {}
@@ -74,7 +75,7 @@ final class LoanHistory {
     /** The borrowings that have lasted since before its first block. Their marks may lie on disk, so it does not read them. */
     private final Set<Borrowers.Borrowing> unseen = new HashSet<>();
 
-    private final Map<MovedShard, Span> moves = new HashMap<>();
+    private final Map<MovedShard, ArrayDeque<Span>> moves = new HashMap<>();
 
     /** When this replica first knew each removed group to be gone. That group's own history went with it. */
     private final Map<Integer, Long> goneAt = new TreeMap<>();
@@ -97,7 +98,11 @@ final class LoanHistory {
 
     /** A shard takes along its half of each atomic update that ran within one group, for which no row was lent. */
     void moved(String shard, int peer, long stamp) {
-        moves.merge(new MovedShard(peer, shard), new Span(stamp, stamp), (old, _) -> new Span(old.first(), stamp));
+        ArrayDeque<Span> spans = moves.computeIfAbsent(new MovedShard(peer, shard), _ -> new ArrayDeque<>());
+        spans.add(new Span(stamp, stamp));
+        if (spans.size() > MOST_SPANS) {
+            spans.addFirst(new Span(spans.remove().first(), spans.remove().last()));
+        }
     }
 
     void noteRemovals(Topology topology, long now) {
@@ -151,8 +156,8 @@ final class LoanHistory {
     List<String> movedIn(IntPredicate groups, LostTime lost) {
         return moves.entrySet().stream()
                 .filter(move -> groups.test(move.getKey().peer())
-                        && move.getValue().last() > lost.after()
-                        && move.getValue().first() <= lost.until())
+                        && move.getValue().stream()
+                                .anyMatch(span -> span.last() > lost.after() && span.first() <= lost.until()))
                 .map(move -> move.getKey().shard())
                 .distinct()
                 .sorted()
