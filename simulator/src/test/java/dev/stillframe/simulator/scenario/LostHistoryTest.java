@@ -274,6 +274,22 @@ class LostHistoryTest {
         assertTold(lost);
     }
 
+    @ParameterizedTest
+    @CsvSource({"63", "64", "140"})
+    void orHasHeldAnyNumberOfElections(int elections) {
+        begin(new Topology(2, 1), 1);
+        Stage.Reply kept = put(0, "kept");
+        Stage.Reply lost = goBackToOldDisks();
+        cluster.isolate(node -> node == 0);
+        restartOften(elections);
+
+        cluster.network().heal();
+        startAll();
+
+        assertTold(lost);
+        stage.readAfter(tokenOf(kept), 0, "price.get", "{}").body();
+    }
+
     @Test
     void orIfOnlyAReaderThatWasAwayRemembers() {
         for (long seed = 1; seed <= 8; seed++) {
@@ -291,6 +307,57 @@ class LostHistoryTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"0", "62", "70"})
+    void soManyElectionsAloneAreNoLoss(int before) {
+        begin(new Topology(2, 1), 1);
+        restartOften(before);
+        cluster.isolate(node -> node == 0);
+        restartOften(140);
+        Stage.Reply alone = put(0, "alone");
+
+        cluster.network().heal();
+        startAll();
+
+        assertThat(frameOf(put(0, "later")) - frameOf(alone)).isLessThan(HOUR_MICROS);
+    }
+
+    /** Bug 24, which is open. The group cannot tell these disks from those of a plain restart. */
+    @ParameterizedTest
+    @CsvSource({"1", "2"})
+    void withNoWitnessItStillTakesALostTokenAndRepeatsAnId(int groups) {
+        begin(new Topology(groups, 1), 1);
+        Stage.Reply lost = goBackToOldDisks();
+        cluster.machines().forEach(Machine::kill);
+
+        startAll();
+
+        assertThat(stage.readAfter(tokenOf(lost), 0, "price.get", "{}").outcome())
+                .isEqualTo("'kept'");
+        assertThat(put(0, "new").outcome()).isEqualTo(lost.outcome());
+    }
+
+    /** Bug 1164, which is open. The token lies one leap beyond the new history. */
+    @Test
+    void aTokenIsStillTakenIfTwoLeapsAreForgotten() {
+        begin(new Topology(1, 3), 1);
+        host(0).kill();
+        MemoryDisk copy = host(0).drive().disk().copy();
+        for (int loss = 0; loss < 2; loss++) {
+            loseAllBut(0, 2_000);
+            startAll();
+        }
+        Stage.Reply lost = loseAllBut(0, 2_000);
+        host(0).drive().insert(copy);
+
+        force(0);
+        startAll();
+
+        assertThat(stage.readAfter(tokenOf(lost), 0, "price.get", "{}").outcome())
+                .isEqualTo("'kept'");
+    }
+
+    /** Bug 1506, which is open: it acknowledges that update. */
     @Test
     void onlyAnOperatorGivesUpWhatItTookForAShardThatHadLeft() {
         begin(new Topology(2, 1), 1);
@@ -336,6 +403,16 @@ class LostHistoryTest {
             host.housemates().forEach(seat -> seat.drive().insert(new MemoryDisk()));
         }
         return lost;
+    }
+
+    private void restartOften(int times) {
+        for (int start = 0; start < times; start++) {
+            host(0).kill();
+            stage.runFor(1_500);
+            host(0).start();
+            cluster.awaitLeader(0);
+            stage.runFor(1_500);
+        }
     }
 
     private void serveAloneWithSlowClocks(long forMs) {

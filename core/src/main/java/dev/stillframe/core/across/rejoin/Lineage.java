@@ -10,14 +10,17 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A group's row of the last names of its history, newest first. Each leader renames the history in its first block, by shifting
+ * A group's rows of all the names of its history, newest first. Each leader renames the history in its first block, by shifting
  * random bits into the name. So two histories that have parted have different names, whatever the clocks said, and a name still
  * shows the two before it.
  */
 public final class Lineage {
     private static final byte[] KEY =
             StateKeys.Space.SETBACK.key().string("names").toBytes();
-    private static final int MOST = 64;
+
+    /** A full row is put aside, under the stamp of its oldest name. None is forgotten, since a witness may be away for any time. */
+    private static final int ROW_NAMES = 64;
+
     private static final int DRAWN_BITS = 21;
     private static final long DRAWN = (1L << DRAWN_BITS) - 1;
 
@@ -31,14 +34,14 @@ public final class Lineage {
         long before = nameOf(state);
         if (!isGivenBy(run, before)) {
             var renaming = new Renaming(((before << DRAWN_BITS) | bitsOf(run)) & Long.MAX_VALUE, lastStamp);
-            List<Renaming> all = Stream.concat(Stream.of(renaming), of(state).stream())
-                    .limit(MOST)
-                    .toList();
+            List<Renaming> earlier = newest(state);
+            if (earlier.size() >= ROW_NAMES) {
+                state.put(keyOfFull(earlier.getLast().afterStamp()), toBytes(earlier));
+                earlier = List.of();
+            }
             state.put(
                     KEY,
-                    new Encoder()
-                            .list(all, (each, out) -> out.i64(each.name()).i64(each.afterStamp()))
-                            .toBytes());
+                    toBytes(Stream.concat(Stream.of(renaming), earlier.stream()).toList()));
         }
     }
 
@@ -59,16 +62,13 @@ public final class Lineage {
     /** Whether a state's history had another name at a seal's stamp, which the state must have reached. */
     static boolean lacks(Rows state, NamedSeal seal) {
         return seal.isNamed()
-                && of(state).stream()
-                        .filter(each -> each.afterStamp() < seal.stamp())
-                        .limit(1)
-                        .anyMatch(each -> each.name() != seal.name());
+                && before(state, seal.stamp()).stream().limit(1).anyMatch(each -> each.name() != seal.name());
     }
 
     /** The stamp after which a lost seal's history parted from a state's. It is 0 if the seal's name no longer shows that. */
     static long sharedUntil(Rows state, NamedSeal lost) {
         long until = lost.stamp() - 1;
-        for (Renaming each : of(state)) {
+        for (Renaming each : before(state, lost.stamp())) {
             if (descendsFrom(lost.name(), each.name())) {
                 return until;
             }
@@ -90,10 +90,32 @@ public final class Lineage {
         return Math.max(1, run & DRAWN);
     }
 
-    private static List<Renaming> of(Rows state) {
+    /** The last names that began before a stamp, newest first. */
+    private static List<Renaming> before(Rows state, long stamp) {
+        Stream<Renaming> older = state.scan(keyOfFull(0), keyOfFull(stamp), 2, Long.MAX_VALUE, true).stream()
+                .flatMap(row -> read(row.value()).stream());
+        return Stream.concat(newest(state).stream(), older)
+                .filter(each -> each.afterStamp() < stamp)
+                .limit(ROW_NAMES)
+                .toList();
+    }
+
+    private static List<Renaming> newest(Rows state) {
         byte[] row = state.get(KEY);
-        return row == null
-                ? List.of(new Renaming(NamedSeal.UNNAMED, 0))
-                : new Decoder(row).list(in -> new Renaming(in.i64(), in.i64()));
+        return row == null ? List.of(new Renaming(NamedSeal.UNNAMED, 0)) : read(row);
+    }
+
+    private static byte[] keyOfFull(long oldestStamp) {
+        return new Encoder().raw(KEY, 0, KEY.length).i64(oldestStamp).toBytes();
+    }
+
+    private static List<Renaming> read(byte[] row) {
+        return new Decoder(row).list(in -> new Renaming(in.i64(), in.i64()));
+    }
+
+    private static byte[] toBytes(List<Renaming> names) {
+        return new Encoder()
+                .list(names, (each, out) -> out.i64(each.name()).i64(each.afterStamp()))
+                .toBytes();
     }
 }
