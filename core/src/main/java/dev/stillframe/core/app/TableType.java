@@ -118,17 +118,27 @@ public final class TableType {
         if (hiddenBy != null) {
             return false;
         }
-        ServiceType namesake = other == null ? null : other.service(service.name());
-        TableType old = namesake == null ? null : namesake.rowsOf(this);
+        TableType old = counterpartIn(other);
         Program program = service.program();
         return old == null
-                || (owner != null && !owner.isDeclaredAs(old.owner))
+                || mayMisplaceRowsOf(other)
                 || indexes.stream().anyMatch(kept -> kept.counterpartIn(other) != null)
                 || indexes.stream().anyMatch(IndexType::isUnique)
                 || (expiry != null && expiry.mayPrecede(old.expiry))
                 || !key.cannotRead(old.key).isEmpty()
                 || program.evolution().mayRefuse(key)
                 || program.mayRefuse(value, old.value);
+    }
+
+    /** Whether rows that another version has stored may lie in shards that do not own them. */
+    public boolean mayMisplaceRowsOf(@Nullable Program other) {
+        TableType old = counterpartIn(other);
+        return hiddenBy == null && owner != null && (old == null || !owner.isDeclaredAs(old.owner));
+    }
+
+    private @Nullable TableType counterpartIn(@Nullable Program other) {
+        ServiceType namesake = other == null ? null : other.service(service.name());
+        return namesake == null ? null : namesake.rowsOf(this);
     }
 
     @Override

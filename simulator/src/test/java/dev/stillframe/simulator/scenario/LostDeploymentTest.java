@@ -71,6 +71,7 @@ class LostDeploymentTest {
 
         rejoinWith(OWN);
 
+        assertThat(stage.warnings()).isEmpty();
         assertWhole("a");
     }
 
@@ -165,6 +166,8 @@ class LostDeploymentTest {
         assertThat(refusalOf(jar("static final int UNTRIED = 1;"))).contains("kv.a: was removed, but has rows");
         rejoinWith(BARE);
 
+        assertThat(stage.warnings()).singleElement().asString().contains("keeps rows of the removed table kv.a");
+
         deploy(KEYED);
         assertWhole("a");
     }
@@ -198,6 +201,7 @@ class LostDeploymentTest {
         assertThat(refusalOf(jar(keyed("a") + keyed("b")))).contains("belongs in");
         rejoinWith(KEYED);
 
+        assertThat(stage.warnings()).singleElement().asString().contains("had deleted may be back in kv.a.");
         assertWhole("a");
     }
 

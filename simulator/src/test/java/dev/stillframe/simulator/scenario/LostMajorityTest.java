@@ -173,7 +173,7 @@ class LostMajorityTest {
 
         assertThat(counts()).containsOnly("1");
         assertThat(fresh(CALLER, "counts-0.noted", "{}")).isEqualTo("7");
-        assertThat(stage.warnings()).isEmpty();
+        assertThat(stage.warnings()).singleElement().asString().contains("had deleted may be back in counts.own.");
     }
 
     /** g1 has lost nothing, or only the resharding, but is apart as well. */

@@ -17,6 +17,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.ReturnedRows;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.SortingKeys;
 import dev.stillframe.core.group.ledger.Ledger;
@@ -328,7 +329,9 @@ final class Participant {
     }
 
     private static Sorter.Sorted sort(Sorter rows, Copy copy, Rows state, @Nullable String obstacle) {
-        return obstacle == null ? rows.sort(copy.changes(), state) : new Sorter.Sorted(List.of(), List.of(), obstacle);
+        return obstacle == null
+                ? rows.sort(copy.changes(), state)
+                : new Sorter.Sorted(List.of(), List.of(), Set.of(), obstacle);
     }
 
     private void store(Reshard from, Copy copy, Sorter.Sorted sorted, Steps.Edit edit) {
@@ -346,6 +349,7 @@ final class Participant {
                 edit.state().put(put.key(), put.value());
             }
         }
+        ReturnedRows.note(edit.state(), sorted.strays(), ledger.certified().stamp());
         sorted.keys().forEach(keys -> edit.bequeathReceipts(keys.row(), keys.heirs(), keys.ownerOf()));
         boolean sealed = from.phase() == Reshard.Phase.FROZEN && now.progress() == from.progress() && copy.isWhole();
         now.at(copy.to())

@@ -25,6 +25,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -42,8 +44,12 @@ final class Sorter {
     /** An old shard's row of idempotency keys, the other shards that may need some, and who owns a shard key's hash. */
     record Keys(Entry row, List<String> heirs, LongFunction<String> ownerOf) {}
 
-    /** {@code misfit} says why a row fits no new shard, if one does not. */
-    record Sorted(List<Put> puts, List<Keys> keys, @Nullable String misfit) {}
+    /** {@code misfit} says why a row fits no new shard, if one does not. {@code strays} names the tables that have stray puts. */
+    record Sorted(
+            List<Put> puts,
+            List<Keys> keys,
+            Set<String> strays,
+            @Nullable String misfit) {}
 
     private record Source(
             Shard shard, TableType table, @Nullable RowOwner owner) {
@@ -116,6 +122,7 @@ final class Sorter {
     Sorted sort(Changes changes, Rows state) {
         List<Put> puts = new ArrayList<>();
         List<Keys> keys = new ArrayList<>();
+        Set<String> strays = new TreeSet<>();
         for (Changes.Cursor cursor = changes.cursor(); cursor.next(); ) {
             Entry row = new Entry(cursor.key(), cursor.value());
             if (ShardRows.isReceipt(row.key())) {
@@ -134,11 +141,14 @@ final class Sorter {
                 int heir = heirOf(source, row);
                 Shard home = next.get(heir == NO_HEIR ? source.shard().index() % plan.shards() : heir);
                 puts.add(new Put(keyIn(home, source.table(), row.key()), row.value(), heir == NO_HEIR));
+                if (heir == NO_HEIR && source.table().hiddenBy() == null) {
+                    strays.add(source.table().toString());
+                }
             } catch (Refusal e) {
-                return new Sorted(List.of(), List.of(), e.getMessage());
+                return new Sorted(List.of(), List.of(), Set.of(), e.getMessage());
             }
         }
-        return new Sorted(puts, keys, null);
+        return new Sorted(puts, keys, strays, null);
     }
 
     /** In the block that switches to the new shards. Fills are merged, so their rows are not sorted with the others. */

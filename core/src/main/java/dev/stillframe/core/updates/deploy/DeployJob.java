@@ -23,6 +23,7 @@ import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.PossibleHome;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Reservation;
+import dev.stillframe.core.group.catalog.ReturnedRows;
 import dev.stillframe.core.group.catalog.RivalReleases;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.TypeRecovery;
@@ -310,6 +311,9 @@ public final class DeployJob implements Job {
         Rows state = cut.run().state();
         Leftovers before = Leftovers.of(state);
         Placement deployed = cut.run().catalog().placementOf(release.application());
+        if (deployed != null && cut.run().catalog().isApart() && LostReleases.includes(state, release)) {
+            ReturnedRows.note(cut.writes(), ReturnedRows.uncheckedBy(state, deployed, placement), cut.stamp());
+        }
         Erasing.activate(
                 cut.writes(),
                 deployed,

@@ -20,6 +20,7 @@ import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Equipment;
 import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.ReturnedRows;
 import dev.stillframe.core.group.catalog.Sweep;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.DiskRoom;
@@ -503,6 +504,8 @@ public final class Proposer {
                         leading.loans().warnings(),
                         Stream.ofNullable(leading.quota().recentRefusal())
                                 .map(reason -> "it has refused updates, since " + reason),
+                        ReturnedRows.warnings(
+                                ledger.certified().state(), ledger.certified().stamp()),
                         SweepJob.warnings(ledger.certified().state()),
                         leading.repairs().warnings())
                 .flatMap(Function.identity());
