@@ -33,7 +33,7 @@ final class UpgradeCommand implements Runnable {
     @Option(
             names = "--declare-later",
             description =
-                    "Go on though tables are undeclared. Updates are refused until you deploy a jar that declares them.")
+                    "Go on though tables or stored fields are undeclared. Updates are refused until you deploy a jar that declares them.")
     boolean declareLater;
 
     @Option(

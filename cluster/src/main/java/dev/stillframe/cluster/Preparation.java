@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param filled likewise, those that have rows
  * @param obstacles why this release could not serve its group
  * @param undeclared the undeclared tables of the running jars, as {@code service.table}
+ * @param lacked a sentence for each stored field that a running jar lacks
  */
 public record Preparation(
         boolean empty,
@@ -23,7 +24,8 @@ public record Preparation(
         List<String> rowless,
         List<String> filled,
         List<String> obstacles,
-        List<String> undeclared) {
+        List<String> undeclared,
+        List<String> lacked) {
     public static final Preparation EMPTY = ofKeptFiles(true);
 
     /** The path at which a waiting node is told to go on. */
@@ -38,7 +40,7 @@ public record Preparation(
 
     /** For files that this release takes as they are, and so has not replayed. */
     public static Preparation ofKeptFiles(boolean empty) {
-        return new Preparation(empty, 0, 0, List.of(), List.of(), List.of(), List.of());
+        return new Preparation(empty, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     /** A waiting node's answer to {@code GET /v1/admin/status}. {@code prepared} is null while it is at work. */
@@ -61,6 +63,7 @@ public record Preparation(
             prepared.filled.forEach(json.putArray("filled_shards")::add);
             prepared.obstacles.forEach(json.putArray("obstacles")::add);
             prepared.undeclared.forEach(json.putArray("undeclared_tables")::add);
+            prepared.lacked.forEach(json.putArray("lacked_fields")::add);
             prepared.obstacles.forEach(warnings::add);
         }
         return json.toString();
@@ -88,7 +91,8 @@ public record Preparation(
                 texts(node, "rowless_shards"),
                 texts(node, "filled_shards"),
                 texts(node, "obstacles"),
-                texts(node, "undeclared_tables"));
+                texts(node, "undeclared_tables"),
+                texts(node, "lacked_fields"));
     }
 
     private static List<String> texts(NodeStatus node, String field) {

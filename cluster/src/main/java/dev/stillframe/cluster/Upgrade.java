@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +27,7 @@ public final class Upgrade {
      * What the operator has confirmed.
      *
      * @param empty the shards that have no rows, which only data of 0.1.0 leaves in doubt
-     * @param declareLater that updates may be refused until a jar declares its tables
+     * @param declareLater that updates may be refused until a jar declares its tables, and has every stored field
      */
     public record Consent(Set<String> empty, boolean declareLater) {}
 
@@ -150,18 +151,31 @@ public final class Upgrade {
 
     private static void requireDeclared(Topology topology, List<NodeStatus> nodes, Consent consent) {
         var undeclared = new TreeSet<String>();
+        var lacked = new TreeSet<String>();
         for (int group : topology.groupNumbers()) {
             // A replica that is behind may still have an earlier jar.
             replicasOf(group, topology, nodes)
                     .max(Comparator.comparingLong(NodeStatus::height))
-                    .ifPresent(node -> undeclared.addAll(Preparation.of(node).undeclared()));
+                    .map(Preparation::of)
+                    .ifPresent(prepared -> {
+                        undeclared.addAll(prepared.undeclared());
+                        lacked.addAll(prepared.lacked());
+                    });
         }
+        var reasons = new ArrayList<String>();
         if (!undeclared.isEmpty()) {
+            reasons.add("these tables do not say in which shards their rows belong: " + String.join(", ", undeclared)
+                    + ". " + Version.release() + " keeps their rows, but refuses updates until a jar ends each"
+                    + " Table.of(...) with .shardedByKey(), .shardedBy(\"field\") or .perShard()");
+        }
+        if (!lacked.isEmpty()) {
+            reasons.add(String.join(". ", lacked) + ". " + Version.release() + " keeps such values, but refuses the"
+                    + " updates that touch them until a jar has those fields, or is deployed with --erase");
+        }
+        if (!reasons.isEmpty()) {
             String empty =
                     consent.empty().isEmpty() ? "" : " --empty " + String.join(",", new TreeSet<>(consent.empty()));
-            throw refusal("these tables do not say in which shards their rows belong: " + String.join(", ", undeclared)
-                    + ". " + Version.release() + " keeps their rows, but refuses updates until a jar ends each"
-                    + " Table.of(...) with .shardedByKey(), .shardedBy(\"field\") or .perShard(). On 0.3.0 you can go back,"
+            throw refusal(String.join(". Also, ", reasons) + ". On 0.3.0 you can go back,"
                     + " and deploy that jar first. Or have it ready, run `stillframe upgrade" + empty
                     + " --declare-later`, and then deploy it");
         }

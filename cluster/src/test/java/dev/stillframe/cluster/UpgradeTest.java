@@ -20,8 +20,10 @@ class UpgradeTest {
     @Test
     void theOperatorNamesEachShardOfWhichNoReplicaHasARow() throws IOException {
         ClusterConfig config = ClusterPlan.loopback(1, 3, 7000).create(dir).config();
-        Preparation behind = new Preparation(false, 4, 1, List.of("a", "b", "c"), List.of(), List.of(), List.of());
-        Preparation ahead = new Preparation(false, 9, 2, List.of("b", "c"), List.of("a"), List.of(), List.of());
+        Preparation behind =
+                new Preparation(false, 4, 1, List.of("a", "b", "c"), List.of(), List.of(), List.of(), List.of());
+        Preparation ahead =
+                new Preparation(false, 9, 2, List.of("b", "c"), List.of("a"), List.of(), List.of(), List.of());
         List<NodeStatus> nodes = statuses(config, behind, ahead, Preparation.EMPTY);
 
         for (Set<String> confirmed : List.of(Set.<String>of(), Set.of("b"), Set.of("a", "c"))) {
@@ -37,7 +39,8 @@ class UpgradeTest {
         ClusterConfig config = ClusterPlan.loopback(1, 1, 7000).create(dir).config();
         List<NodeStatus> nodes = statuses(
                 config,
-                new Preparation(false, 4, 1, List.of(), List.of(), List.of("shop cannot be loaded"), List.of()));
+                new Preparation(
+                        false, 4, 1, List.of(), List.of(), List.of("shop cannot be loaded"), List.of(), List.of()));
 
         assertThatThrownBy(() -> Upgrade.requireFit(config.topology(), nodes, new Consent(Set.of(), true)))
                 .hasMessageContaining("on g0-r0, shop cannot be loaded");
@@ -64,8 +67,21 @@ class UpgradeTest {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void storedFieldsThatTheJarLacksHoldItUpUntilTheOperatorConsents() throws IOException {
+        ClusterConfig config = ClusterPlan.loopback(1, 1, 7000).create(dir).config();
+        List<NodeStatus> nodes = statuses(
+                config,
+                new Preparation(false, 4, 1, List.of(), List.of(), List.of(), List.of(), List.of("a.t has a memo")));
+
+        assertThatThrownBy(() -> Upgrade.requireFit(config.topology(), nodes, new Consent(Set.of(), false)))
+                .hasMessageContainingAll("a.t has a memo", "--declare-later");
+        assertThatCode(() -> Upgrade.requireFit(config.topology(), nodes, new Consent(Set.of(), true)))
+                .doesNotThrowAnyException();
+    }
+
     private static Preparation lacking(long height, String... undeclared) {
-        return new Preparation(false, height, 1, List.of(), List.of(), List.of(), List.of(undeclared));
+        return new Preparation(false, height, 1, List.of(), List.of(), List.of(), List.of(undeclared), List.of());
     }
 
     private static List<NodeStatus> statuses(ClusterConfig config, Preparation... prepared) throws IOException {

@@ -177,6 +177,19 @@ class ConversionTest {
     }
 
     @Test
+    void storedFieldsThatTheJarLacksHoldTheUpgradeUp() throws IOException {
+        ClusterFolder folder = Recording.THIRD_RELEASE.copyTo(dir.resolve("cluster"));
+        try (TestCluster cluster = TestCluster.of(folder)) {
+            startAndAwaitPrepared(cluster, 0);
+            startAndAwaitPrepared(cluster, 1);
+
+            assertThat(Cli.run("upgrade", "--wait-s", 60, "--cluster", folder.path())
+                            .complaint())
+                    .contains("nothing was changed", "shelf.rows", "memo", "--declare-later");
+        }
+    }
+
+    @Test
     void aGroupWhoseDisksAreAllEmptyHoldsTheUpgradeUp() throws IOException {
         ClusterFolder folder = Recording.THIRD_RELEASE.copyTo(dir.resolve("cluster"));
         Files.move(folder.node(1).data(), dir.resolve("unmounted"));

@@ -14,6 +14,7 @@ import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.Worker;
+import dev.stillframe.core.updates.deploy.LackedFields;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -74,7 +75,8 @@ final class Inspection implements Host, Worker {
                 replica.catalog().placements().stream()
                         .flatMap(placement -> placement.program().undeclaredTables().stream())
                         .map(TableType::toString)
-                        .toList());
+                        .toList(),
+                LackedFields.in(tip.state(), replica.catalog(), settings.limits()));
     }
 
     private static List<String> names(Stream<Shard> shards) {
