@@ -2,6 +2,7 @@
 
 Each of these sets two promises against each other, or needs something that no running node knows. They are arguments, and no fix was built.
 A second reader (a model) tried to refute every argument and verdict on this page, by reading. It confirmed all but those of [the last section](#arguments-that-did-not-hold).
+Those for 24, 1164, 1506, 1441, 1471 and 542 came later, and have had no second reader.
 
 ## 890: a lost majority tears atomic updates
 
@@ -41,6 +42,43 @@ It does not help if A was the last leader that it knows of, since B and C may ha
 
 Its signatures name no epoch, so an honest proof by two of three and a forgery by two of five can be the same bytes. Saved proofs must still verify.
 What such a proof has revealed cannot be taken back. Nodes no longer make them, and they count only for frames before the upgrade.
+
+## 24, 1164 and 1506: disks that go back, with no witness
+
+All of these lie outside [what the promises assume](../docs/promises.md#what-they-assume). In history K, group G stops, and starts again on its disks. In history L, it runs on
+and acknowledges an update u, and then starts on a copy of K's disks. It reaches no node that heard of u. So G's disks, clocks and messages are the same
+in both, and only a client can show it a difference. In K, P8 has it serve. So it serves in L.
+
+**It acknowledges updates of a shard that had left (1506).** Let u be the move. A call with no token is the same in both histories. Meanwhile the shard's new group must
+serve it too, by P8. If each copy lets the same last seat be sold, no state has both sales. So one must be given up, and the group asks for consent.
+
+**It takes the lost token (24).** A token names one frame. In K, let another group H run on while G is down, and give a token of u's frame. That is the very token that L
+has for u, and G must take it in K. To name G's history in the token would not end this. A client sends only its oldest and newest token, and those of the release choose
+them by frame. So u's token drops out once the client has an earlier and a later one from H, which has never heard of u.
+
+**Nor can it refuse a token that is far ahead (1164).** In K, let a third group lose its majority. H hears its leap, while G is cut off. H's tokens then lie 1,000 days beyond
+all that G knows, and further with each loss, and G must take them. A token of a forgotten leap is no different.
+
+**It may give an id again (24).** A machine that is put back with its memory has the same clocks and random numbers, so no rule can be certain. For a mere copy of the disks,
+a random skip at each start would make a repeat unlikely. But G cannot tell that start from any other, and ids must rise. A skip of up to 2^30 counts would repeat
+one of a million lost ids about once in a thousand times, and 512 plain restarts would pass the least leap of a restore. That would put at risk a promise that holds today, so it was not built.
+
+**What this does not show.** The first argument about tokens needs two groups, and the second three. In a cluster that has only ever had one, a token could name its history, and a fix is possible. It needs a
+new token and a check wherever one is taken, readers included, and was not built. That much stays [open](open-bugs.md).
+
+`LostHistoryTest` shows each: `withNoWitnessItStillTakesALostTokenAndRepeatsAnId`, `aTokenIsStillTakenIfTwoLeapsAreForgotten` and `onlyAnOperatorGivesUpWhatItTookForAShardThatHadLeft`.
+
+## 1441 and 1471: rows come back that were deleted for a lost resharding or deployment
+
+The other groups show that such a row was gone, but not why. In one history the lost update deleted it. In another it moved the row's value to a second table, and that copy is lost too.
+Both leave the same bytes everywhere. To delete the row again destroys, in the second, a value that was acknowledged before the loss. So the row stays, as after any lost
+deletion, and `status` names its table. `LostMajorityTest.soIsOneThatALostDeleteHadMadeWayFor` and `LostDeploymentTest.rowsInTheWrongShardDoNotStop…` show it.
+
+## 542: `upgrade` on an old `cluster.toml` wakes a grown group's old sole disk
+
+A group of one under 0.3.0 is copied with its `cluster.toml`. In one history it never grows, and the copy must upgrade and serve. In another it grows to three, and the copy is started
+while the other two are down. The copy holds no address of theirs, so the node and the command see the same in both. Groups of one can no longer grow.
+`old-file-wakes-old-sole-disk` shows it.
 
 ## 320: a ring of messages that multiply stops
 

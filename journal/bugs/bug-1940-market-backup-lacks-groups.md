@@ -19,6 +19,7 @@ final backup, and that of a restored cluster, had the same mistake.
 ## Test
 
 With only this change, seed 28 passes at that commit. No seed is kept for it, since any change gives a seed another history.
+`RestoresTest` asks for a backup while one group starts. It fails if the wait does not cover every group.
 
 ## Cost
 

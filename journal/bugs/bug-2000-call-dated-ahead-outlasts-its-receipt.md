@@ -20,7 +20,7 @@ A call that is too old to be settled is now refused as one with no date is, so t
 ## Test
 
 `SettlementTest.norIsOneThatIsDatedAhead` and `ResendingGatewayTest.butThatSettlesNothingIfItsFirstNameMayYetBeTaken` failed without the
-fix, and pass with it. `gateway.test.ts` has the second too. `SettlementTest.aCallWhoseReceiptMayBeGoneIsNotDenied` now expects the new code.
+fix, and pass with it. `gateway.test.ts` has the second too, which failed with the fix taken out. `SettlementTest.aCallWhoseReceiptMayBeGoneIsNotDenied` now expects the new code.
 
 ## Cost
 

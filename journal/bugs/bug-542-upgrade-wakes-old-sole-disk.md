@@ -20,3 +20,8 @@ a peer, which tells it the present epoch. Running `upgrade` on the old file stil
 ## Tests
 
 The script `upgrade-wakes-old-sole-disk` failed before the fix. It also follows the advice, and counts 4.
+
+`old-file-wakes-old-sole-disk` shows what is left, which [has no fix](../no-fix.md).
+
+An old copy of the file was also thought to let `upgrade` miss an unfinished command. `old-copy-upgrades-amid-change` found no harm in that.
+Amid `replicas`, the nodes had heard of the change, and `upgrade` refused the copy. Amid `group add` they had not, and that command was finished afterwards.
