@@ -23,7 +23,8 @@ deleted files. If less than 16 MiB is free, and those take more, the write waits
 ## Test
 
 `PageFilesTest.aPeersStateThatIsBeingCopiedIsNoReasonToClean` and `DataFolderTest.writesThatNeedTheRoomOfDeletedFilesFreeIt` each failed without
-its part of the fix, and pass with it.
+its part of the fix, and pass with it. On a real disk of 260 MiB, a replica without the fix stopped at its second return. With `Headroom`
+alone it lived through six, and used 245 MiB at most.
 
 ## Cost
 

@@ -4,12 +4,14 @@ import dev.stillframe.cluster.Faults.DiskFaults;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.DiskFile;
 import dev.stillframe.core.runtime.host.FallibleDisk;
+import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 
 /** A disk that is slow, full or failing on request. */
 final class FaultyDisk extends FallibleDisk {
     private final Disk disk;
+    private final FolderPatience patience = new FolderPatience();
     private volatile DiskFaults faults = DiskFaults.NONE;
 
     FaultyDisk(Disk disk) {
@@ -23,6 +25,11 @@ final class FaultyDisk extends FallibleDisk {
     @Override
     protected Disk disk() {
         return disk;
+    }
+
+    @Override
+    public <T> T unlessHung(Worker.Job<T> job) throws IOException {
+        return patience.run(job, this::hasLingeringCall, _ -> {});
     }
 
     @Override

@@ -16,6 +16,7 @@ import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -52,6 +53,7 @@ final class RealSeats implements NodeHost {
     private final DataFolder ownData;
     private final Parts parts;
     private final Map<Integer, Seat> seats = new LinkedHashMap<>();
+    private final Map<Integer, FolderPatience> locking = new HashMap<>();
     private long malformedBatches;
 
     /** {@code whole} has all of the process's memory, and its store's size includes {@code borrowableBytes} of the heap's. */
@@ -69,11 +71,15 @@ final class RealSeats implements NodeHost {
     @Override
     public Host hostOf(int number) throws IOException {
         if (!seats.containsKey(number)) {
-            open(
-                    number,
-                    number == whole.self() ? ownData : lockOwn(parts.folders().apply(number)));
+            open(number, number == whole.self() ? ownData : lockUnlessHung(number));
         }
         return Objects.requireNonNull(seats.get(number)).host();
+    }
+
+    private DataFolder lockUnlessHung(int number) throws IOException {
+        NodeFolder folder = parts.folders().apply(number);
+        return locking.computeIfAbsent(number, _ -> new FolderPatience())
+                .run(() -> lockOwn(folder), () -> true, RealSeats::close);
     }
 
     private static DataFolder lockOwn(NodeFolder folder) throws IOException {
@@ -150,10 +156,14 @@ final class RealSeats implements NodeHost {
     @Override
     public void release(int number) {
         Seat seat = seats.remove(number);
+        if (seat != null) {
+            close(seat.data());
+        }
+    }
+
+    private static void close(DataFolder data) {
         try {
-            if (seat != null) {
-                seat.data().close();
-            }
+            data.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

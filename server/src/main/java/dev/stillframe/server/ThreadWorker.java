@@ -31,7 +31,7 @@ final class ThreadWorker implements Worker {
         return new ThreadWorker(Executors.newCachedThreadPool(named(name)), loop);
     }
 
-    private static ThreadFactory named(String name) {
+    static ThreadFactory named(String name) {
         return Thread.ofPlatform()
                 .name(name)
                 .daemon()

@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.runtime.host.FolderHangs;
 import dev.stillframe.core.runtime.node.Node;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -7,7 +8,7 @@ import org.slf4j.LoggerFactory;
 /** Notices that a call to the replica's disk does not end, whichever worker made it, and for whichever file. */
 final class DiskWatch {
     private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
-    private static final long HUNG_MICROS = 3_000_000;
+    private static final long HUNG_MICROS = FolderHangs.AFTER_MICROS;
 
     /** A pause of the whole process says nothing of its disk. */
     private static final long LONGEST_GAP_MICROS = 200_000;

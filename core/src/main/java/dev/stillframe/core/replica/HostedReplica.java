@@ -50,6 +50,11 @@ public final class HostedReplica {
         return Recovered.from(settings, Objects.requireNonNull(seatHost));
     }
 
+    /** The same, for the node's thread. */
+    Recovered recoverUnlessHung() throws IOException {
+        return Objects.requireNonNull(folder()).unlessHung(this::recover);
+    }
+
     /** Sets whether a worker has its folder, before it starts or after it has ended. */
     void setOpening(boolean now) {
         opening = now;

@@ -9,6 +9,7 @@ import dev.stillframe.core.group.log.LogWriter;
 import dev.stillframe.core.group.log.SharedLogs;
 import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.core.runtime.host.Disk;
+import dev.stillframe.core.runtime.host.FolderHangs;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.runtime.link.Bundles;
@@ -43,6 +44,9 @@ public final class NodeReplicas {
     private static final int JOURNAL_SEGMENT_UNITS = 4;
     private static final long BUSY_LINK_MICROS = 100_000;
 
+    /** A folder that hangs at a start may only be slow, so a rolling restart must wait this long for its replica. */
+    private static final long SLOW_FOLDER_MICROS = 60_000_000;
+
     private record Draining(List<HostedReplica> left, Runnable done) {}
 
     final ClusterClock.Offset clock = new ClusterClock.Offset();
@@ -75,6 +79,7 @@ public final class NodeReplicas {
     private boolean unsettled = true;
 
     private long gatheringUntil = Long.MAX_VALUE;
+    private long slowFolderUntil = Long.MIN_VALUE;
     private boolean awake;
     private @Nullable Draining draining;
 
@@ -313,7 +318,9 @@ public final class NodeReplicas {
             return !holds(seat) || (life != null && life.replica().isReady());
         });
         return own.replica().isReady()
-                && catchingUp.stream().map(this::running).allMatch(life -> life == null || life.isGroupDown());
+                && catchingUp.stream()
+                        .map(this::running)
+                        .allMatch(life -> life == null ? now() >= slowFolderUntil : life.isGroupDown());
     }
 
     /** The thread's work counts from the first event after a round. */
@@ -336,6 +343,9 @@ public final class NodeReplicas {
         if (failure instanceof DamagedPage page) {
             // Its folder may hang. The life is not gone, and so the next does not begin, until the note is written.
             aside(life, page::prepareRepair, _ -> {});
+        } else if (failure instanceof FolderHangs hang) {
+            aside(life, hang::awaitEnd, _ -> {});
+            slowFolderUntil = now() + SLOW_FOLDER_MICROS;
         }
         long pauseMicros = relaunches.failed(life.seat(), life.startedAt(), now());
         LOG.error(
@@ -387,7 +397,7 @@ public final class NodeReplicas {
                 if (relaunches.hasFailed(seat)) {
                     relaunch(life);
                 } else {
-                    begin(life, life::recover);
+                    begin(life, life::recoverUnlessHung);
                 }
             }
         }

@@ -18,7 +18,7 @@ final class JournalBugs {
                     "&& now < 0",
                     "aFolderThatHangsHoldsUpNoOtherLogAndTheJournalStaysShort"),
             bug("a log is not marked", "Segments", "mark.write(disk);", "", CRASHES),
-            bug("a replay mixes the logs", "JournalReplay", "each.log() == mark.get().log()", "true", CRASHES),
+            bug("a replay mixes the logs", "JournalReplay", "each.log() == mark.log()", "true", CRASHES),
             bug(
                     "a lost journal is not noticed",
                     "Recovery",

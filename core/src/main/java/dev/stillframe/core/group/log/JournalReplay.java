@@ -13,10 +13,35 @@ import org.slf4j.LoggerFactory;
 
 /** Puts the batches of a stopped node's {@link Journal} back into their logs. A crash at any point leaves it to be done again. */
 final class JournalReplay {
+    /** One log's batches, and whether none is missing. */
+    private record Part(JournalMark mark, List<Placed> batches, boolean whole) {
+        /** It touches only that folder, since it may still be under way when the next journal has begun. */
+        Part putInto(Disk replica) throws IOException {
+            for (long number : Segment.list(replica)) {
+                Segment.mend(
+                        replica,
+                        number,
+                        batches.stream()
+                                .filter(each -> each.segment() == number)
+                                .toList());
+            }
+            if (whole) {
+                JournalMark.remove(replica);
+            }
+            return this;
+        }
+
+        void deleteFrom(Disk own) throws IOException {
+            if (whole) {
+                KeptBatches.delete(own, mark);
+            }
+        }
+    }
+
     private JournalReplay() {}
 
     /**
-     * A folder that fails is left for {@link #runLate}, as are those that are not given.
+     * A folder that fails or hangs is left for {@link #runLate}, as are those that are not given.
      *
      * @param all whether those are all of the node's folders
      */
@@ -28,7 +53,13 @@ final class JournalReplay {
         boolean complete = all;
         for (Disk replica : replicas) {
             try {
-                replay(own, found, replica).ifPresent(replayed::add);
+                Optional<JournalMark> mark = replica.unlessHung(() -> markOf(replica));
+                if (mark.isPresent()) {
+                    Part part = partOf(own, found, mark.get());
+                    var _ = replica.unlessHung(() -> part.putInto(replica));
+                    part.deleteFrom(own);
+                    replayed.add(mark.get());
+                }
             } catch (IOException e) {
                 LoggerFactory.getLogger(JournalReplay.class)
                         .warn("Keeping a log's part of the journal for later: {}", e.toString());
@@ -54,41 +85,31 @@ final class JournalReplay {
 
     /** Keeps what the running journal has for one log, so that the journal can go on without that. */
     static void keep(Disk own, JournalMark mark) throws IOException {
-        List<Placed> all = batchesOf(ofRun(Recovery.readSegments(own), mark.run()));
-        KeptBatches.write(
-                own, mark, all.stream().filter(each -> each.log() == mark.log()).toList());
+        KeptBatches.write(own, mark, ofLog(batchesOf(ofRun(Recovery.readSegments(own), mark.run())), mark));
     }
 
     /** Before a log is opened, gives it what has been kept for it, if anything. */
     static void runLate(Disk own, Disk replica) throws IOException {
-        if (KeptBatches.areOn(own)) {
-            var _ = replay(own, List.of(), replica);
+        Optional<JournalMark> mark = KeptBatches.areOn(own) ? markOf(replica) : Optional.empty();
+        if (mark.isPresent()) {
+            partOf(own, List.of(), mark.get()).putInto(replica).deleteFrom(own);
         }
     }
 
-    /** Returns the mark that the folder had. */
-    private static Optional<JournalMark> replay(Disk own, List<Contents> found, Disk replica) throws IOException {
+    private static Optional<JournalMark> markOf(Disk replica) throws IOException {
         replica.syncFolder();
-        Optional<JournalMark> mark = JournalMark.read(replica);
-        if (mark.isEmpty()) {
-            return mark;
-        }
-        List<Contents> journal = ofRun(found, mark.get().run());
-        Optional<List<Placed>> kept = KeptBatches.read(own, mark.get());
-        List<Placed> batches = kept.orElseGet(() -> batchesOf(journal)).stream()
-                .filter(each -> each.log() == mark.get().log())
-                .toList();
-        for (long number : Segment.list(replica)) {
-            Segment.mend(
-                    replica,
-                    number,
-                    batches.stream().filter(each -> each.segment() == number).toList());
-        }
-        if (kept.isPresent() || isWhole(own, journal)) {
-            JournalMark.remove(replica);
-            KeptBatches.delete(own, mark.get());
-        }
-        return mark;
+        return JournalMark.read(replica);
+    }
+
+    private static Part partOf(Disk own, List<Contents> found, JournalMark mark) throws IOException {
+        List<Contents> journal = ofRun(found, mark.run());
+        Optional<List<Placed>> kept = KeptBatches.read(own, mark);
+        List<Placed> batches = ofLog(kept.orElseGet(() -> batchesOf(journal)), mark);
+        return new Part(mark, batches, kept.isPresent() || isWhole(own, journal));
+    }
+
+    private static List<Placed> ofLog(List<Placed> batches, JournalMark mark) {
+        return batches.stream().filter(each -> each.log() == mark.log()).toList();
     }
 
     private static List<Contents> ofRun(List<Contents> found, long run) {

@@ -39,6 +39,15 @@ public interface Disk {
         return false;
     }
 
+    /**
+     * Runs a job that uses this folder, for a thread that other folders' replicas need too.
+     *
+     * @throws FolderHangs if a call hangs, in this job or still in an earlier one. That job goes on, and its result is dropped
+     */
+    default <T> T unlessHung(Worker.Job<T> job) throws IOException {
+        return job.run();
+    }
+
     /** The part of {@link #capacityBytes} that its files take now, or 0 for a disk that is never full. */
     default long fileBytes() throws IOException {
         return 0;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.FallibleDisk;
+import dev.stillframe.core.runtime.host.FolderHangs;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.host.Worker;
 import java.io.IOException;
@@ -109,6 +110,53 @@ class JournalTest {
             assertThat(node.replicas).as("seed %d", seed).allMatch(each -> each.isWhole() && !each.isBlank());
             assertThat(KeptBatches.areOn(node.own)).isFalse();
         }
+    }
+
+    @Test
+    void aReplayThatHangsAndEndsBesideTheNextJournalLosesNothing() throws IOException {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            var node = busyUntilPowerFails(seed);
+            node.stepsLeft = Long.MAX_VALUE;
+            Held sick = node.replicas.removeLast();
+            List<Worker.Job<?>> leftBehind = new ArrayList<>();
+            node.startBeside(hanging(sick.disk, seed % 2, leftBehind));
+            node.work(10);
+            for (Worker.Job<?> job : leftBehind) {
+                var _ = job.run();
+            }
+            if (seed % 4 < 2) {
+                node.open(sick);
+            }
+            node.replicas.add(sick);
+            node.losePower();
+
+            node.start();
+
+            assertThat(node.replicas).as("seed %d", seed).allMatch(each -> each.isWhole() && !each.isBlank());
+        }
+    }
+
+    private static Disk hanging(Disk folder, int jobsBefore, List<Worker.Job<?>> leftBehind) {
+        return new FallibleDisk() {
+            private int jobs;
+
+            @Override
+            protected Disk disk() {
+                return folder;
+            }
+
+            @Override
+            protected void beforeSync(boolean ofFile) {}
+
+            @Override
+            public <T> T unlessHung(Worker.Job<T> job) throws IOException {
+                if (jobs++ < jobsBefore) {
+                    return job.run();
+                }
+                leftBehind.add(job);
+                throw new FolderHangs(() -> {});
+            }
+        };
     }
 
     @Test
@@ -326,7 +374,13 @@ class JournalTest {
         }
 
         void start() throws IOException {
-            List<Disk> disks = replicas.stream().map(each -> fused(each.disk)).toList();
+            startBeside();
+        }
+
+        /** The logs in those other folders are replayed, and not opened. */
+        void startBeside(Disk... others) throws IOException {
+            List<Disk> disks = Stream.concat(replicas.stream().map(each -> fused(each.disk)), Stream.of(others))
+                    .toList();
             writer = SharedLogs.open(AT_ONCE, spare, fused(own), disks, away == null, random.nextLong(), segmentBytes);
             for (Held each : replicas) {
                 open(each);
