@@ -14,7 +14,7 @@ public record RenewalJob(Ticket ticket, String holder) implements Job {
     public boolean attempt(BlockBuilder cut) {
         Reservation held = Reservation.heldBy(cut.run().state(), holder);
         if (held == null) {
-            cut.refuse(ticket, new Failure(Code.NOT_FOUND, "the reservation has ended"));
+            cut.refuse(ticket, new Failure(Code.UNAVAILABLE, "the reservation has ended"));
         } else if (held.untilStamp() - cut.stamp() > Reservation.LEASE_MICROS / 4 * 3) {
             return false;
         } else {

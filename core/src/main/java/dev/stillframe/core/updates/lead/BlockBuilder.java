@@ -401,8 +401,14 @@ public final class BlockBuilder {
         whenLogged(() -> leading.replies().passBarrier(ticket, stamp()));
     }
 
+    /** A final refusal is an answer from this cut's state, so it waits until that is certified. */
     public void refuse(Ticket ticket, Failure failure) {
-        whenLogged(() -> leading.replies().refuse(ticket, failure));
+        if (failure.code().isPassing()) {
+            whenLogged(() -> leading.replies().refuse(ticket, failure));
+        } else {
+            want();
+            whenLogged(() -> leading.replies().refuseOnceSealed(ticket, stamp(), failure));
+        }
     }
 
     /** Does something on the replica's thread as soon as the jobs have been attempted. It may use the jobs. */

@@ -175,6 +175,11 @@ public final class Replies {
         barriers.add(new Held(stamp, takenFor(ticket), new Answer(new byte[0]), null));
     }
 
+    /** Refuses once this group has sealed the stamp. If the term ends first, the next leader judges the command anew. */
+    void refuseOnceSealed(Ticket ticket, long stamp, Failure failure) {
+        barriers.add(new Held(stamp, takenFor(ticket), failure, null));
+    }
+
     /** The commands that have had no reply yet. */
     public int waitingCount() {
         return waitingCount;
@@ -199,7 +204,9 @@ public final class Replies {
 
     public void turn(Seals hold, long ownSeal) {
         while (!barriers.isEmpty() && barriers.element().stamp() <= ownSeal) {
-            release(barriers.remove());
+            Held passed = barriers.remove();
+            long stamp = passed.response() instanceof Failure ? 0 : passed.stamp();
+            reply(passed.taken(), stamp, passed.response(), null, Topology.NO_GROUP);
         }
         while (!held.isEmpty() && hold.release(held.element().stamp())) {
             heldBytes -= bytesOf(held.element().response());
