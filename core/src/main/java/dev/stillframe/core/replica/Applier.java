@@ -336,6 +336,15 @@ final class Applier {
         loggedBytes += 100 + HeapBytes.of(payloadBytes);
     }
 
+    /** Whether the catalogs have every deployment up to a frame. A block that waits for pages is not yet in their state. */
+    boolean knowsCodeAt(long frame) {
+        if (deploymentHeight != ledger.tip().height()) {
+            return ledger.hasSealed(frame) && ledger.unappliedHeights() == 0;
+        }
+        return ledger.hasSealed(frame)
+                && Arrays.equals(deployment, ledger.newestState().get(Deployment.key()));
+    }
+
     /** Starts to load the code too, since nothing else would until a call came. */
     private void noteDeployment(AppliedBlock block) {
         deployment = block.state().get(Deployment.key());

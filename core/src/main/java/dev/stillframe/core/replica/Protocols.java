@@ -75,7 +75,7 @@ final class Protocols {
         } else {
             this.borrowed = null;
             this.catalogs = voter.replication.catalogs;
-            knowsCodeAt = voter.ledger::hasSealed;
+            knowsCodeAt = voter.replication.applier::knowsCodeAt;
         }
         this.updates = new Updates(node, serviceJobs, knowsCodeAt, catalogs, frames, tokens, submissions);
         this.exports = new Exports(node, frames, tokens);

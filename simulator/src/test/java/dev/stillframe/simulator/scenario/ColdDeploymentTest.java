@@ -6,8 +6,16 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.catalog.Release;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.history.Json;
+import dev.stillframe.simulator.Machine;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deployment reads a table that lies on disk once, also if the block that takes the verdict misses a page and is made again. */
 class ColdDeploymentTest {
@@ -19,6 +27,7 @@ class ColdDeploymentTest {
                 @Exposed public static void fill(Update cx, int from) {
                     for (int id = from; id < from + 2000; id++) { cx.put(POSTS, id, new Post(id, "p".repeat(200))); }
                 }
+                @Exposed public static void touch(Update cx, int id) { cx.put(POSTS, id, new Post(id, "")); }
                 %s
             }
             """;
@@ -52,6 +61,37 @@ class ColdDeploymentTest {
 
         stage.cluster.machines().forEach(machine -> machine.drive().seemCrowded(false));
         stage.cluster.deploy(slow, 1);
+    }
+
+    /** A follower has certified the deployment's block, but cannot apply it until the pages of earlier blocks have come. */
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 300_000})
+    void noFollowerDeniesAMethodToTheDeploymentsToken(int diskMicros) {
+        for (int from = 0; from < 10_000; from += 2000) {
+            stage.update(0, "posts.fill", from).result();
+            stage.runFor(1_000);
+        }
+        stage.runFor(5_000);
+        int leader = stage.cluster.awaitLeader(0).node();
+        Machine follower = stage.cluster.machine((leader + 1) % 3);
+        follower.drive().slowBy(diskMicros);
+        for (int version = 0; version < 4; version++) {
+            byte[] jar = TestJars.compile(
+                    SOURCE.formatted(INDEX + "@Exposed public static void added" + version + "(Update cx) {}"));
+            List<Response> responses = new ArrayList<>();
+            stage.cluster.submitDeployment(leader, jar, 1, responses::add);
+            for (int id = 0; responses.isEmpty(); id += 997) {
+                stage.startUpdate(leader, "posts.touch", id % 10_000, null);
+                stage.runFor(2);
+            }
+            String token = Json.parse(((Answer) responses.getFirst()).json())
+                    .path("token")
+                    .asText();
+
+            Stage.Reply reply = stage.updateAfter(token, follower.node(), "posts.added" + version, "{}", null);
+            assertThat(reply.code()).isIn("ok", "unavailable");
+            stage.runFor(3_000);
+        }
     }
 
     private long pagesLoadedToCheck(String members) {

@@ -83,7 +83,7 @@ public final class Ledger {
         return blocks.getLast();
     }
 
-    /** The newest state that costs nothing. It may be a second behind the tip's, but has the same deployment and jars. */
+    /** The newest state that costs nothing. It may be a second behind the tip's, but has the same deployment and jars unless a block waits for pages. */
     public Snapshot newestState() {
         owner.check();
         return applied.state();
