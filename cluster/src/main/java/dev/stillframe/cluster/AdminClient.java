@@ -132,13 +132,18 @@ public final class AdminClient implements AutoCloseable {
 
     /** The file's roster, with each later change that one of these nodes has heard of. */
     public Roster withWhatIsKnownTo(List<NodeStatus> nodes) {
+        return rostersOf(nodes).stream().reduce(config.roster(), Roster::merge);
+    }
+
+    /** Of those of these nodes that answer. */
+    List<Roster> rostersOf(List<NodeStatus> nodes) {
         return nodes.stream()
-                .filter(status -> !status.isDown())
+                .filter(status -> !status.isDown() && !status.isUnknown())
                 .map(status -> config.holderOf(status.member()).node())
                 .distinct()
                 .map(node ->
                         Roster.parse(succeed(node, request(node, "/v1/admin/known-roster"), STATUS_TIMEOUT), config))
-                .reduce(config.roster(), Roster::merge);
+                .toList();
     }
 
     /** A replacement begins no epoch. Nodes that run under the file's learn nothing from it, but refuse it if it lacks one. */

@@ -20,10 +20,12 @@ public record CatchUp(List<Path> otherFiles, boolean otherLost) {
         try (var _ = ChangeLock.ofAll(cluster);
                 var admin = new AdminClient(cluster.requireUpgraded())) {
             List<NodeStatus> nodes = admin.requireCurrent(admin.status());
-            Roster known = admin.withWhatIsKnownTo(nodes);
-            List<byte[]> begun = onlyIn(known, config.roster(), Member::publicKeys);
-            List<byte[]> retired = onlyIn(known, config.roster(), Member::retiredKeys);
-            Signers signers = config.changes().signers();
+            List<Roster> heard = admin.rostersOf(nodes);
+            Roster own = Rivals.withoutLosers(config, heard);
+            Roster known = heard.stream().reduce(own, Roster::merge);
+            List<byte[]> begun = onlyIn(known, own, Member::publicKeys);
+            List<byte[]> retired = onlyIn(known, own, Member::retiredKeys);
+            Signers signers = config.changes().signers().withLimitsOnlyFor(own.retiredKeys());
             for (Path file : otherFiles) {
                 signers = signers.withDatesOf(signersIn(file), begun, retired);
             }

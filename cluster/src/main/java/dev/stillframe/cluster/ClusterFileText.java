@@ -119,9 +119,7 @@ final class ClusterFileText {
         Signers signers = changed.changes()
                 .signers()
                 .keepingEnds(found.changes().signers())
-                .withLimitsOnlyFor(changed.everyMember().stream()
-                        .flatMap(member -> member.retiredKeys().stream())
-                        .toList());
+                .withLimitsOnlyFor(changed.roster().retiredKeys());
         return TomlEdit.apply(text, old, head(changed.with(changed.changes().with(signers))) + nodes(changed));
     }
 

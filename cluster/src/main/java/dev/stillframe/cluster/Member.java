@@ -35,6 +35,15 @@ public record Member(
         return Stream.concat(retiredKeys.stream(), Stream.of(publicKey)).toList();
     }
 
+    public boolean hasHad(byte[] key) {
+        return publicKeys().stream().anyMatch(own -> Arrays.equals(own, key));
+    }
+
+    /** Whether two copies of the cluster file have given this slot different successors. */
+    boolean rivals(Member other) {
+        return !hasHad(other.publicKey) && !other.hasHad(publicKey);
+    }
+
     /** This replica at a node's address. Each key that the node has had since this replica's makes a new generation of it. */
     Member heldBy(Member holder) {
         List<byte[]> theirs = holder.publicKeys();

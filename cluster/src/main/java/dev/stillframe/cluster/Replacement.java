@@ -112,9 +112,10 @@ public record Replacement(
                                 + " become ready. Or add --never-lost-updates if no group has ever lost its majority or used old disks");
             }
 
+            List<byte[]> retired = Rivals.keysToRetire(cluster.config(), old, admin, nodes);
             byte[] signingKey = Keys.newKey();
             var members = new ArrayList<>(cluster.config().everyMember());
-            members.set(old.node(), successorOf(old, address, signingKey));
+            members.set(old.node(), successorOf(old, address, signingKey, retired));
             var replaced = new Roster(topology, members).withReplicasHeldUnder(running);
             if (!allowSameHost) {
                 HostSpread.of(replaced)
@@ -125,7 +126,7 @@ public record Replacement(
                     .withKeysBegun(
                             List.of(Keys.publicKeyOf(signingKey)),
                             FormerSigners.successorsStart(cluster.config(), nodes))
-                    .withKeysLimited(old.publicKeys(), FormerSigners.predecessorsLimit(nodes, lastStamp));
+                    .withKeysLimited(retired, FormerSigners.predecessorsLimit(nodes, lastStamp));
             ClusterFolder changed = ClusterFileText.rewrite(
                     cluster, cluster.config().with(replaced).with(notes.with(begun)));
             Roster roster = changed.config().roster().under(running);
@@ -146,7 +147,7 @@ public record Replacement(
 
             long end =
                     FormerSigners.predecessorsEnd(admin.survey(changed.config().members()), lastStamp);
-            ClusterFileText.editSigners(changed, signers -> signers.withKeysEnded(old.publicKeys(), end));
+            ClusterFileText.editSigners(changed, signers -> signers.withKeysEnded(retired, end));
             NodeFolder folder = changed.node(old.node());
             issuer.issue(folder, signingKey);
             return new Done(folder, reasons);
@@ -221,7 +222,7 @@ public record Replacement(
         return unreached;
     }
 
-    private Member successorOf(Member old, Address address, byte[] signingKey) {
+    private Member successorOf(Member old, Address address, byte[] signingKey, List<byte[]> retired) {
         return new Member(
                 old.node(),
                 id,
@@ -230,7 +231,7 @@ public record Replacement(
                 port == null ? old.linkPort() : port + 1,
                 address.site() == null ? old.site() : address.site(),
                 Keys.publicKeyOf(signingKey),
-                old.publicKeys());
+                retired);
     }
 
     private void require(Fence fence, List<Member> told, Collection<String> reasons) {

@@ -86,6 +86,12 @@ public record Roster(Topology topology, List<Member> everyMember) {
         return merge(under(running));
     }
 
+    List<byte[]> retiredKeys() {
+        return everyMember.stream()
+                .flatMap(member -> member.retiredKeys().stream())
+                .toList();
+    }
+
     /** -1 for a number that it has never heard of. */
     public int generationOf(int node) {
         return node < everyMember.size() ? everyMember.get(node).generation() : -1;

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -116,6 +117,70 @@ class ReplaceTest {
                 cluster.succeed(2, PUT, "{\"key\": \"a\", \"value\": \"1\"}");
             }
         }
+    }
+
+    @Test
+    void anInterruptedOneYieldsToTheSuccessorThatARivalHasMade() throws IOException {
+        int port = FreePorts.find(8);
+        try (TestCluster cluster = TestCluster.start(ClusterPlan.loopback(1, 3, port), dir.resolve("hosts"))) {
+            Path rival = cluster.folder().path();
+            cluster.nodes.kill(LOST);
+            Path desk = copy(rival, dir.resolve("desk"));
+            // No node hears of this one, and it gives the old key no end.
+            List.of(0, 2).forEach(cluster.nodes::kill);
+            replace("g0-r1", desk, "--force", "--latest-keys").output();
+            Starts.edit(desk.resolve(ClusterFile.NAME), text -> text.replace("signed_until.", "replacing_until."));
+            List.of(0, 2).forEach(cluster.nodes::start);
+            awaitAnswers(cluster, 0, 2);
+            replace("g0-r1", rival).output();
+
+            assertThat(replace("g0-r1", desk).complaint()).contains("nothing was changed", "out of date");
+
+            replace("g0-r1", desk, "--catch-up", "--other-copy", rival.resolve(ClusterFile.NAME))
+                    .output();
+            assertThat(ClusterFolder.open(desk).config().member(LOST).retiredKeys())
+                    .containsExactlyElementsOf(
+                            ClusterFolder.open(rival).config().member(LOST).publicKeys());
+        }
+    }
+
+    @Test
+    void whereTheNodesAreSplitBetweenTwoSuccessorsTheNextRetiresBoth() throws IOException {
+        int port = FreePorts.find(8);
+        try (TestCluster cluster = TestCluster.start(ClusterPlan.loopback(1, 3, port), dir.resolve("hosts"))) {
+            List.of(LOST, 2).forEach(cluster.nodes::kill);
+            Path one = copy(cluster.folder().path(), dir.resolve("one"));
+            Path other = copy(cluster.folder().path(), dir.resolve("other"));
+            replace("g0-r1", one, "--force").output();
+            cluster.nodes.kill(0);
+            cluster.nodes.start(2);
+            awaitAnswers(cluster, 2);
+            replace("g0-r1", other, "--force").output();
+            cluster.nodes.start(0);
+            awaitAnswers(cluster, 0);
+
+            replace("g0-r1", one).output();
+
+            assertThat(ClusterFolder.open(one).config().member(LOST).retiredKeys())
+                    .contains(ClusterFolder.open(other).config().member(LOST).publicKey());
+            try (var newHost = new LocalCluster(ClusterFolder.open(one), TestCluster.OPTIONS)) {
+                newHost.start(LOST);
+                newHost.awaitReady(TestCluster.PATIENCE);
+            }
+        }
+    }
+
+    private static Cli replace(String node, Path folder, Object... options) {
+        return Cli.run(Stream.concat(
+                        Stream.of("replace", node, "--host", "127.0.0.1", "--cluster", folder), Stream.of(options))
+                .toArray());
+    }
+
+    private static void awaitAnswers(TestCluster cluster, int... nodes) {
+        eventually(
+                "they answer",
+                () -> IntStream.of(nodes)
+                        .noneMatch(node -> cluster.admin().status(node).isDown()));
     }
 
     private Path proofSignedByTheLostNode(TestCluster cluster) throws IOException {

@@ -105,8 +105,13 @@ public final class Membership {
     void requireCurrent(Roster proposed) {
         for (Member claimant : proposed.everyMember()) {
             int generation = config.roster().generationOf(claimant.node());
-            if (generation >= claimant.generation()
-                    && !Arrays.equals(member(claimant.node()).publicKey(), claimant.publicKey())) {
+            // A later generation may descend from a successor that no node took. A new epoch has been agreed on, and
+            // must go on.
+            boolean mayFollow = generation < claimant.generation()
+                    && (generation < 0
+                            || proposed.topology().epoch() != topology().epoch()
+                            || claimant.hasHad(member(claimant.node()).publicKey()));
+            if (!mayFollow && !Arrays.equals(member(claimant.node()).publicKey(), claimant.publicKey())) {
                 throw outOfDate(claimant.id() + " is already generation " + generation + " on "
                         + member(claimant.node()).host()
                         + " (if no copy has every replacement, use `replace --catch-up`)");
