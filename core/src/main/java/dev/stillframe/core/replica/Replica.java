@@ -8,6 +8,7 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.CodeGrowth;
 import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
@@ -48,6 +49,7 @@ import dev.stillframe.core.updates.submit.Deployer;
 import dev.stillframe.core.updates.submit.Outfitter;
 import dev.stillframe.core.updates.submit.Parsed;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -62,6 +64,7 @@ public final class Replica {
     private static final long ADMIN_MICROS = 8_000_000;
 
     private final Node node;
+    private final List<CodeGrowth.Jar> deploying = new ArrayList<>();
     private final Protocols protocols;
     private final Outfitter outfitter;
     private final @Nullable Voter voter;
@@ -265,7 +268,7 @@ public final class Replica {
     /** {@code keepCallers} refuses a jar that could fail the running version's clients. */
     public void deploy(byte[] jar, int spread, Consent consent, boolean keepCallers, Consumer<Response> done) {
         List<String> past = voter == null ? List.of() : PastReleases.all(voter.ledger.newestState());
-        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey)
+        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, deploying)
                 .keepingCallers(keepCallers)
                 .deploy(jar, spread, consent, protocols.catalogs, past, done);
     }
@@ -284,7 +287,7 @@ public final class Replica {
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */
     public void drop(String name, Consumer<Response> done) {
         node.timers().refresh();
-        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey).drop(name, done);
+        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, deploying).drop(name, done);
     }
 
     /** Passes an operator's command to the leader of a group, and gives its reply. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.simulator.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +88,28 @@ class LargeConstantsTest {
                 .isInstanceOfSatisfying(
                         Failure.class, refusal -> assertThat(refusal.message()).contains("g0-r2 has room for 26 MiB"));
         stage.cluster.deploy(otherJar("second", 300), 1);
+    }
+
+    @Test
+    void jarsThatANodeDeploysAtOnceCountTogether() {
+        Stage stage = new Stage(jarWith(1, '€'), 1, Limits.DEFAULTS, 512 << 20, 1);
+        Machine small = stage.cluster.machine(2);
+        small.kill();
+        small.setHeap(80 << 20);
+        small.start();
+        stage.runFor(3_000);
+
+        List<Response> replies = new ArrayList<>();
+        List<byte[]> jars = List.of(otherJar("second", 750), otherJar("third", 750));
+        jars.forEach(jar -> stage.cluster.machine(0).replica().deploy(jar, 1, replies::add));
+        stage.runFor(10_000);
+
+        assertThat(replies)
+                .hasSize(2)
+                .filteredOn(Failure.class::isInstance)
+                .singleElement()
+                .asString()
+                .contains("g0-r2 has room for");
     }
 
     @Test

@@ -3,33 +3,48 @@ package dev.stillframe.core.group.catalog;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.Memory;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a jar would do to the heap that all applications take. It holds no code.
  *
  * @param code of classes and constants together
  */
-public record CodeGrowth(Sizes code, Sizes constants) {
+public record CodeGrowth(Sizes code, Sizes constants, long runningConstantBytes) {
     /** {@code replacedBytes} is 0 for a new application. */
     public record Sizes(long ownBytes, long replacedBytes, long othersBytes) {}
 
-    public static CodeGrowth of(Program next, List<Placement> running) {
-        return new CodeGrowth(sizes(next, running, Program::bytes), sizes(next, running, Program::constantBytes));
+    /** What one version of an application takes. */
+    public record Jar(String application, long bytes, long constantBytes) {
+        public static Jar of(Program program) {
+            return new Jar(program.name(), program.bytes(), program.constantBytes());
+        }
     }
 
-    private static Sizes sizes(Program next, List<Placement> running, ToLongFunction<Program> bytes) {
-        long replacedBytes = 0;
-        long othersBytes = 0;
-        for (Placement each : running) {
-            if (each.release().application().equals(next.name())) {
-                replacedBytes += bytes.applyAsLong(each.program());
-            } else {
-                othersBytes += bytes.applyAsLong(each.program());
-            }
-        }
-        return new Sizes(bytes.applyAsLong(next), replacedBytes, othersBytes);
+    /** The jars that are {@code underWay} may run before this one does, so another application counts for its largest. */
+    public static CodeGrowth of(Jar next, List<Placement> running, List<Jar> underWay) {
+        List<Jar> all = Stream.concat(
+                        running.stream().map(each -> Jar.of(each.program())),
+                        underWay.stream().filter(each -> !each.application().equals(next.application())))
+                .toList();
+        return new CodeGrowth(
+                sizes(next, all, Jar::bytes),
+                sizes(next, all, Jar::constantBytes),
+                running.stream()
+                        .mapToLong(each -> each.program().constantBytes())
+                        .sum());
+    }
+
+    private static Sizes sizes(Jar next, List<Jar> all, ToLongFunction<Jar> bytes) {
+        Map<String, Long> largest =
+                all.stream().collect(Collectors.toMap(Jar::application, bytes::applyAsLong, Math::max));
+        long replacedBytes = largest.getOrDefault(next.application(), 0L);
+        long allBytes = largest.values().stream().mapToLong(Long::longValue).sum();
+        return new Sizes(bytes.applyAsLong(next), replacedBytes, allBytes - replacedBytes);
     }
 
     /**
@@ -38,7 +53,7 @@ public record CodeGrowth(Sizes code, Sizes constants) {
      */
     public boolean takesAStep() {
         return (constants.othersBytes() + constants.ownBytes()) / Memory.LEAST_CODE_BYTES
-                > (constants.othersBytes() + constants.replacedBytes()) / Memory.LEAST_CODE_BYTES;
+                > runningConstantBytes / Memory.LEAST_CODE_BYTES;
     }
 
     /** One application is bounded by its initializers' budget, and several by this. An upgrade of about the same size always passes. */

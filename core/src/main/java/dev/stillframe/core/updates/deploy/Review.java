@@ -48,7 +48,7 @@ final class Review {
         review.obstacles.addAll(ReturningServiceCheck.obstacles(run.state(), run.catalog(), next));
         review.checkMoves(settings.group());
         if (review.obstacles.isEmpty() && !activating) {
-            CodeGrowth.of(next.program(), review.catalog.placements())
+            CodeGrowth.of(CodeGrowth.Jar.of(next.program()), review.catalog.placements(), List.of())
                     .excessOn("a node", settings.codeShareBytes())
                     .ifPresent(review.obstacles::add);
             review.checkRows();

@@ -53,6 +53,7 @@ public final class Deployer {
     private final Submissions submissions;
     private final Tokens tokens;
     private final Survey survey;
+    private final List<CodeGrowth.Jar> underWay;
     /** Whether its one command has had its outcome. */
     private boolean ended;
 
@@ -61,7 +62,9 @@ public final class Deployer {
 
     private boolean keepsCallers;
 
-    public Deployer(Node node, Submissions submissions, Tokens tokens, Survey survey) {
+    /** A node's deployers share {@code underWay}, the jars that they are deploying. */
+    public Deployer(Node node, Submissions submissions, Tokens tokens, Survey survey, List<CodeGrowth.Jar> underWay) {
+        this.underWay = underWay;
         this.survey = survey;
         this.node = node;
         this.submissions = submissions;
@@ -74,8 +77,7 @@ public final class Deployer {
         return this;
     }
 
-    private record Checked(
-            @Nullable Release release, @Nullable CodeGrowth growth, Failure refusal) {}
+    private record Checked(@Nullable Release release, CodeGrowth.@Nullable Jar size, Failure refusal) {}
 
     /** A group's answer in the first round. */
     private record Reserved(
@@ -110,29 +112,33 @@ public final class Deployer {
         }
         long roomBytes = catalogs.makeRoom();
         List<Placement> loaded = catalogs.loadedPlacements();
-        List<Placement> running = catalogs.runningPlacements();
         node.host()
                 .bulkWorker()
-                .submit(
-                        () -> check(jar, same ? 1 : spread, consent, catalogs, past, loaded, running, roomBytes),
-                        checked -> {
-                            node.timers().refresh();
-                            Release release = checked.release();
-                            if (release == null) {
-                                done.accept(checked.refusal());
-                                return;
-                            }
-                            if (same && catalogs.spreadOf(release.application()) > 1) {
-                                deploy(jar, catalogs.spreadOf(release.application()), consent, catalogs, past, done);
-                                return;
-                            }
-                            var install = new Command.Install(release, jar, consent);
-                            ifAllHaveRoom(
-                                    release,
-                                    Objects.requireNonNull(checked.growth()),
-                                    done,
-                                    () -> inEveryGroup((groups, then) -> install(groups, install, then), ending(done)));
-                        });
+                .submit(() -> check(jar, same ? 1 : spread, consent, catalogs, past, loaded, roomBytes), checked -> {
+                    node.timers().refresh();
+                    Release release = checked.release();
+                    if (release == null) {
+                        done.accept(checked.refusal());
+                        return;
+                    }
+                    if (same && catalogs.spreadOf(release.application()) > 1) {
+                        deploy(jar, catalogs.spreadOf(release.application()), consent, catalogs, past, done);
+                        return;
+                    }
+                    var install = new Command.Install(release, jar, consent);
+                    CodeGrowth.Jar size = Objects.requireNonNull(checked.size());
+                    CodeGrowth growth = CodeGrowth.of(size, catalogs.runningPlacements(), underWay);
+                    underWay.add(size);
+                    Consumer<Response> end = response -> {
+                        underWay.remove(size);
+                        done.accept(response);
+                    };
+                    ifAllHaveRoom(
+                            release,
+                            growth,
+                            end,
+                            () -> inEveryGroup((groups, then) -> install(groups, install, then), ending(end)));
+                });
     }
 
     /**
@@ -366,7 +372,6 @@ public final class Deployer {
             Catalogs catalogs,
             List<String> past,
             List<Placement> loaded,
-            List<Placement> running,
             long roomBytes) {
         String hash = Release.versionOf(jar);
         Program known = loaded.stream()
@@ -390,7 +395,7 @@ public final class Deployer {
                     : program.name() + " cannot be deployed: " + program.whyUndeclared();
             return new Checked(
                     problem.isEmpty() ? new Release(program.name(), hash, spread) : null,
-                    CodeGrowth.of(program, running),
+                    CodeGrowth.Jar.of(program),
                     new Failure(Code.BAD_REQUEST, problem));
         } catch (InvalidApplication e) {
             String advice =
