@@ -84,6 +84,12 @@ while the other two are down. The copy holds no address of theirs, so the node a
 
 If each message sends two, no disk holds the queues for ever, and P10 forbids dropping one. This says nothing of a queue that would shrink in the end.
 
+## 1509: `replace` beside a lone survivor from before a loss
+
+A lone survivor whose disk predates a loss shows `replace` exactly what it would show had nothing been lost. Without the loss, the old key must end now. With it, true proofs need
+an end 1,000 days later. A later end lets a retired key sign later frames, which cannot be mended. An early one only refuses true proofs until `signed_until` is raised, so it is the one taken.
+A flag whenever no node is ready would also be safe, but would refuse the documented recovery of every cluster of one group. This argument has had no second reader.
+
 # Suspects that break no promise
 
 | | Why |
@@ -109,7 +115,5 @@ These are [open bugs](open-bugs.md).
 
 | Bug | The argument | Why it fails | A fix to try |
 |---|---|---|---|
-| 1460: a scan from `(n, 0)` to `(n + 1, 0)` misses the negative keys of `n + 1` | A refusal fails programs that follow the manual, and asking the other group breaks P8 | That is a cost. The range covers another group's keys, so P8 does not cover it, and the fix of bug 1383 already refuses other ranges that 0.4.0 allowed | Letting only the least value count as a key's start was tried, and fails every program that follows 0.4.0's manual, negative keys or not. Asking the next key's shard was not tried |
 | 1661: a follower waits for a borrower that is down, and begins again if it was removed | Only the borrower knows the stamps of its changes | It could hand them back with the row. And P9 asks only for exact frames, which the lender can give once the rows are back | Return the changes with the row, or give the time of the loans as one batch |
-| 1782: near a budget, one node refuses a read that another answers | The refusal is whole, and the answer is right | The manual also says that the count of steps is the same on every machine | Charge a comparison alike whether or not its two sides are one object |
 | 137: a resharding waits for its coordinator | Two groups cannot both decide alone | P8 asks only that a group takes updates, which it can do undecided | Let a sealed group write both layouts |

@@ -1,7 +1,7 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 2100.
+A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 2200.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
@@ -9,15 +9,9 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
 | 890 | **A loss.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
-| 2010 | **A loss.** A group that loses both the firing of timers and their sender's move never runs them | `Salvage` skips the old copy's timers. It could keep as failed those that are due by `timerMicros`. No fix was tried | `lost-move-deletes-timers` |
-| 2011 | **A loss.** `group remove` of a group that is down deletes the messages that it kept after a lost merge | Only the group itself knows that it keeps any. `Rejoiner.hear` could mark a group that has lost updates, so that writing it off needs consent. No fix was tried | `down-group-is-removed-with-kept-messages` |
-| 2012 | After an interrupted `replace`, another change of nodes makes the retired key count for later frames | One `retiring_until` serves all keys. A refusal in `FormerSigners` while a `replace` is unfinished passed the script and its control, but is not in, since the other tests had not run with it | `later-command-prolongs-retired-key` |
-| 2013 | `replace --force` in a folder that a stopped cluster has left puts a node on a retired authority | `Issuer`'s check passes if no node answers, as in bug 1884 | `left-folder-replaces-node` |
-| 2014 | After `group remove`, a proof with a null shard key that depends on `cx.shard()` no longer verifies | By the code, `Rerun` stops at the first choice of shards that runs | `removed-group-voids-proof-of-one-shard` |
-| 2015 | The tutorial's page never forgets a token that was refused | It does not call `forgetToken()` | `tutorial-page-keeps-lost-token` |
-| 2016 | **A wrong answer.** The TypeScript client reads the decimal `1.1E-323` as `1E-323` | `ALWAYS_FITS` in `json.ts`. It was seen once. No fix was tried | None |
-| 1883 | Jars with under 16 MiB of constants each add up, and end nodes with smaller heaps | No node is asked about so small a jar. No fix was tried | `constants-add-up-on-smaller-nodes` |
-| 1762 | A folder that hangs while its shared node starts keeps all of that node's groups from serving there | The journal's replay and each replica's first start run on the node's thread. No fix was tried | `hung-folder-stops-start` |
+| 542 | **A loss.** `upgrade` on an old `cluster.toml` wakes the old sole disk of a group that grew under 0.3.0, which then serves alone | [No fix is possible](no-fix.md) | `old-file-wakes-old-sole-disk` |
+| 1509 | If the only stamp at hand is from before a loss, `replace --force` ends the old key too early, so true proofs are refused | [No one end is right](no-fix.md). `LastStamp` could still use stopped nodes' newer data | `stale-survivor-hides-leap-from-replace` |
+| 2105 | On shared nodes, a flood of updates in one group has half of another's long reads refused as `overloaded` | The fix of bug 1840 causes it, since all seats share one `Precedence`. Without that, one group's scans would starve another's updates. Telling the two cases apart needs to know why a read is long, and was not built | `busy-group-refuses-others-reads` |
 | 870 | A full group under heavy overwrites has every backup given up | A backup's pin outgrows its share of the heap. No fix was tried | `overwrites-outrun-every-backup` |
 | 320 | A queue that must grow before it shrinks stops at a sixteenth of the disk | No fix was tried | `swelling-queue-stops-on-small-disk` |
 | 73 | A blank replica's copy begins again if it is interrupted | No fix was tried | `interrupted-copy-begins-again` |
@@ -36,30 +30,29 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 
 ## Shown in the simulator
 
-No fix was tried, and they have no test. [The market run](market-run.md) has their seeds and likely causes.
+All three need old copies on all of a group's disks, and no running node that knows better. `LostHistoryTest` asserts that each still shows.
 
-| | What happens |
-|--:|---|
-| 1942 | **A wrong answer.** A row that was lent still holds a field just after its erasure has succeeded |
-| 1944 | **A wrong answer.** After a forced election, a table that was dropped and has returned keeps its backfill's place, so rows are skipped |
-| 1943 | A keyed update gets `not_found` for a shard that its client never named |
+| | What happens | What was tried |
+|--:|---|---|
+| 1506 | **A loss.** A group that served on old disks, and holds a shard that had moved away, can rejoin only by deleting what it acknowledged for that shard meanwhile. It asks for consent | [No fix is possible](no-fix.md) |
+| 24 | **Wrong answers.** Such a group takes lost tokens, and ids can repeat. After a snapshot with memory, an outcome that is still on its way can reach the callback of a message that its sender has forgotten | [No certain fix is possible](no-fix.md), except for tokens in a cluster of one group, where none was built. [No rule can decide every message](bugs/bug-570-message-swallowed-after-a-snapshot.md#what-no-rule-can-do) |
+| 1164 | **A wrong answer.** If the whole cluster goes back to before an earlier loss, so that nothing remembers its leap, one wall clock must be right. With two forgotten leaps, lost tokens are taken even so | The same, except in a cluster of one or two groups |
 
 ## Left by a fix, with no script
 
 | | What may happen |
 |--:|---|
-| 1164 | If the whole cluster goes back to before an earlier loss, so that nothing remembers its leap, one wall clock must be right. With two forgotten leaps, lost tokens are taken even so |
-| 56 | A late try of a call with no date is bound only by its bar, which a forced election can lose. By the code, such a call can be denied after its receipt expires, in a group that has run for under five minutes in an older cluster |
 | 1413 | A node whose disk and file are both old, and which reaches no peer in 2 s, takes revoked keys until it does. An empty one still shows its status to such a key, and stops or forces an election for it. Refusing that broke `bootstrap` |
 | 1660 | By the code, an update that ended as `outcome_unknown` can commit after its key's revocation, if it is in a stalled group's log, or unread at a paused leader, or its node has restarted |
-| 1506 | A group that served on old disks, and holds a shard that had moved away, can rejoin only by deleting what it acknowledged for that shard meanwhile. It asks for consent |
-| 1508 | A group on old disks that holds over 64 elections before it reaches a witness has forgotten the names of its terms |
-| 1509 | If the only stamp at hand is from before the loss, `replace --force` still ends the old key too early |
-| 1703 | `torn` names the rows of the group's earlier losses again |
-| 1803 | If every group has lost a deployment, a node whose group has no shard of the service says `not_found` for a lost method, and not `bad_token` |
+| 2010 | A timer that fired in lost updates is not kept if the majority's clocks are set back before its time ahead of the rejoin |
+| 2011 | `group remove` of a group that is down needs no consent if every running group has itself lost the note of that group's loss |
+| 2111 | If every group has lost a deployment, a node of a group that was added later says `not_found` for a lost method, and not `bad_token` |
+| 2016 | The TypeScript client reads a `BigDecimal` whose text is that of one of eight tiny doubles, such as `4.9E-324`, as that double |
+| 1942 | While a moved shard's old copy is being deleted, its timers and messages can keep a jar out |
+| 2152 | Jars that different nodes take at the same moment do not count each other's constants |
+| 1762 | A replica's mount point that hangs even on `stat` still stops its shared node's start |
 | 1806 | A table that 0.4.0 left may return unchecked for equal members under any jar that has run. By the code, a removed method's timer with equal members still bars its jar |
 | 1460 | A routed scan that ends at `(n + 1, 0)` needs the next key's group, even if no key is negative |
-| 1826 | By the code, a lender's indexes are not refilled after a borrower's loss if the table was resharded before the loss is heard, or if a move's target heard first |
 | 1824 | By the code, an earlier release's proof that depends on an overflow's message still needs the launcher's JVM option |
 | 1860 to 1862 | A message that is kept as failed after a lost merge or move calls no callback. A callback that needs rows of two new shards stays failed |
 | 1544 | With one link cut, a jar with growing constants is refused as if a node were down |
@@ -67,17 +60,14 @@ No fix was tried, and they have no test. [The market run](market-run.md) has the
 | 1748 | By the code, only a `bad_request` ends the other groups' fences early, and no other refusal of a jar |
 | 408 | A `throw` inside a `try` is still paid for in each round, if a loop can be reached from the handler |
 | 560 | A stopped cluster cannot give a group the jar that it needs for a lost resharding, if neither the group's own version nor the present one has that service |
-| 1441, 1471 | `status` does not name the deleted rows that a lost resharding or deployment brings back |
 | 1463 | A group stays down if all replicas are damaged, and each but the one with the oldest checkpoint has lost a page that no older checkpoint has. Page files that take under 3 s a call move no leader |
 | 1464 | The jam can return if the limit falls during a fill, or if the last rows' keys are far longer than the first |
 | 1465 | A flood of different forged tokens crowds out new users. A new leader counts a user's settled calls from zero, and its count of keys lags |
 | 1544 | A node that is down while one jar with large constants replaces another may lack room for both when it returns |
 | 280, 282 | A follower's first page that takes over 4.5 s still fails. A large write still holds its links while it crosses them, and may cost elections |
 | 18 | An added group's `cx.now()` ran 250 ms ahead, which is the manual's limit. With two groups of one replica, a new group's fast clock may stay ahead |
-| 24 | While a group on old copies of all its disks reaches no running node that heard its lost blocks, it takes lost tokens, and ids can repeat. After a snapshot with memory, an outcome that is still on its way can reach the callback of a message that its sender has forgotten. [No rule can decide every message](bugs/bug-570-message-swallowed-after-a-snapshot.md#what-no-rule-can-do) |
 | 530 | After an `--erase` that was cut short, the values that other groups still hold cannot be kept. Only finishing the erasure is accepted |
 | 580 | A jar that is refused for a stored enum constant is given no remedy. The advice for an erasure whose jar no longer fits was tried only in the simulator |
-| 540 to 542 | `upgrade` does not look for stored fields that the running jar lacks, as `upgrade --check` does. From an old copy of `cluster.toml` it misses an unfinished command, and can wake a grown group's old sole disk |
 | 40, 480 | In a cluster that outgrew a size under 0.3.0 or earlier, hosts that go back to their old disks, their old `cluster.toml` and the old release serve alone while no peer reaches them. No code of this release runs there. A final backup and a restore end that |
 | 134 | A majority of one epoch's keys can forge that epoch's frames. Frames from before the upgrade keep the old rule |
 | 393 | If a service returned and was removed again in the lost updates, the group rejoins with its mark, and the service can return only after a `drop` |
@@ -156,13 +146,14 @@ None of these is known to lose data or to answer wrongly.
 | | Service code may catch the `IllegalStateException` of a broken invariant inside a call of `cx`. |
 | | A deployment during a purge may check stale copies, and be refused for them |
 | | A leader that loses a fifth of its packets stalled its group for 1.5 to 2.7 s, in two runs of the recorder on a busy machine (`--fault lossy`). It has no script or control yet |
-| | A replica with less than the least heap, 128 MiB, is not refused at its start. With 96 MiB it runs out beside larger peers: `SMALL=96m fill-ends-smaller-replica`. `torn` once named a move from after the rejoin, probably since `LoanHistory.Span` keeps only a shard's first and last move |
+| | `torn` once named a move from after the rejoin, probably since `LoanHistory.Span` keeps only a shard's first and last move |
 | | A starting node once failed with `ClassNotFoundException` for a class in its own jar, in `LogCommandTest`. It ran with compact headers, but without the compiler of bug 1638 |
-| | Two empty nodes that reach only each other may take a revoked admin key. A later command may prolong a key that an interrupted one retired. `key add` knows no issuer of keys that 0.4.0 revoked |
+| | Two empty nodes that reach only each other may take a revoked admin key. `key add` knows no issuer of keys that 0.4.0 revoked |
 | | Syncs of just under 100 ms in one folder may slow a shared node's other groups for good. A replica that is added to a shared node is recovered on that node's thread |
 | | The generated types refuse a keyed method under its shard's name |
-| | The recorder's seed 916281 had two right answers whose heights also named a group that a shard had just left. It did not repeat with two groups. By the code, `TouchedGroups.follow` keeps a group that a nested call only passed through |
-| | Some [scripts failed](fixes-0.5.0.md#the-third-landing) once, and were not traced. `killed-while-cleaning-old-files` comes first, since a replica stopped |
+| | A watch's event once seemed to miss an update while its shard moved, in the recorder's seed 771001. Probably the checker used the groups of an older answer |
+| | Some [scripts failed](fixes-0.5.0.md#the-fourth-landing) on busy cores, and were not traced |
+| | A `backup --final` that is killed at its first rename leaves a draft, so that its folder is refused. A stopped cluster of 0.4.0 that was upgraded once refused a resharded service's index scans while `status` showed no fill |
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused |
 | | A deployment may get no answer from a group that is apart and cannot elect again. |
 | | Each follower of a table has its own ration of retries, and only the replica that is asked keeps a followed table's longer past |
