@@ -145,7 +145,7 @@ public final class Topology {
         int first = (int) seats.stream().filter(Seat::isShared).count();
         IntStream.range(first, first + count).mapToObj(Seat::shared).forEach(changed::add);
         for (int node : nodeNumbers.stream().filter(this::isVoter).toList()) {
-            int holder = nodes() + (groupOf(node) * replicas + replicaOf(node)) % count;
+            int holder = nodes() + (groupNumbers.indexOf(groupOf(node)) * replicas + replicaOf(node)) % count;
             changed.set(node, seats.get(node).as(Seat.Kind.PLAIN).heldBy(holder));
             if (isReader(node)) {
                 changed.set(holder, changed.get(holder).as(Seat.Kind.READER));

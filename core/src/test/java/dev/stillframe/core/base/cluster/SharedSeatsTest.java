@@ -9,6 +9,15 @@ import org.junit.jupiter.api.Test;
 
 class SharedSeatsTest {
     @Test
+    void everySetGetsAGroupThoughTheirNumbersHaveGaps() {
+        Topology topology = NextEpoch.removeGroup(new Topology(3, 3), 1).onSharedNodes(6);
+
+        assertThat(topology.nodeNumbers().stream().filter(topology::isVoter).map(topology::holderOf))
+                .hasSize(6)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void aSharedNodeHoldsOneReplicaOfEachGroupInItsSet() {
         Topology topology = new Topology(4, 3).onSharedNodes(6).withReadersApart(1);
 
