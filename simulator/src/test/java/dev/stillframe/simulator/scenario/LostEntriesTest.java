@@ -15,12 +15,11 @@ import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** On old disks, g0 gives back a row of g1 as unchanged, though g1 has its changed entries. Only g3 remembers g0's lost blocks. */
+/** On old disks, g0 gives back a row of g1 as unchanged, though g1 has its changed entries. Only node 3 remembers g0's lost blocks. */
 class LostEntriesTest {
     private static final byte[] JAR = TestJars.compile("""
             @Application(name = "shop", services = {Till.class, Vault.class, Safe.class}) class Shop {}
@@ -39,15 +38,17 @@ class LostEntriesTest {
             }
             """);
 
-    private final Stage stage = new Stage(JAR, new Topology(4, 1), Limits.DEFAULTS, 256 << 20, 1);
-    private final SimulatedCluster cluster = stage.cluster;
+    private Stage stage;
+    private SimulatedCluster cluster;
 
-    @BeforeEach
-    void tearTheRowFromItsEntries() {
+    private void tearTheRowFromItsEntries(Topology topology) {
+        stage = new Stage(JAR, topology, Limits.DEFAULTS, 256 << 20, 1);
+        cluster = stage.cluster;
         Machine borrower = cluster.machine(0);
         List<Machine> lenders = List.of(cluster.machine(1), cluster.machine(2));
         stage.administer(0, 2, new Command.MoveShard("vault-1", 1)).body();
-        stage.administer(0, 3, new Command.MoveShard("safe", 2)).body();
+        stage.administer(0, 3 % topology.groupCount(), new Command.MoveShard("safe", 2))
+                .body();
         stage.runFor(3_000);
         stage.update(0, "till.pay", 1).body();
         stage.runFor(3_000);
@@ -76,8 +77,8 @@ class LostEntriesTest {
 
     @Test
     void theIndexIsFilledAgainThoughItsTableWasReshardedFirst() {
-        cluster.network().heal();
-        cluster.network().add(LinkFault.cut(Set.of(0), Set.of(3)));
+        // A resharding needs every group, so the witness is none.
+        tearTheRowFromItsEntries(new Topology(3, 1).withReadersApart(1));
         stage.administer(1, 1, new Command.ReshardService("vault", 4)).body();
         stage.runFor(8_000);
         assertThat(cluster.machine(1).replica().catalog().service("vault")).hasSize(4);
@@ -89,6 +90,7 @@ class LostEntriesTest {
     @ParameterizedTest
     @CsvSource({"vault-0, 1, 2, 80", "safe, 2, 1, 5000"})
     void andThoughAShardMovesBeforeItsGroupHasHeard(String shard, int from, int to, int lagMillis) {
+        tearTheRowFromItsEntries(new Topology(4, 1));
         cluster.network().heal();
         long term = cluster.machine(1).replica().status().term();
         runUntil(() -> cluster.machine(1).replica().status().term() > term);

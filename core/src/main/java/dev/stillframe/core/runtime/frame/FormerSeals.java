@@ -7,6 +7,7 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The last seal that this node knew of each group that has just renamed its history, or ended a silence. Its bulletins repeat that
@@ -20,8 +21,8 @@ public final class FormerSeals {
     private static final long TOLD_MICROS = 3_000_000;
     private static final int MOST_FOR_EACH_GROUP = 8;
 
-    /** A reader speaks to one hub only, so what it knows must be passed on by that hub and the next. */
-    private static final int READER_HOPS = 2;
+    /** What a node knows may have to be passed on by its hub and the next, as the group's new seals were. */
+    private static final int HUB_HOPS = 2;
 
     private record Ended(int group, NamedSeal seal) {}
 
@@ -55,7 +56,8 @@ public final class FormerSeals {
     }
 
     private void note(int group, NamedSeal seal) {
-        hear(group, seal, 1 + (node.topology().isApart(node.self()) ? READER_HOPS : 0));
+        // Each node may have seen a silence begin at another seal, so there is no room to pass on every voter's.
+        hear(group, seal, 1 + (seal.isNamed() || node.topology().isApart(node.self()) ? HUB_HOPS : 0));
     }
 
     void write(Encoder out) {
@@ -69,7 +71,7 @@ public final class FormerSeals {
 
     void read(Decoder in) {
         for (int left = in.count(); left > 0; left--) {
-            hear(in.below(Topology.MOST_GROUPS), new NamedSeal(in.i64(), in.i64()), in.below(READER_HOPS + 1));
+            hear(in.below(Topology.MOST_GROUPS), new NamedSeal(in.i64(), in.i64()), in.below(HUB_HOPS + 1));
         }
     }
 
@@ -79,12 +81,11 @@ public final class FormerSeals {
         } else if (hops > 0) {
             forgetOld();
             // Whoever lacks an earlier seal of one name lacks the later too.
-            ended.keySet()
-                    .removeIf(each -> seal.isNamed()
-                            && each.group() == group
-                            && each.seal().name() == seal.name()
-                            && each.seal().stamp() < seal.stamp());
-            if (ended.size() < MOST_FOR_EACH_GROUP * node.topology().groupCount()) {
+            Predicate<Ended> ofOneName = each ->
+                    seal.isNamed() && each.group() == group && each.seal().name() == seal.name();
+            ended.keySet().removeIf(ofOneName.and(each -> each.seal().stamp() < seal.stamp()));
+            if (ended.size() < MOST_FOR_EACH_GROUP * node.topology().groupCount()
+                    && ended.keySet().stream().noneMatch(ofOneName)) {
                 ended.putIfAbsent(new Ended(group, seal), new Telling(hops - 1, node.now() + TOLD_MICROS));
             }
         }
