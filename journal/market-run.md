@@ -46,9 +46,11 @@ leaves that check out after a loss, and still audits the restored cluster.
 
 At `1cf55d60`, 6 of the market seeds 1,000 to 1,503 failed. Of the usual seeds 700,000 to 700,842, one did, which was
 bug [1941](bugs/bug-1941-watch-is-fresh-after-suspension.md). Seed 1351 was the check's fault: after a lost split, the log shows a message
-that is passed on to its key's shard as an error. The run now excuses that for messages from before the rejoin. The rest were bugs
+that is passed on to its key's shard as an error. The run now accepts that for messages from before the rejoin, which must then run. The rest were bugs
 [1942](bugs/bug-1942-old-copy-keeps-erased-field.md), [1943](bugs/bug-1943-lost-resharding-misdirects-update.md) and
 [1944](bugs/bug-1944-empty-table-keeps-backfill-place.md).
+
+Of about 2,700 later seeds, four showed bugs 2120 to 2123, which have files in `bugs/`.
 
 ## Excuses
 

@@ -201,13 +201,16 @@ final class MarketScene implements Observer {
         violations.accept(new Violation(rule, how));
     }
 
-    private boolean isOwedToALoss(JsonNode failed) {
+    private void judgeFailure(JsonNode failed, long stamp) {
         Deal deal = JsonCalls.parse(failed.path("argument").toString(), Deal.class);
         String error = failed.path("error").asText();
-        return failed.path("outcome").asText().equals("over_budget")
-                ? truth.mayRelyOnLostUpdate(deal)
-                : (error.startsWith("it may have run already") || error.startsWith("passed on to "))
-                        && truth.precedesACensus(deal);
+        if (error.startsWith("passed on to ") && elections > 0 && truth.precedesACensus(deal)) {
+            truth.passedOn(deal, stamp);
+        } else if (failed.path("outcome").asText().equals("over_budget")
+                ? !truth.mayRelyOnLostUpdate(deal)
+                : !(error.startsWith("it may have run already") && truth.precedesACensus(deal))) {
+            broke(Rule.REFUSED_WHOLE, "a message has failed: " + failed);
+        }
     }
 
     private void take(Machine from, JsonNode block) {
@@ -223,8 +226,8 @@ final class MarketScene implements Observer {
         }
         lastStamps.put(group, stamp);
         for (JsonNode message : block.path("messages")) {
-            if (message.has("error") && !isOwedToALoss(message)) {
-                broke(Rule.REFUSED_WHOLE, "a message has failed: " + message);
+            if (message.has("error")) {
+                judgeFailure(message, stamp);
             }
         }
         deedsIn(block).forEach(deed -> {

@@ -34,6 +34,9 @@ final class MarketTruth {
 
     private record Sight(Deed deed, Moment moment, Rule rule) {}
 
+    private record Passed(Deal deal, long stamp) {}
+
+    private final List<Passed> passed = new ArrayList<>();
     private final List<Logged> log = new ArrayList<>();
     private final Map<Integer, List<Logged>> runs = new HashMap<>();
     private final List<Sight> sights = new ArrayList<>();
@@ -49,6 +52,7 @@ final class MarketTruth {
     MarketTruth upTo(long frame) {
         var past = new MarketTruth();
         log.stream().filter(each -> each.stamp() <= frame).forEach(past::logged);
+        passed.stream().filter(each -> each.stamp() <= frame).forEach(past.passed::add);
         erasures.stream()
                 .filter(each -> each.from() <= frame)
                 .forEach(each -> past.erasures.add(each.has(frame) ? new Period(each.from(), Long.MAX_VALUE) : each));
@@ -75,6 +79,11 @@ final class MarketTruth {
         log.add(update);
         runs.computeIfAbsent(update.deed().deal().number(), _ -> new ArrayList<>())
                 .add(update);
+    }
+
+    /** A message that a shard has passed on since the forced election must run, whenever it was sent. */
+    void passedOn(Deal deal, long stamp) {
+        passed.add(new Passed(deal, stamp));
     }
 
     void saw(Deed deed, Moment moment, Rule rule) {
@@ -118,11 +127,13 @@ final class MarketTruth {
     }
 
     /** The messages and timers that must still run. */
-    List<Deal.Errand> owed() {
-        return log.stream()
+    List<Deal> owed() {
+        Stream<Deal> sent = log.stream()
                 .filter(each -> !mayBeLost(each.stamp()))
                 .flatMap(each -> each.deed().deal().errands().stream())
-                .filter(errand -> runsOf(errand.number()).isEmpty() && !mayRelyOnLostUpdate(errand.deal()))
+                .map(Deal.Errand::deal);
+        return Stream.concat(sent, passed.stream().map(Passed::deal))
+                .filter(deal -> runsOf(deal.number()).isEmpty() && !mayRelyOnLostUpdate(deal))
                 .toList();
     }
 
