@@ -52,6 +52,7 @@ class SalvagedMailTest {
             @Service(name = "rates") class Rates {
                 static final Table<Integer, Integer> ALL = Table.of("all", Integer.class, Integer.class);
                 @Exposed public static void set(Update cx, int rate) { cx.put(ALL, 0, rate); }
+                @Exposed public static void unset(Update cx, int key) { cx.delete(ALL, key); }
                 public static int rate(Read cx, int key) { return cx.get(ALL, key).orElseThrow(); }
             }
             """);
@@ -183,6 +184,28 @@ class SalvagedMailTest {
                         .body()
                         .get("waiting"))
                 .isEmpty();
+    }
+
+    /** g1 has lost nothing, so it may be written off with no consent. */
+    @Test
+    void aKeptMessageThatFailsInAnotherGroupLeavesThatWithItsShard() {
+        sendAndReshard("till.pay", 0, false, 1);
+        loseUpTo(0);
+        move("bank-0", 1);
+        stage.update(0, "rates.unset", 0).body();
+        retryAll();
+        assertThat(triage(1, Triage.Verb.LIST, "").get("failed")).isNotEmpty();
+        stage.update(0, "rates.set", 1).body();
+        cluster.group(2).forEach(Machine::kill);
+        stage.runFor(3_000);
+        retryAll();
+        move("bank-0", 0);
+
+        List.of(0, 1).forEach(group -> cluster.group(group).forEach(Machine::kill));
+        List.of(0, 2).forEach(group -> cluster.group(group).forEach(Machine::start));
+        stage.runFor(15_000);
+
+        assertThat(coins("bank")).containsOnly(1);
     }
 
     /** The last replicas of the groups up to the till's see the messages sent, and nothing after. */

@@ -8,6 +8,7 @@ import dev.stillframe.core.across.message.Salvage;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.reshard.Reshard;
+import dev.stillframe.core.group.catalog.PossibleKeepers;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -97,8 +98,11 @@ final class TriageJob implements Job {
         }
         FailedMessages.remove(cut.writes(), failed);
         if (triage.verb() == Triage.Verb.RETRY) {
+            // A keeper's queue stays when the shard moves, so only a group that the others know for a keeper may have
+            // one.
             boolean wasSalvaged = failed.isSalvaged()
-                    || Salvage.isKeeper(failed.message().channel().from());
+                    || (Salvage.isKeeper(failed.message().channel().from())
+                            && PossibleKeepers.has(cut.run().state(), node.group()));
             cut.post(
                     new Channel(wasSalvaged ? Salvage.keeper(node.group()) : shard, shard),
                     failed.isSalvaged() ? cut.run().catalog().groupOf(shard, failed.toGroup()) : node.group(),
