@@ -50,7 +50,14 @@ that is passed on to its key's shard as an error. The run now accepts that for m
 [1942](bugs/bug-1942-old-copy-keeps-erased-field.md), [1943](bugs/bug-1943-lost-resharding-misdirects-update.md) and
 [1944](bugs/bug-1944-empty-table-keeps-backfill-place.md).
 
-Of about 2,700 later seeds, four showed bugs 2120 to 2123, which have files in `bugs/`.
+Of about 3,000 later seeds, four showed bugs 2120 to 2123, which have files in `bugs/`.
+
+Two more failed at `a3a31182`, replay only there, and are not fixed:
+
+| Seed | What shows | What is known |
+|---|---|---|
+| 8098 | After a forced election, g0 never rejoins (bug 2125) | An erasing deployment reached g0 but not g1, which is moving shards to g0. The deployment is refused for those moves, and g0 waits for the deployment |
+| 8571 | Amid a deployment that brings an erased field back, a scan of an index gives 0 for it in two rows, where the model has their values | Not traced. The scan may have run under the old jar, which the model would then have to allow |
 
 ## Excuses
 

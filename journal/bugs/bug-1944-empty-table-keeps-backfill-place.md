@@ -13,13 +13,13 @@ find it, and nothing forgot its places.
 
 ## Fix
 
-When a table returns to a shard that has none of its rows, the shard forgets its places in it. No row can be visited twice for that.
+A group tells a drop of a removed table in which it keeps only places. The drop then succeeds, and forgets them. A first fix caused
+bug [2124](bug-2124-finished-backfill-runs-after-rollback.md), and is undone.
 
 ## Test
 
-Both cases of `BackfillPlacesTest.soDoesTheReturnOfATableThatLeftNoRowsToDrop` failed without the fix, and pass with it.
-The planted bug `dropped-table-keeps-backfill-place` now undoes this fix too, which would otherwise hide it.
+Both cases of `BackfillPlacesTest.alsoIfTheTableLeftNoRows` failed without the fix, and pass with it.
 
 ## Cost
 
-If a table returns with rows in only some shards, the next run of a finished backfill visits the rows that the others have gained since.
+None. `status` does not list such a table.

@@ -44,9 +44,9 @@ class MarketBugsTest {
                     "readLentRow = false"),
             new PlantedBug(
                     "dropped-table-keeps-backfill-place",
-                    "across/backfill/Backfills.java",
-                    "VisitedRows.idOf(StoredType.nameIn(slot), table)",
-                    "0L"),
+                    "updates/deploy/DropJob.java",
+                    "Backfills.drop(cut.writes(), cut.run().catalog(), name);",
+                    "{};"),
             new PlantedBug(
                     "read-after-outage-has-old-time", "runtime/frame/Choice.java", "toldTime = wasToldTime;", ""),
             new PlantedBug(

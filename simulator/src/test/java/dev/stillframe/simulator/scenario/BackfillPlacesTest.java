@@ -2,6 +2,7 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.across.backfill.BackfillDriver;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.updates.submit.Command;
@@ -56,13 +57,28 @@ class BackfillPlacesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void soDoesTheReturnOfATableThatLeftNoRowsToDrop(boolean keepsService) {
+    void alsoIfTheTableLeftNoRows(boolean keepsService) {
         stage.update(0, "users-0.empty", 0).result();
         stage.update(0, "users-1.empty", 0).result();
         stage.cluster.deploy(keepsService ? NO_TABLE : NO_SERVICE, 1);
+        stage.await(stage.startDrop("users.points")).body();
         assertThat(stage.await(stage.startDrop("users.points")).code()).isEqualTo("not_found");
         fill();
         assertVisitsEachRowOnce();
+    }
+
+    @Test
+    void aRollbackWithNoDropKeepsThemInAnEmptyShard() {
+        assertVisitsEachRowOnce();
+        stage.update(0, "users-1.empty", 0).result();
+        stage.cluster.deploy(NO_TABLE, 1);
+        stage.cluster.deploy(BY_USER, 1);
+
+        JsonNode place = stage.update(0, "users-1.bonus", "{'pass':1,'rows':1,'onlyLook':true}")
+                .result();
+
+        assertThat(place.get("pass").asInt()).isEqualTo(1);
+        assertThat(place.get("finished").asBoolean()).isTrue();
     }
 
     @ParameterizedTest

@@ -1,6 +1,5 @@
 package dev.stillframe.core.across.backfill;
 
-import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.RowOwner;
 import dev.stillframe.core.app.ServiceType;
@@ -58,6 +57,16 @@ public final class Backfills {
                     .forEach(service -> forget(state, service));
             return;
         }
+        placesIn(state, catalog, name).forEach(row -> state.delete(row.key()));
+    }
+
+    /** Whether a removed {@code service.table} has places here, which it may have without any rows. */
+    public static boolean remember(Rows state, Catalog catalog, String name) {
+        return Leftovers.namesTable(name) && !placesIn(state, catalog, name).isEmpty();
+    }
+
+    private static List<Stored> placesIn(Rows state, Catalog catalog, String name) {
+        Leftovers leftovers = Leftovers.of(state);
         String service = name.substring(0, name.indexOf('.'));
         Set<Long> ids = new HashSet<>();
         for (Placement running : catalog.placements()) {
@@ -66,29 +75,13 @@ public final class Backfills {
                     .filter(slot -> name.equals(service + "." + StoredType.nameIn(slot)))
                     .forEach(table -> ids.addAll(idsOn(table, history)));
         }
-        for (Stored row : all(state)) {
-            if (ids.contains(row.id())
-                    && service.equals(
-                            catalog.isShard(row.shard())
-                                    ? catalog.serviceNameOf(row.shard())
-                                    : leftovers.serviceNameOf(row.shard()))) {
-                state.delete(row.key());
-            }
-        }
-    }
-
-    /** For an activation. A table that returns to a shard with no rows is new there, and had nothing for a drop to find. */
-    public static void forgetReturningEmpty(WritableRows state, Placement deployed, Placement next) {
-        for (ServiceType service : next.program().services()) {
-            ServiceType former = deployed.program().service(service.name());
-            forEach(state, next.shardsOf(service), (shard, table, row) -> {
-                if ((former == null || former.rowsOf(table) == null)
-                        && !Move.isPartial(state, shard.name())
-                        && StateKeys.ofTable(state, shard.prefixOf(table), 1).isEmpty()) {
-                    state.delete(row.key());
-                }
-            });
-        }
+        return all(state).stream()
+                .filter(row -> ids.contains(row.id())
+                        && service.equals(
+                                catalog.isShard(row.shard())
+                                        ? catalog.serviceNameOf(row.shard())
+                                        : leftovers.serviceNameOf(row.shard())))
+                .toList();
     }
 
     /** For an activation, in which tables may lose their shard keys or be left behind. */

@@ -31,6 +31,10 @@ public record Reservation(String holder, long untilStamp, boolean broughtJar, Li
         return "drop " + name;
     }
 
+    public static String nameDroppedBy(String holder) {
+        return holder.substring(holder.indexOf(' ') + 1);
+    }
+
     /** Also one that has lapsed. */
     public static @Nullable Reservation of(Rows state) {
         byte[] row = state.get(key());

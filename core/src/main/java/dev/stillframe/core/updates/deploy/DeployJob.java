@@ -339,7 +339,6 @@ public final class DeployJob implements Job {
             LeftVersions.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
             Backfills.keepShardKeys(cut.writes(), deployed, placement);
             PastTypes.note(cut.writes(), deployed.program());
-            Backfills.forgetReturningEmpty(cut.writes(), deployed, placement);
         }
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.deploy;
 
+import dev.stillframe.core.across.backfill.Backfills;
 import dev.stillframe.core.group.catalog.Holdings;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.runtime.call.Answer;
@@ -23,7 +24,10 @@ public record ReserveJob(Ticket ticket, String holder, TurnWait turn) implements
                 throw new Refusal(Code.UNAVAILABLE, underWay.getFirst() + "; drop when that is done");
             }
             new Reservation(holder, cut.stamp() + Reservation.LEASE_MICROS, false, List.of()).store(cut.writes());
-            cut.reply(ticket, new Answer(Holdings.of(cut.run().state()).toBytes()));
+            Holdings held = Holdings.of(cut.run().state());
+            String name = Reservation.nameDroppedBy(holder);
+            boolean remembered = Backfills.remember(cut.run().state(), cut.run().catalog(), name);
+            cut.reply(ticket, new Answer((remembered ? held.withTable(name) : held).toBytes()));
         } catch (Refusal e) {
             cut.refuse(ticket, e.failure());
         }
