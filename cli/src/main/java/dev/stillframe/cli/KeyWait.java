@@ -25,7 +25,7 @@ final class KeyWait {
 
     String check(ClusterFolder folder, boolean revokes) {
         return KeyCheck.awaitClientKeys(
-                folder, neverStarted || !revokes, new Watch(Duration.ofSeconds(seconds), System.err::println));
+                folder, revokes, neverStarted, new Watch(Duration.ofSeconds(seconds), System.err::println));
     }
 
     /** For a command that has changed the cluster file. Its own output is a key or nothing. */

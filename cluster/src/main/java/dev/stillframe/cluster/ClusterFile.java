@@ -84,7 +84,7 @@ public final class ClusterFile {
 
     /** A key must outlast the retries of one call. Earlier releases took less, so a file that asks for that is not refused. */
     private static long leastKeyLifeMs(Limits limits) {
-        long attemptMs = Math.max(limits.get(Limit.UPDATE_DEADLINE_MS), limits.get(Limit.MAX_DEADLINE_MS));
+        long attemptMs = limits.longestDeadlineMicros() / 1000;
         return Math.min(LONGEST_CLIENT_CALL_MS + attemptMs, maximum(Limit.IDEMPOTENCY_MS));
     }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stillframe.core.updates.block.Identity.Attempt;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpResponse;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -60,10 +62,11 @@ public final class KeyCheck {
      * Waits until every node accepts exactly the client keys of the folder's cluster file, and says so in a sentence.
      * A cluster that is not running at all has nothing to wait for.
      *
-     * @param trustsFolder whether a node counts as never started if this folder shows no sign of that. No revocation may rest on this
+     * @param revokes whether a key must also run nothing more once this returns
+     * @param neverStarted the operator's word that no node has started. No revocation may rest on the folder's showing no sign of that
      * @throws ClusterException that names each node which has not, and why
      */
-    public static String awaitClientKeys(ClusterFolder folder, boolean trustsFolder, Watch watch) {
+    public static String awaitClientKeys(ClusterFolder folder, boolean revokes, boolean neverStarted, Watch watch) {
         try (AdminClient admin = clientOf(folder)) {
             var troubled = new ArrayList<Finding>();
             List<Finding> left = await(watch, () -> {
@@ -79,12 +82,15 @@ public final class KeyCheck {
                 return all;
             });
             if (left.isEmpty()) {
+                if (revokes) {
+                    outlastUpdates(folder, watch);
+                }
                 // An issuer that is out of reach must not fail the change of another key.
                 return "Every node has taken the keys of cluster.toml."
                         + (troubled.isEmpty() ? "" : " These have warnings:" + describe(troubled));
             }
             if (left.size() == folder.config().processes().size() && areDormant(left)) {
-                if (!trustsFolder && left.stream().anyMatch(node -> node.state == State.UNSTARTED)) {
+                if (revokes && !neverStarted && left.stream().anyMatch(node -> node.state == State.UNSTARTED)) {
                     throw new ClusterException(
                             "no node answers, and nodes that run from another copy of this folder would"
                                     + " still accept a revoked key. Copy cluster.toml to their hosts, and run `stillframe key check`."
@@ -96,6 +102,23 @@ public final class KeyCheck {
             throw new ClusterException("these nodes have not taken the keys of cluster.toml:" + describe(left)
                     + "\nCopy the file to their hosts, let their user read it, and start those that are down."
                     + " Then run `stillframe key check`");
+        }
+    }
+
+    /**
+     * A leader does not know whose update it holds, and the node that took it may have restarted, or given it up before the leader
+     * read it. So only time shows that none is left.
+     */
+    private static void outlastUpdates(ClusterFolder folder, Watch watch) {
+        long micros = Attempt.longestMicros(folder.config().limits());
+        watch.progress()
+                .accept("waiting " + Math.ceilDiv(micros, 1_000_000)
+                        + " s for any update of a revoked key to end. Every node already refuses new calls");
+        try {
+            TimeUnit.MICROSECONDS.sleep(micros);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new ClusterException("an update of a revoked key may still run. Run `stillframe key check`", e);
         }
     }
 

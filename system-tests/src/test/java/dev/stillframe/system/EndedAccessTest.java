@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
@@ -85,11 +86,26 @@ class EndedAccessTest {
                     ClientKeys.revoke(folder, "leaked");
                 }
             }
-            KeyCheck.awaitClientKeys(folder, false, new Watch(TestCluster.PATIENCE, _ -> {}));
+            KeyCheck.awaitClientKeys(folder, false, false, new Watch(TestCluster.PATIENCE, _ -> {}));
             cluster.admin().inject(1, Faults.NONE);
         }
 
         assertThat(codes).doesNotContain("ok");
+    }
+
+    /** A leader may hold an update that no node counts, since its sender has restarted or given it up. */
+    @Test
+    void aRevocationOutlastsTheLongestDeadlineOfAnUpdate() {
+        try (TestCluster _ = TestCluster.start(TestCluster.plan(1, 1), dir)) {
+            for (List<String> command : List.of(List.of("revoke", "client"), List.of("check", "--wait-s=0"))) {
+                long beganNanos = System.nanoTime();
+                Cli ran = Cli.run("key", command.getFirst(), command.getLast(), "--cluster", dir);
+
+                assertThat(Duration.ofNanos(System.nanoTime() - beganNanos)).isGreaterThan(Duration.ofSeconds(8));
+                assertThat(ran.status()).as(ran.err()).isZero();
+                assertThat(ran.err()).contains("waiting 8 s");
+            }
+        }
     }
 
     @ParameterizedTest

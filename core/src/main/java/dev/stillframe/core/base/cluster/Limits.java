@@ -30,6 +30,11 @@ public final class Limits {
         return get(limit) * 1000;
     }
 
+    /** The most time that any update is given, whether or not its caller names a deadline. */
+    public long longestDeadlineMicros() {
+        return Math.max(micros(Limit.UPDATE_DEADLINE_MS), micros(Limit.MAX_DEADLINE_MS));
+    }
+
     /** The limit and its setting, as a refusal names them. */
     public String describe(Limit limit) {
         return limit.key() + " = " + get(limit);

@@ -1,6 +1,5 @@
 package dev.stillframe.core.reads.read;
 
-import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.reads.fetch.OwnRows;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
@@ -46,8 +45,7 @@ final class RelayServer {
             answer(key, new Outcome.Declined());
         } else {
             open.put(key, work);
-            long longestMicros = Math.max(
-                    node.limits().micros(Limit.MAX_DEADLINE_MS), node.limits().micros(Limit.UPDATE_DEADLINE_MS));
+            long longestMicros = node.limits().longestDeadlineMicros();
             long deadlineAt = node.now() + Math.clamp(relay.allowedMicros(), 0, longestMicros);
             assignments.assign(work, Task.Sender.PEER, deadlineAt, outcome -> {
                 open.remove(key);

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.block;
 
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 
@@ -21,6 +22,11 @@ public sealed interface Identity {
     record Attempt(long expires, long number) implements Identity {
         /** How long after its sender's deadline an attempt expires. */
         public static final long SLACK_MICROS = 3_000_000;
+
+        /** The longest time from an attempt's start until it expires. */
+        public static long longestMicros(Limits limits) {
+            return limits.longestDeadlineMicros() + SLACK_MICROS;
+        }
 
         public static Attempt read(Decoder in) {
             return new Attempt(in.i64(), in.i64());

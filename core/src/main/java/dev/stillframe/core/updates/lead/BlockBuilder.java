@@ -6,7 +6,6 @@ import dev.stillframe.core.across.rejoin.Lineage;
 import dev.stillframe.core.across.rejoin.StampGaps;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
-import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.LostTime;
@@ -142,7 +141,7 @@ public final class BlockBuilder {
         this.time = BlockTime.correct(previous.stamp(), run, node);
         Lineage.note(run.state(), leading.courier().run(), previous.stamp());
         if (run.hasLeapt()) {
-            add(new Item.Grace(longestAttemptMicros(node.limits())));
+            add(new Item.Grace(Identity.Attempt.longestMicros(node.limits())));
             StampGaps.note(run.state(), previous.stamp(), run.stamp());
         }
     }
@@ -500,10 +499,5 @@ public final class BlockBuilder {
 
     public void discarded() {
         whenDiscarded.reversed().forEach(Runnable::run);
-    }
-
-    private static long longestAttemptMicros(Limits limits) {
-        return Math.max(limits.micros(Limit.UPDATE_DEADLINE_MS), limits.micros(Limit.MAX_DEADLINE_MS))
-                + Identity.Attempt.SLACK_MICROS;
     }
 }
