@@ -41,7 +41,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a read again, with the code that a node runs it with, on nothing but proven rows. */
@@ -70,13 +69,13 @@ final class Rerun implements Source {
     }
 
     /** Returns the result, if any way in which the node may have begun the read leads to its answer. */
-    JsonValue reproduce(SavedAnswer answer) throws InvalidProof {
+    JsonValue reproduce(SavedAnswer answer, List<Integer> firstGroups) throws InvalidProof {
         Proof.Call call = answer.proof().call();
         Request request =
                 Request.read(call.service(), call.method(), call.argument().getBytes(UTF_8), null);
         InvalidProof first = null;
         String firstDifference = null;
-        for (Chain.Opening bind : openingsOf(request)) {
+        for (Chain.Opening bind : openingsOf(request, firstGroups)) {
             // Any release that knows the method will find its group, whose own release then takes over.
             // But around a move some name a group that the read did not use.
             for (Catalog catalog : catalogs.values()) {
@@ -120,12 +119,10 @@ final class Rerun implements Source {
         }
     }
 
-    /** A node with no group picks a shard by the first group, which may have been one that is gone. */
-    private List<Chain.Opening> openingsOf(Request request) {
-        int home = Chains.homeGroup(settings);
-        return IntStream.iterate(home, group -> group >= (settings.hasGroup() ? home : 0), group -> group - 1)
-                .<Chain.Opening>mapToObj(
-                        near -> catalog -> Arguments.bindPast(request, catalog, settings.limits(), near))
+    private List<Chain.Opening> openingsOf(Request request, List<Integer> firstGroups) {
+        return firstGroups.stream()
+                .map(first -> settings.hasGroup() ? settings.group() : first)
+                .<Chain.Opening>map(near -> catalog -> Arguments.bindPast(request, catalog, settings.limits(), near))
                 .toList();
     }
 

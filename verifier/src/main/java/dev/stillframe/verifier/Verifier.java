@@ -6,6 +6,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.codec.Version4;
+import dev.stillframe.core.reads.chain.Chains;
 import dev.stillframe.core.reads.proof.Evidence;
 import dev.stillframe.core.reads.proof.Proof;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 
 /**
  * Checks answers offline, by running each read again on the rows that its proof certifies. Any thread may use it, and
@@ -82,11 +84,24 @@ public final class Verifier {
         Proof proof = answer.proof();
         Settings node = new Settings(keys.topology(), proof.node(), limits, new byte[0], new byte[0], Long.MAX_VALUE);
         boolean older = proof.format() < Proof.FORMAT_WITH_EPOCHS;
+        // A node with no group picks a shard by the first group, which may have been one that is gone.
+        List<Integer> firstGroups = IntStream.rangeClosed(0, node.hasGroup() ? 0 : Chains.homeGroup(node))
+                .boxed()
+                .toList()
+                .reversed();
+        List<Integer> signed = firstGroups.stream()
+                .filter(first -> keys.hasSigned(
+                        proof.node(),
+                        answer.frame(),
+                        older,
+                        proof.statement(answer.frame(), answer.token(), answer.traceDigest(), first),
+                        answer.signature()))
+                .toList();
         // The releases that wrote older formats answered some reads that a node now refuses.
-        JsonValue result = new Rerun(node, provenGroups(answer), releases, !older).reproduce(answer);
+        JsonValue result = new Rerun(node, provenGroups(answer), releases, !older)
+                .reproduce(answer, signed.isEmpty() ? firstGroups : signed);
         // This comes last only because the checks above can say more about what is wrong.
-        byte[] statement = proof.statement(answer.frame(), answer.token(), answer.traceDigest());
-        if (!keys.hasSigned(proof.node(), answer.frame(), older, statement, answer.signature())) {
+        if (signed.isEmpty()) {
             throw new InvalidProof("the call, the frame, the token, the trace or the proof is not as "
                     + keys.topology().nodeName(proof.node()) + " signed it");
         }

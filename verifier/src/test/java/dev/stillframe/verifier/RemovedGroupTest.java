@@ -1,6 +1,8 @@
 package dev.stillframe.verifier;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Seat;
@@ -11,20 +13,29 @@ import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class RemovedGroupTest {
     @Test
     void aReadersChoiceOfShardHoldsOnceTheFirstGroupIsGone() throws InvalidProof {
-        assertThat(verifiedWithoutFirstGroup(2, 1).heights()).containsOnlyKeys("g2");
+        assertThat(verifiedWithoutFirstGroup(2, 1, text -> text).heights()).containsOnlyKeys("g2");
     }
 
     @Test
     void itAlsoHoldsIfTheProofCoversTheShardThatAReaderWouldNowChoose() throws InvalidProof {
-        assertThat(verifiedWithoutFirstGroup(2, 2).result()).isEqualTo("0");
+        assertThat(verifiedWithoutFirstGroup(2, 2, text -> text).result()).isEqualTo("0");
     }
 
-    private static Verified verifiedWithoutFirstGroup(int groupOfShard0, int groupOfShard1) throws InvalidProof {
+    @Test
+    void thatShardsResultCannotTakeItsPlace() {
+        assertThatThrownBy(() -> verifiedWithoutFirstGroup(2, 2, text -> text.replace("\"result\":0", "\"result\":1")))
+                .isInstanceOf(InvalidProof.class)
+                .hasMessageContaining("the result is not");
+    }
+
+    private static Verified verifiedWithoutFirstGroup(int groupOfShard0, int groupOfShard1, UnaryOperator<String> edit)
+            throws InvalidProof {
         var cluster = SimulatedCluster.start(new Topology(3, 1).withReadersApart(1), Limits.DEFAULTS, 1);
         cluster.deploy(Shop.FIRST, 1);
         new TreeMap<>(Map.of("stock-0", groupOfShard0, "stock-1", groupOfShard1)).forEach((shard, group) -> {
@@ -37,6 +48,7 @@ class RemovedGroupTest {
                 .map(seat -> seat.group() == 0 ? seat.as(Seat.Kind.GONE) : seat)
                 .toList();
         var keys = Shop.keysOf(cluster, new Topology(1, 3, 1, 1, seats));
-        return new Verifier(keys, Limits.DEFAULTS, List.of(Shop.FIRST)).verify(answer);
+        return new Verifier(keys, Limits.DEFAULTS, List.of(Shop.FIRST))
+                .verify(edit.apply(new String(answer, UTF_8)).getBytes(UTF_8));
     }
 }

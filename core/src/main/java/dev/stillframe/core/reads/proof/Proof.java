@@ -37,9 +37,9 @@ public record Proof(int format, byte[] cluster, int node, Call call, List<Eviden
         return groups.stream().anyMatch(group -> !(group.shown() instanceof Excerpt excerpt) || excerpt.coversTrace());
     }
 
-    /** The statement of an answer with no trace. */
+    /** The statement of an answer with no trace, whose node has a group or began at the very first. */
     public byte[] statement(long frame, String token) {
-        return statement(frame, token, null);
+        return statement(frame, token, null, 0);
     }
 
     /**
@@ -47,14 +47,18 @@ public record Proof(int format, byte[] cluster, int node, Call call, List<Eviden
      * the same rows. This signature is why nobody can swap them afterwards.
      *
      * @param trace the {@link TraceDigest} of the answer's trace, if it has one
+     * @param firstGroup the group by which a node that has none chose the shard for a null key. It is 0 for any other node
      */
-    public byte[] statement(long frame, String token, byte @Nullable [] trace) {
+    public byte[] statement(long frame, String token, byte @Nullable [] trace, int firstGroup) {
         Encoder out = new Encoder().string("stillframe answer").varint(format);
         out.bytes(cluster).varint(node).i64(frame).string(token);
         out.string(call.service).string(call.method).string(call.argument).string(call.caller);
         out.list(groups, Evidence::write);
         if (trace != null && coversTrace()) {
             out.bytes(trace);
+        }
+        if (firstGroup != 0 && format > FORMAT_WITH_EPOCHS) {
+            out.varint(firstGroup);
         }
         return Sha256.of(out.toBytes());
     }

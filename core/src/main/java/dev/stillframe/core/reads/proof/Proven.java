@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowBytes about the size of the rows that it read
  * @param mark that of the answer's token
  * @param trace the {@link TraceDigest} of the answer's trace, if it has one
+ * @param firstGroup as in {@link Proof#statement}
  * @param runAgain if given, is called in the place of a response once a group no longer has the frame
  */
 public record Proven(
@@ -26,6 +27,7 @@ public record Proven(
         Answer answer,
         long mark,
         byte @Nullable [] trace,
+        int firstGroup,
         @Nullable Runnable runAgain) {
     /** Small rows add little to a proof's work, and count as none. */
     int largeRowBytes() {

@@ -54,6 +54,7 @@ final class Prover {
         final long mark;
         final int width;
         final byte @Nullable [] trace;
+        final int firstGroup;
         final Consumer<Response> done;
         final @Nullable Runnable runAgain;
         final TreeMap<Integer, SignatureCollector> missing = new TreeMap<>();
@@ -72,6 +73,7 @@ final class Prover {
             this.mark = read.mark();
             this.width = width;
             this.trace = read.trace();
+            this.firstGroup = read.firstGroup();
             this.runAgain = read.runAgain();
             this.done = done;
         }
@@ -222,7 +224,8 @@ final class Prover {
                         () -> {
                             Proof proof =
                                     new Proof(Proof.FORMAT, signer.cluster(), node.self(), proving.call, proving.found);
-                            byte[] signature = signer.sign(proof.statement(frame, token, proving.trace));
+                            byte[] signature =
+                                    signer.sign(proof.statement(frame, token, proving.trace, proving.firstGroup));
                             return withProof(proving.answer, proof.toJson(node.topology(), signature));
                         },
                         answer -> end(id, answer));

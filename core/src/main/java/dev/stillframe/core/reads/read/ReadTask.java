@@ -103,6 +103,10 @@ final class ReadTask extends Task {
     private @Nullable PaidRounds rounds;
     private boolean fresh;
     private boolean movedOn;
+
+    /** That of its latest run, as a proof names it. */
+    private int firstGroup;
+
     private int deferrals;
     /** Set once the {@link FetchBudget} has let it in. */
     private long deposit = FetchBudget.REFUSED;
@@ -225,6 +229,7 @@ final class ReadTask extends Task {
                 mostEffort(),
                 mostRowBytes());
         int home = Chains.homeGroup(reads.node.settings());
+        firstGroup = reads.node.settings().hasGroup() ? 0 : home;
         chain = lane.chains.start(terms, extras, catalog -> Arguments.bind(request, catalog, limits, home), this::wake);
         if (work instanceof Work.Watched) {
             chain.recordFootprint();
@@ -404,6 +409,7 @@ final class ReadTask extends Task {
                     answer,
                     mark,
                     traceDigest,
+                    firstGroup,
                     runAgain);
             proving = proven;
             reads.beingProved.add(proven);
