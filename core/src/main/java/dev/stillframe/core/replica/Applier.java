@@ -336,8 +336,15 @@ final class Applier {
         loggedBytes += 100 + HeapBytes.of(payloadBytes);
     }
 
-    /** Whether the catalogs have every deployment up to a frame. A block that waits for pages is not yet in their state. */
+    /** Whether the catalogs have every deployment up to a frame, and none that is not certified. A block that waits for pages is not yet in their state. */
     boolean knowsCodeAt(long frame) {
+        AppliedBlock certified = ledger.certifiedWithState();
+        if (certified == null
+                || !Arrays.equals(
+                        certified.state().get(Deployment.key()),
+                        ledger.newestState().get(Deployment.key()))) {
+            return false;
+        }
         if (deploymentHeight != ledger.tip().height()) {
             return ledger.hasSealed(frame) && ledger.unappliedHeights() == 0;
         }
