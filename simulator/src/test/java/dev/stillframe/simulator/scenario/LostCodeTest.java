@@ -3,8 +3,16 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.reads.watch.WatchEvent;
+import dev.stillframe.core.reads.watch.WatchRequest;
+import dev.stillframe.core.reads.watch.Watcher;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedWatch;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +52,8 @@ class LostCodeTest {
                 .extracting(Stage.Reply::code)
                 .containsExactly("bad_token", "bad_token", "bad_token");
         assertThat(stage.read(0, "cells.get2", 1).code()).isEqualTo("not_found");
+        assertThat(endOfWatch(stage, lost)).isEqualTo(Code.BAD_TOKEN);
+        assertThat(endOfWatch(stage, null)).isEqualTo(Code.NOT_FOUND);
         assertThat(stage.update(0, "cells.put2", 1).code()).isEqualTo("not_found");
     }
 
@@ -71,5 +81,26 @@ class LostCodeTest {
                 .containsExactly("bad_token", "bad_token");
         String later = stage.update(3, "cells.put1", 1).body().get("token").asText();
         assertThat(stage.readAfter(later, 3, "cells.get2", 1).code()).isEqualTo("not_found");
+    }
+
+    private static Code endOfWatch(Stage stage, String token) {
+        List<Failure> ends = new ArrayList<>();
+        var request = new WatchRequest(List.of(Request.read("cells", "get2", new byte[] {'1'}, null)), token, false);
+        var _ = SimulatedWatch.open(stage.cluster, 0, request, new Watcher() {
+            @Override
+            public boolean isReady() {
+                return true;
+            }
+
+            @Override
+            public void show(WatchEvent event) {}
+
+            @Override
+            public void end(Failure why) {
+                ends.add(why);
+            }
+        });
+        stage.cluster.await("the watch's end", () -> !ends.isEmpty());
+        return ends.getFirst().code();
     }
 }

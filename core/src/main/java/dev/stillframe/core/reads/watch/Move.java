@@ -27,6 +27,7 @@ final class Move implements Runs.Waiter {
     private final Runnable gathered;
     private final List<Changed> changed = new ArrayList<>(1);
     private @Nullable Failure refusal;
+    private List<LostTime> lostByRefusers = List.of();
     private int awaited;
     private long heldBytes;
     private boolean unrecorded;
@@ -65,6 +66,7 @@ final class Move implements Runs.Waiter {
         unrecorded |= observation.footprint() == null;
         if (observation.content() instanceof Failure failure && !observation.isAnAnswer()) {
             refusal = failure;
+            lostByRefusers = LostTime.union(lostByRefusers, summary.lost());
         } else if (!closed && refusal == null && !summary.hasResultOf(shown[index])) {
             changed.add(new Changed(index, observation.content(), summary.heights()));
             hold(first ? Observation.bytesOf(observation.content()) : 0);
@@ -96,6 +98,11 @@ final class Move implements Runs.Waiter {
             return Json.tooLong("these watches", watches.node.memory().answerBytes());
         }
         return refusal;
+    }
+
+    /** The lost times of the groups whose code has refused a read for good. */
+    List<LostTime> lostByRefusers() {
+        return lostByRefusers;
     }
 
     /** Whether a run has left no record of what it depends on. */

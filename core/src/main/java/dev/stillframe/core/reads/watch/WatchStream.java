@@ -199,11 +199,23 @@ public final class WatchStream {
             fresh = true;
             choose(false);
         } else if (refusal != null) {
-            fail(refusal);
+            fail(orLostToken(refusal, gathered));
         } else if (tokenless && !gathered.staysWithin(groups)) {
             choose(false);
         } else {
             follow(choice().judge(gathered.groups(groups), gathered.mayBeToldTime()));
+        }
+    }
+
+    /** The client may have known a deployment that is lost. */
+    private Failure orLostToken(Failure refusal, Move gathered) {
+        try {
+            if (token != 0) {
+                LostTime.requireKept(gathered.lostByRefusers(), token, mark);
+            }
+            return refusal;
+        } catch (Refusal e) {
+            return e.failure();
         }
     }
 
