@@ -47,7 +47,13 @@ public final class UnfinishedRotations {
             lines.add(Changes.adviceToRepeat("rotate certificates"));
         }
         long step = first.rotationStep();
-        if (lines.isEmpty() && nodes.stream().anyMatch(node -> node.isReady() && node.rotationStep() < step)) {
+        if (lines.isEmpty()
+                && nodes.stream()
+                        .anyMatch(node -> node.isReady()
+                                && !folder.config()
+                                        .topology()
+                                        .isHeld(node.member().node())
+                                && node.rotationStep() < step)) {
             lines.add(Changes.adviceToRepeat("rotate"));
         }
         return lines;

@@ -67,6 +67,20 @@ class UnfinishedRotationsTest {
     }
 
     @Test
+    void aReplicaOfASharedNodeReportsNoStepAndIsNotBehind(@TempDir Path dir)
+            throws IOException, GeneralSecurityException {
+        folder = ClusterPlan.loopback(1, 3, 7000).withSharedNodes(3).withTls().create(dir);
+        node = folder.anyNode();
+        Authority.of(folder.path()).issue(node, 1);
+        PrivateFile.write(node.path().resolve(NodeFolder.OLDEST_EDITION), "1");
+        var ready = JsonNodeFactory.instance.objectNode().put("ready", true);
+
+        assertThat(UnfinishedRotations.of(
+                        folder, List.of(new NodeStatus(folder.config().member("g0-r0"), ready))))
+                .isEmpty();
+    }
+
+    @Test
     void thoseThatWaitForClientsAreNamed() {
         ClientKeys.rotate(folder, "client", _ -> {});
         folder = ClusterFolder.open(folder.path());
