@@ -2,7 +2,7 @@
 
 Each of these sets two promises against each other, or needs something that no running node knows. They are arguments, and no fix was built.
 A second reader (a model) tried to refute every argument and verdict on this page, by reading. It confirmed all but those of [the last section](#arguments-that-did-not-hold).
-Those for 24, 1164, 1506, 1441, 1471 and 542 came later, and have had no second reader.
+Another (a model) read those for 24, 1164, 1506, 1441, 1471, 542 and 1509. Each section says where it fell short.
 
 ## 890: a lost majority tears atomic updates
 
@@ -45,7 +45,8 @@ What such a proof has revealed cannot be taken back. Nodes no longer make them, 
 
 ## 24, 1164 and 1506: disks that go back, with no witness
 
-All of these lie outside [what the promises assume](../docs/promises.md#what-they-assume). In history K, group G stops, and starts again on its disks. In history L, it runs on
+These need old copies on all of a group's disks. 0.4.0's manual promised that no later update is then lost, and [today's](../docs/promises.md#what-they-assume) excepts 1506.
+In history K, group G stops, and starts again on its disks. In history L, it runs on
 and acknowledges an update u, and then starts on a copy of K's disks. It reaches no node that heard of u. So G's disks, clocks and messages are the same
 in both, and only a client can show it a difference. In K, P8 has it serve. So it serves in L.
 
@@ -63,8 +64,12 @@ all that G knows, and further with each loss, and G must take them. A token of a
 a random skip at each start would make a repeat unlikely. But G cannot tell that start from any other, and ids must rise. A skip of up to 2^30 counts would repeat
 one of a million lost ids about once in a thousand times, and 512 plain restarts would pass the least leap of a restore. That would put at risk a promise that holds today, so it was not built.
 
-**What this does not show.** The first argument about tokens needs two groups, and the second three. In a cluster that has only ever had one, a token could name its history, and a fix is possible. It needs a
-new token and a check wherever one is taken, readers included, and was not built. That much stays [open](open-bugs.md).
+**What this does not show.** The second reader found these gaps, so 24 and 1164 stay [open](open-bugs.md), with fixes that were not tried.
+
+- The argument for 24 covers only a client whose calls overlap. For calls in sequence, or in a cluster of one group, a token could name its history.
+- That for 1164 needs G cut off. If the whole cluster went back and all groups answer, a token beyond every group's clock is lost, and could be refused.
+- For copied disks, a floor for ids by the wall clock would not add up over restarts. It would share their room with the leaps of restores.
+- That for 1506 holds for rows that both copies wrote. The other updates could be kept aside, and need not be deleted.
 
 `LostHistoryTest` shows each: `withNoWitnessItStillTakesALostTokenAndRepeatsAnId`, `aTokenIsStillTakenIfTwoLeapsAreForgotten` and `onlyAnOperatorGivesUpWhatItTookForAShardThatHadLeft`.
 
@@ -88,7 +93,7 @@ If each message sends two, no disk holds the queues for ever, and P10 forbids dr
 
 A lone survivor whose disk predates a loss shows `replace` exactly what it would show had nothing been lost. Without the loss, the old key must end now. With it, true proofs need
 an end 1,000 days later. A later end lets a retired key sign later frames, which cannot be mended. An early one only refuses true proofs until `signed_until` is raised, so it is the one taken.
-A flag whenever no node is ready would also be safe, but would refuse the documented recovery of every cluster of one group. This argument has had no second reader.
+A flag whenever no node is ready would also be safe, but would refuse the documented recovery of every cluster of one group. So this is a choice by cost, as the second reader noted.
 
 # Suspects that break no promise
 

@@ -10,6 +10,10 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 |--:|---|---|---|
 | 890 | **A loss.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
 | 542 | **A loss.** `upgrade` on an old `cluster.toml` wakes the old sole disk of a group that grew under 0.3.0, which then serves alone | [No fix is possible](no-fix.md) | `old-file-wakes-old-sole-disk` |
+| 2173 | **A wrong answer.** A read that removes through a `PriorityQueue`'s iterator, with equal results of calls and tied priorities, can answer differently on one state | The JDK removes by identity there, and a reader may give two equal calls one result. A subclass that removes by value was weighed: it would take another record with its own `equals` for the one meant, and cost steps for each member. No fix was built | `shared-result-reorders-queue` |
+| 1413 | **The wrong caller.** A node whose disk and file are both old, and which reaches no peer in 2 s, takes revoked keys until it does. An empty one shows its status to such a key, and stops or forces an election for it | It sees what it would after a plain restart. Refusing the election was tried, and broke `bootstrap` | `lone-old-disk-takes-revoked-key` |
+| 2107 | **The wrong caller.** An update that crosses a very slow link can run after its key's revocation. By the code, so can one if the deadlines were lowered without a restart, and a command whose node has restarted | A leader counts an update's deadline from its arrival. To refuse it by its sender's clock would fail every update of a node whose clock is behind, and was not built | `slow-update-outlives-revocation` |
+| 2152 | Jars that different nodes take at once do not count each other's constants, and can end nodes with smaller heaps | Only one node's deployments are added up. No fix was tried | `constants-add-up-at-two-nodes` |
 | 1509 | If the only stamp at hand is from before a loss, `replace --force` ends the old key too early, so true proofs are refused | [No one end is right](no-fix.md). `LastStamp` could still use stopped nodes' newer data | `stale-survivor-hides-leap-from-replace` |
 | 2105 | On shared nodes, a flood of updates in one group has half of another's long reads refused as `overloaded` | The fix of bug 1840 causes it, since all seats share one `Precedence`. Without that, one group's scans would starve another's updates. Telling the two cases apart needs to know why a read is long, and was not built | `busy-group-refuses-others-reads` |
 | 870 | A full group under heavy overwrites has every backup given up | A backup's pin outgrows its share of the heap. No fix was tried | `overwrites-outrun-every-backup` |
@@ -35,21 +39,21 @@ All three need old copies on all of a group's disks, and no running node that kn
 | | What happens | What was tried |
 |--:|---|---|
 | 1506 | **A loss.** A group that served on old disks, and holds a shard that had moved away, can rejoin only by deleting what it acknowledged for that shard meanwhile. It asks for consent | [No fix is possible](no-fix.md) |
-| 24 | **Wrong answers.** Such a group takes lost tokens, and ids can repeat. After a snapshot with memory, an outcome that is still on its way can reach the callback of a message that its sender has forgotten | [No certain fix is possible](no-fix.md), except for tokens in a cluster of one group, where none was built. [No rule can decide every message](bugs/bug-570-message-swallowed-after-a-snapshot.md#what-no-rule-can-do) |
-| 1164 | **A wrong answer.** If the whole cluster goes back to before an earlier loss, so that nothing remembers its leap, one wall clock must be right. With two forgotten leaps, lost tokens are taken even so | The same, except in a cluster of one or two groups |
+| 24 | **Wrong answers.** Such a group takes lost tokens, and ids can repeat. After a snapshot with memory, an outcome that is still on its way can reach the callback of a message that its sender has forgotten | [No complete fix is possible](no-fix.md). A token that names its history, and a floor for ids by the clock, would narrow it, and were not built. [No rule can decide every message](bugs/bug-570-message-swallowed-after-a-snapshot.md#what-no-rule-can-do) |
+| 1164 | **A wrong answer.** If the whole cluster goes back to before an earlier loss, so that nothing remembers its leap, one wall clock must be right. With two forgotten leaps, lost tokens are taken even so | While all groups answer, a token beyond every group's clock could be refused. That was not built |
 
 ## Left by a fix, with no script
 
 | | What may happen |
 |--:|---|
-| 1413 | A node whose disk and file are both old, and which reaches no peer in 2 s, takes revoked keys until it does. An empty one still shows its status to such a key, and stops or forces an election for it. Refusing that broke `bootstrap` |
-| 1660 | By the code, an update that ended as `outcome_unknown` can commit after its key's revocation, if it is in a stalled group's log, or unread at a paused leader, or its node has restarted |
+| 2171 | After the first group's removal, an earlier release's proof of a read on any shard can be edited to what the code gives on another shard |
+| 2113 | A group on old disks misses its loss if no node reaches its leader within about 9 s |
+| 2115 | In a group that never lost updates, a kept callback is passed on only at its first retry |
 | 2010 | A timer that fired in lost updates is not kept if the majority's clocks are set back before its time ahead of the rejoin |
 | 2011 | `group remove` of a group that is down needs no consent if every running group has itself lost the note of that group's loss |
 | 2111 | If every group has lost a deployment, a node of a group that was added later says `not_found` for a lost method, and not `bad_token` |
 | 2016 | The TypeScript client reads a `BigDecimal` whose text is that of one of eight tiny doubles, such as `4.9E-324`, as that double |
 | 1942 | While a moved shard's old copy is being deleted, its timers and messages can keep a jar out |
-| 2152 | Jars that different nodes take at the same moment do not count each other's constants |
 | 1762 | A replica's mount point that hangs even on `stat` still stops its shared node's start |
 | 1806 | A table that 0.4.0 left may return unchecked for equal members under any jar that has run. By the code, a removed method's timer with equal members still bars its jar |
 | 1460 | A routed scan that ends at `(n + 1, 0)` needs the next key's group, even if no key is negative |
@@ -154,6 +158,8 @@ None of these is known to lose data or to answer wrongly.
 | | A watch's event once seemed to miss an update while its shard moved, in the recorder's seed 771001. Probably the checker used the groups of an older answer |
 | | Some [scripts failed](fixes-0.5.0.md#the-fourth-landing) on busy cores, and were not traced |
 | | A `backup --final` that is killed at its first rename leaves a draft, so that its folder is refused. A stopped cluster of 0.4.0 that was upgraded once refused a resharded service's index scans while `status` showed no fill |
+| | A node that waits for `upgrade` may vouch for an old folder's keys. A change under way may remove a node whose key has only a provisional limit, and so void true proofs |
+| | Timers that are kept as failed during an erasure may keep the erased field. A follower with a hung folder once had its group refuse large updates for 4 s. A shared node starts with less than the sum of its replicas' least heaps |
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused |
 | | A deployment may get no answer from a group that is apart and cannot elect again. |
 | | Each follower of a table has its own ration of retries, and only the replica that is asked keeps a followed table's longer past |

@@ -76,6 +76,7 @@ class RunTest {
                 "calls_over_budget",
                 "calls_bad_token",
                 "calls_moved",
+                "calls_barred",
                 "conflicts",
                 "crowded_blocks",
                 "disputes",
