@@ -123,7 +123,9 @@ final class MarketDeployer {
                         scene.deployed(answer);
                         present = next;
                         afterEach.run();
-                        if (!next.marks()) {
+                        if (next.marks()) {
+                            scene.truth.marked(JsonCalls.frameOf(answer));
+                        } else {
                             scene.truth.erased(JsonCalls.frameOf(answer));
                         }
                         then.run();

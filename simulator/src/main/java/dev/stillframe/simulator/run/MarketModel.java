@@ -35,9 +35,12 @@ final class MarketModel {
 
     private final SortedMap<Place, Stored> rows = new TreeMap<>(BY_KEY);
     private final List<Period> erasures;
+    private final List<Period> bareJars;
 
-    MarketModel(List<Period> erasures) {
+    /** @param bareJars the times in which some group may run a jar without marks */
+    MarketModel(List<Period> erasures, List<Period> bareJars) {
         this.erasures = erasures;
+        this.bareJars = bareJars;
     }
 
     void reset(List<Found> items, long stamp) {
@@ -95,13 +98,21 @@ final class MarketModel {
         Map<Place, Found> byPlace = new HashMap<>();
         found.forEach(item -> byPlace.put(item.place(), item));
         List<Found> wanted = new ArrayList<>();
+        boolean bare = isScanByBareJar(step, found, moment);
         for (Found item : select(step, items())) {
             Found shown = byPlace.get(item.place());
             if (shown != null || !expire(item, moment)) {
-                wanted.add(shown != null && isErased(item, shown, moment) ? item.withMark(0) : item);
+                wanted.add(shown != null && (bare || isErased(item, shown, moment)) ? item.withMark(0) : item);
             }
         }
         return difference(step.verb() == Step.Verb.ALL ? select(step, found.stream()) : found, wanted);
+    }
+
+    /** A scan of an index decodes every row with its caller's code, which may not have the mark yet though the row's group does. */
+    private boolean isScanByBareJar(Step step, List<Found> found, Moment moment) {
+        return (step.verb() == Step.Verb.BY_SHELF || step.verb() == Step.Verb.BY_CODE)
+                && found.stream().allMatch(item -> item.mark() == 0)
+                && bareJars.stream().anyMatch(period -> period.has(moment.stamp()));
     }
 
     /** While the groups switch to a jar without marks, it depends on who is asked. */

@@ -41,6 +41,7 @@ final class MarketTruth {
     private final Map<Integer, List<Logged>> runs = new HashMap<>();
     private final List<Sight> sights = new ArrayList<>();
     private final List<Period> erasures = new ArrayList<>();
+    private final List<Period> bareJars = new ArrayList<>();
     private final List<Period> losses = new ArrayList<>();
     private final NavigableMap<Long, List<Found>> survivals = new TreeMap<>();
     private int deals;
@@ -53,9 +54,8 @@ final class MarketTruth {
         var past = new MarketTruth();
         log.stream().filter(each -> each.stamp() <= frame).forEach(past::logged);
         passed.stream().filter(each -> each.stamp() <= frame).forEach(past.passed::add);
-        erasures.stream()
-                .filter(each -> each.from() <= frame)
-                .forEach(each -> past.erasures.add(each.has(frame) ? new Period(each.from(), Long.MAX_VALUE) : each));
+        past.erasures.addAll(asOf(erasures, frame));
+        past.bareJars.addAll(asOf(bareJars, frame));
         losses.stream().filter(each -> each.from() <= frame).forEach(past.losses::add);
         past.survivals.putAll(survivals.headMap(frame));
         past.deals = deals;
@@ -92,10 +92,18 @@ final class MarketTruth {
 
     void erasing(long from) {
         begin(erasures, from);
+        begin(bareJars, from);
     }
 
     void erased(long frame) {
         end(erasures, frame);
+    }
+
+    /** Every group runs a jar with marks at this frame. */
+    void marked(long frame) {
+        if (isOpen(bareJars)) {
+            end(bareJars, frame);
+        }
     }
 
     void losing(long from) {
@@ -201,7 +209,7 @@ final class MarketTruth {
     }
 
     private void replay(BiConsumer<Rule, String> broke) {
-        var model = new MarketModel(erasures);
+        var model = new MarketModel(erasures, bareJars);
         var censuses = new TreeMap<>(survivals);
         Stream<Sight> updates =
                 log.stream().map(each -> new Sight(each.deed(), each.moment(), Rule.ATOMIC_UPDATES_ARE_SERIAL));
@@ -220,8 +228,19 @@ final class MarketTruth {
         }
     }
 
+    private static List<Period> asOf(List<Period> periods, long frame) {
+        return periods.stream()
+                .filter(each -> each.from() <= frame)
+                .map(each -> each.has(frame) ? new Period(each.from(), Long.MAX_VALUE) : each)
+                .toList();
+    }
+
+    private static boolean isOpen(List<Period> periods) {
+        return !periods.isEmpty() && periods.getLast().until() == Long.MAX_VALUE;
+    }
+
     private static void begin(List<Period> periods, long from) {
-        if (periods.isEmpty() || periods.getLast().until() != Long.MAX_VALUE) {
+        if (!isOpen(periods)) {
             periods.add(new Period(from, Long.MAX_VALUE));
         }
     }
