@@ -52,12 +52,12 @@ that is passed on to its key's shard as an error. The run now accepts that for m
 
 Of about 3,000 later seeds, four showed bugs 2120 to 2123, which have files in `bugs/`.
 
-Two more failed at `a3a31182`, replay only there, and are not fixed:
+Two more failed at `a3a31182`, and replay only there. Seed 8098 was bug [2125](bugs/bug-2125-move-keeps-out-deployment-of-rejoin.md).
 
-| Seed | What shows | What is known |
-|---|---|---|
-| 8098 | After a forced election, g0 never rejoins (bug 2125) | An erasing deployment reached g0 but not g1, which is moving shards to g0. The deployment is refused for those moves, and g0 waits for the deployment |
-| 8571 | Amid a deployment that brings an erased field back, a scan of an index gives 0 for it in two rows, where the model has their values | Not traced. The scan may have run under the old jar, which the model would then have to allow |
+Seed 8571 was the model's fault. A deployment brought an erased field back. g1 switched by stamp 2,470,000 and wrote the field at 2,480,000. At that
+frame a read in g0, which switched at about 2,505,000, scanned an index. Such a scan decodes rows with its caller's code, which had no such field.
+The model now lets a scan of an index lack the field in all of its rows, from the start of an erasure until a deployment with the field has
+answered. `MarketModelTest` shows that it excuses nothing else.
 
 ## Excuses
 

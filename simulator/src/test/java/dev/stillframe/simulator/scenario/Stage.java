@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.reads.export.Exports;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
@@ -231,10 +232,14 @@ final class Stage {
 
     /** The deploying node is cut off from one group between the two rounds, and then dies. */
     void upgradeAllBut(int group, byte[] jar) {
+        upgradeAllBut(group, jar, Consent.NONE);
+    }
+
+    void upgradeAllBut(int group, byte[] jar, Consent consent) {
         int home = (group + 1) % cluster.topology().groupBound();
         Machine deployer = cluster.machine(3 * home + (cluster.awaitLeader(home).node() + 1) % 3);
         Set<Integer> laggards = cluster.nodes(node -> node / 3 == group);
-        cluster.submitDeployment(deployer.node(), jar, 1, _ -> {});
+        cluster.submitDeployment(deployer.node(), jar, 1, consent, _ -> {});
         long before = cluster.awaitLeader(group).replica().status().gauges().get("state_bytes");
         cluster.timeline()
                 .runUntil(

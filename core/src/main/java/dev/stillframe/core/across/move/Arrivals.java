@@ -62,12 +62,10 @@ final class Arrivals {
 
     void receive(MoveNote.Offer offer) {
         Move move = offer.move();
-        if (Move.mustWait(ledger.certified().state(), ledger.certified().stamp())) {
+        if (Move.mustWait(ledger.certified().state(), ledger.certified().stamp()) || declineOtherCode(offer)) {
             return;
         }
-        if (!runs(ledger.certified().state(), offer)) {
-            decline(move, "runs another version of an application: deploy again first");
-        } else if (Retirement.hasBegun(ledger.certified().state())) {
+        if (Retirement.hasBegun(ledger.certified().state())) {
             decline(move, "is being removed");
         } else if (mayBegin(ledger.certified().state(), offer)) {
             steps.take(move.shard(), move.bookmark().stamp(), edit -> {
@@ -78,6 +76,15 @@ final class Arrivals {
                 }
             });
         }
+    }
+
+    /** Declines an offer from a group that runs other code, and says whether it did. */
+    boolean declineOtherCode(MoveNote.Offer offer) {
+        if (runs(ledger.certified().state(), offer)) {
+            return false;
+        }
+        decline(offer.move(), "runs another version of an application: deploy again first");
+        return true;
     }
 
     /** The shard may lack what its source's lost entries showed. If this group first hears of a loss so, it cannot tell whose that is. */

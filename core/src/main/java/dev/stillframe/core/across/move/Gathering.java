@@ -47,8 +47,13 @@ public final class Gathering {
     }
 
     public void receive(MoveNote note) {
-        if (note instanceof MoveNote.Offer offer && offer.deployment().apart()) {
-            heardAt.putIfAbsent(offer.move().id(), node.now());
+        if (note instanceof MoveNote.Offer offer) {
+            if (offer.deployment().apart()) {
+                heardAt.putIfAbsent(offer.move().id(), node.now());
+            } else {
+                // The move would wait for the rejoin, and keep out the deployment that the rejoin waits for.
+                mover.declineOtherCode(offer);
+            }
         }
         Long id = switch (note) {
             case MoveNote.Offer offer -> offer.move().id();

@@ -96,6 +96,10 @@ public final class Mover {
         }
     }
 
+    void declineOtherCode(MoveNote.Offer offer) {
+        var _ = arrivals.declineOtherCode(offer);
+    }
+
     public void turn() {
         pursueOnly(_ -> true);
         forwarding.turn();
