@@ -8,6 +8,7 @@ import dev.stillframe.cluster.HalfReshardings;
 import dev.stillframe.cluster.KeyCheck;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.cluster.Replacement;
+import dev.stillframe.cluster.ReturnedMachines;
 import dev.stillframe.cluster.ShardLoad;
 import dev.stillframe.cluster.UnfinishedRotations;
 import dev.stillframe.core.base.cluster.Topology;
@@ -45,7 +46,8 @@ final class StatusCommand implements Runnable {
             List<String> unfinished = Stream.of(
                             HalfReshardings.of(folder, nodes),
                             UnfinishedRotations.of(folder, nodes),
-                            Replacement.unfinished(folder.config(), nodes))
+                            Replacement.unfinished(folder.config(), nodes),
+                            ReturnedMachines.advice(folder.config(), admin, nodes))
                     .flatMap(List::stream)
                     .toList();
             if (json) {

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +82,13 @@ public final class AdminClient implements AutoCloseable {
         return new AdminClient(changed, key, http);
     }
 
+    /** The same connections, with a slot's address as another account has it. */
+    AdminClient reaching(Member holder) {
+        var members = new ArrayList<>(config.everyMember());
+        members.set(holder.node(), holder);
+        return with(config.with(new Roster(config.topology(), members)));
+    }
+
     /** Every node's status, in the order of their numbers. */
     public List<NodeStatus> status() {
         return status(config.members());
@@ -137,17 +145,30 @@ public final class AdminClient implements AutoCloseable {
 
     /** Of those of these nodes that answer. */
     List<Roster> rostersOf(List<NodeStatus> nodes) {
+        return answering(nodes).map(this::rosterOf).toList();
+    }
+
+    /** The same, but a node that has stopped since is left out. */
+    List<Roster> rostersStillGivenBy(List<NodeStatus> nodes) {
+        var rosters = new ArrayList<Roster>();
+        answering(nodes).forEach(node -> succeeds(() -> rosters.add(rosterOf(node))));
+        return rosters;
+    }
+
+    private Stream<Integer> answering(List<NodeStatus> nodes) {
         return nodes.stream()
                 .filter(status -> !status.isDown() && !status.isUnknown())
                 .map(status -> config.holderOf(status.member()).node())
-                .distinct()
-                .map(node ->
-                        Roster.parse(succeed(node, request(node, "/v1/admin/known-roster"), STATUS_TIMEOUT), config))
-                .toList();
+                .distinct();
+    }
+
+    private Roster rosterOf(int node) {
+        return Roster.parse(succeed(node, request(node, "/v1/admin/known-roster"), STATUS_TIMEOUT), config);
     }
 
     /** A replacement begins no epoch. Nodes that run under the file's learn nothing from it, but refuse it if it lacks one. */
     void requireKnownMachines(List<NodeStatus> nodes) {
+        ReturnedMachines.requireNone(config, this, nodes);
         List<Member> current = nodes.stream()
                 .filter(node -> node.epoch() == config.topology().epoch())
                 .map(NodeStatus::member)

@@ -21,7 +21,7 @@ public record CatchUp(List<Path> otherFiles, boolean otherLost) {
                 var admin = new AdminClient(cluster.requireUpgraded())) {
             List<NodeStatus> nodes = admin.requireCurrent(admin.status());
             List<Roster> heard = admin.rostersOf(nodes);
-            Roster own = Rivals.withoutLosers(config, heard);
+            Roster own = Rivals.withoutLosers(ReturnedMachines.reinstated(config, admin, nodes), heard);
             Roster known = heard.stream().reduce(own, Roster::merge);
             List<byte[]> begun = onlyIn(known, own, Member::publicKeys);
             List<byte[]> retired = onlyIn(known, own, Member::retiredKeys);

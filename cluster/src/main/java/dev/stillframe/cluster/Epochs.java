@@ -67,6 +67,7 @@ final class Epochs implements AutoCloseable {
         if (nodes.stream().anyMatch(node -> node.epoch() > topology().epoch())) {
             throw outOfDate();
         }
+        Rivals.requireNoneUnderEarlierEpochs(config(), admin, nodes);
         admin.requireKnownMachines(nodes);
         takeOver(command, agreement().latest());
         return nodes;
@@ -260,6 +261,10 @@ final class Epochs implements AutoCloseable {
 
     /** A node that is not told hears of it from the first peer that it meets. */
     void announce() {
+        // The command may have waited for long since it last asked.
+        List<NodeStatus> nodes = admin.survey(config().members());
+        ReturnedMachines.requireNone(config(), admin, nodes);
+        Rivals.requireNoneUnderEarlierEpochs(config(), admin, nodes);
         Roster roster = config().roster();
         // A replica that leaves a shared node has no address of its own.
         List<Member> leaving = moving(false).stream()

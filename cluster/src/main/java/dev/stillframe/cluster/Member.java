@@ -56,6 +56,15 @@ public record Member(
                 node, id, holder.host, holder.httpPort, holder.linkPort, holder.site, present, List.copyOf(keys));
     }
 
+    /** This slot as it was while that machine held it. */
+    Member backAt(Member machine) {
+        List<byte[]> earlier = retiredKeys.stream()
+                .takeWhile(key -> !Arrays.equals(key, machine.publicKey))
+                .toList();
+        return new Member(
+                node, id, machine.host, machine.httpPort, machine.linkPort, machine.site, machine.publicKey, earlier);
+    }
+
     /** A replica that begins on this node. */
     Member holding(int seat, String name) {
         return new Member(seat, name, host, httpPort, linkPort, site, publicKey, List.of());

@@ -77,6 +77,7 @@ public record Replacement(
                 var admin = new AdminClient(cluster.requireUpgraded())) {
             List<NodeStatus> nodes =
                     admin.requireCurrent(admin.survey(cluster.config().members()));
+            ReturnedMachines.requireNone(cluster.config(), admin, nodes);
             var issuer = new Issuer(cluster, nodes, latestKeys);
             requireNoGroupAwaited(cluster.config(), nodes);
             Topology topology = cluster.config().topology();
@@ -112,7 +113,7 @@ public record Replacement(
                                 + " become ready. Or add --never-lost-updates if no group has ever lost its majority or used old disks");
             }
 
-            List<byte[]> retired = Rivals.keysToRetire(cluster.config(), old, admin, nodes);
+            List<byte[]> retired = Rivals.keysToRetire(old, admin, nodes);
             byte[] signingKey = Keys.newKey();
             var members = new ArrayList<>(cluster.config().everyMember());
             members.set(old.node(), successorOf(old, address, signingKey, retired));

@@ -13,7 +13,7 @@ final class Rivals {
      * The keys that the next holder of a slot retires. A node takes no successor that leaves out the one it knows, so if the nodes are
      * split between this file's and others, all must go.
      */
-    static List<byte[]> keysToRetire(ClusterConfig config, Member old, AdminClient admin, List<NodeStatus> nodes) {
+    static List<byte[]> keysToRetire(Member old, AdminClient admin, List<NodeStatus> nodes) {
         if (old.generation() == 0) {
             return old.publicKeys();
         }
@@ -21,13 +21,27 @@ final class Rivals {
         var keys = new ArrayList<>(old.publicKeys());
         if (heard.stream().anyMatch(holder -> Arrays.equals(holder.publicKey(), old.publicKey()))) {
             for (Member rival : heard.stream().filter(old::rivals).toList()) {
-                requireStopped(config, rival, admin);
+                requireStopped(rival, admin);
                 rival.publicKeys().stream()
                         .filter(key -> keys.stream().noneMatch(had -> Arrays.equals(had, key)))
                         .forEachOrdered(keys::add);
             }
         }
         return List.copyOf(keys);
+    }
+
+    /** A node takes a new epoch with any later generation, whatever that descends from, so the command must compare them. */
+    static void requireNoneUnderEarlierEpochs(ClusterConfig config, AdminClient admin, List<NodeStatus> nodes) {
+        List<Roster> heard = admin.rostersStillGivenBy(nodes.stream()
+                .filter(node -> node.epoch() < config.topology().epoch())
+                .toList());
+        config.processes().stream()
+                .flatMap(own -> holdersOf(own, heard).filter(own::rivals))
+                .findFirst()
+                .ifPresent(rival -> {
+                    throw new ClusterException("another copy has put " + rival.id() + " on " + rival.host()
+                            + " (if no copy has every replacement, use `replace --catch-up`)" + Roster.OUT_OF_DATE);
+                });
     }
 
     /** The file's roster without the successors that never got a folder, where the nodes have taken another. */
@@ -56,17 +70,14 @@ final class Rivals {
                 own.node(), own.id(), own.host(), own.httpPort(), own.linkPort(), own.site(), last, List.copyOf(keys));
     }
 
-    private static Stream<Member> holdersOf(Member slot, List<Roster> rosters) {
+    static Stream<Member> holdersOf(Member slot, List<Roster> rosters) {
         return rosters.stream()
                 .filter(roster -> roster.generationOf(slot.node()) >= 0)
                 .map(roster -> roster.everyMember().get(slot.node()));
     }
 
-    private static void requireStopped(ClusterConfig config, Member rival, AdminClient admin) {
-        var members = new ArrayList<>(config.everyMember());
-        members.set(rival.node(), rival);
-        AdminClient ofRival = admin.with(config.with(new Roster(config.topology(), members)));
-        if (!ofRival.survey(List.of(rival)).getFirst().isDown()) {
+    private static void requireStopped(Member rival, AdminClient admin) {
+        if (!admin.reaching(rival).survey(List.of(rival)).getFirst().isDown()) {
             throw new ClusterException("nothing was changed: another copy of cluster.toml has put " + rival.id()
                     + " on " + rival.host() + ", and it is running. Stop it first");
         }

@@ -170,6 +170,58 @@ class ReplaceTest {
         }
     }
 
+    @Test
+    void anOldMachineThatIsBackAfterAnInterruptedOneIsNotOustedByOtherCommands() throws IOException {
+        int port = FreePorts.find(8);
+        try (TestCluster cluster = TestCluster.start(ClusterPlan.loopback(1, 3, port), dir.resolve("hosts"))) {
+            List.of(0, LOST, 2).forEach(cluster.nodes::kill);
+            Path desk = copy(cluster.folder().path(), dir.resolve("desk"));
+            replace("g0-r1", desk, "--port", port + 6, "--force", "--latest-keys")
+                    .output();
+            Starts.edit(desk.resolve(ClusterFile.NAME), text -> text.replace("signed_until.", "replacing_until."));
+            List.of(0, LOST, 2).forEach(cluster.nodes::start);
+            cluster.nodes.awaitReady(TestCluster.PATIENCE);
+            cluster.nodes.kill(2);
+
+            String advice = "the old machine is running";
+            assertThat(Cli.run("reader", "add", "--wait-s", 5, "--cluster", desk)
+                            .complaint())
+                    .contains(advice);
+            assertThat(replace("g0-r2", desk).complaint()).contains(advice);
+            assertThat(Cli.run("status", "--cluster", desk).output()).contains(advice);
+
+            replace("g0-r2", desk, "--catch-up").output();
+            assertThat(ClusterFolder.open(desk).config().member(LOST).generation())
+                    .isZero();
+            assertThat(desk.resolve(ClusterFile.NAME)).content().doesNotContain("replacing_until");
+            cluster.succeed(0, PUT, "{\"key\": \"a\", \"value\": \"1\"}");
+        }
+    }
+
+    @Test
+    void aResumedChangeYieldsToTheSuccessorThatARivalHasMade() throws IOException {
+        int port = FreePorts.find(8);
+        try (TestCluster cluster = TestCluster.start(ClusterPlan.loopback(1, 3, port), dir.resolve("hosts"))) {
+            Path rival = copy(cluster.folder().path(), dir.resolve("rival"));
+            addReader(rival, port + 6).complaint();
+            Path desk = copy(rival, dir.resolve("desk"));
+            List.of(0, LOST, 2).forEach(cluster.nodes::kill);
+            for (int unheard = 0; unheard < 2; unheard++) {
+                replace("g0-r1", desk, "--force", "--latest-keys", "--never-lost-updates")
+                        .output();
+            }
+            List.of(0, 2).forEach(cluster.nodes::start);
+            awaitAnswers(cluster, 0, 2);
+            replace("g0-r1", rival).output();
+
+            assertThat(addReader(desk, port + 6).complaint()).contains("another copy has put g0-r1", "out of date");
+        }
+    }
+
+    private static Cli addReader(Path folder, int port) {
+        return Cli.run("reader", "add", "--hosts", "127.0.0.1", "--port", port, "--wait-s", 5, "--cluster", folder);
+    }
+
     private static Cli replace(String node, Path folder, Object... options) {
         return Cli.run(Stream.concat(
                         Stream.of("replace", node, "--host", "127.0.0.1", "--cluster", folder), Stream.of(options))
