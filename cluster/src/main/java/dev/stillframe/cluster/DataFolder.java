@@ -129,13 +129,18 @@ public final class DataFolder implements Disk, Closeable {
         try (DirectoryStream<Path> files = folder.newDirectoryStream(ITSELF)) {
             for (Path file : files) {
                 String name = file.getFileName().toString();
-                BasicFileAttributes found = attributesOf(name);
+                BasicFileAttributes found = isReplicasFolder(name) ? null : attributesOf(name);
                 if (found != null && found.isRegularFile() && !name.equals(LOCK) && !name.equals(DRAFT)) {
                     names.add(name);
                 }
             }
         }
         return names.stream().sorted().toList();
+    }
+
+    /** Told by its name alone, since it may be a volume of its own that fails or does not answer. */
+    private static boolean isReplicasFolder(String name) {
+        return RosterText.REPLICA_ID.matcher(name).matches();
     }
 
     /** A folder that has been moved is taken to have the free space that it last had. */

@@ -22,7 +22,8 @@ import java.util.regex.Pattern;
 final class RosterText {
     private static final int FORMAT = 2;
     private static final int PUBLIC_KEY_BYTES = 32;
-    private static final Pattern ID = Pattern.compile("g([0-9]{1,3})-r([0-9]{1,2})|(reader|node)-([0-9]{1,5})");
+    static final Pattern REPLICA_ID = Pattern.compile("g([0-9]{1,3})-r([0-9]{1,2})");
+    private static final Pattern ID = Pattern.compile(REPLICA_ID.pattern() + "|(reader|node)-([0-9]{1,5})");
     private static final String HELD = "held_replicas";
 
     private record Listed(Seat seat, Member member) {}

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stillframe.core.runtime.host.DiskFile;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -78,6 +79,18 @@ class DataFolderTest {
         file.closeWhenUnreachable();
         assertThat(DeletedFiles.bytes()).isGreaterThanOrEqualTo(1_000);
         file.read(0, new byte[1_000], 0, 1_000);
+    }
+
+    /** A look at a link to itself fails, where one at a volume that does not answer would hang. */
+    @Test
+    void aNodesFolderNeverLooksAtTheFoldersOfItsReplicas(@TempDir Path dir) throws IOException {
+        Files.createSymbolicLink(dir.resolve("g12-r0"), Path.of("g12-r0"));
+        Files.writeString(dir.resolve("journal-1-g12-r0"), "batch");
+
+        try (DataFolder disk = DataFolder.lock(dir)) {
+            assertThat(disk.list()).containsExactly("journal-1-g12-r0");
+            assertThat(disk.fileBytes()).isEqualTo(5);
+        }
     }
 
     @Test

@@ -119,7 +119,7 @@ public abstract class FallibleDisk implements Disk {
 
     @Override
     public long capacityBytes() throws IOException {
-        return disk().capacityBytes();
+        return ask(disk()::capacityBytes);
     }
 
     @Override
@@ -129,7 +129,7 @@ public abstract class FallibleDisk implements Disk {
 
     @Override
     public long fileBytes() throws IOException {
-        return disk().fileBytes();
+        return ask(disk()::fileBytes);
     }
 
     private final class OpenFile implements DiskFile {
@@ -141,7 +141,7 @@ public abstract class FallibleDisk implements Disk {
 
         @Override
         public long size() throws IOException {
-            return file.size();
+            return ask(file::size);
         }
 
         @Override
@@ -166,12 +166,12 @@ public abstract class FallibleDisk implements Disk {
 
         @Override
         public void closeWhenUnreachable() throws IOException {
-            file.closeWhenUnreachable();
+            run(file::closeWhenUnreachable);
         }
 
         @Override
         public void close() throws IOException {
-            file.close();
+            run(file::close);
         }
     }
 }
