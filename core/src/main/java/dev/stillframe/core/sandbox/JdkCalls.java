@@ -37,7 +37,9 @@ final class JdkCalls {
             "java/util/ArrayList",
             GUEST + "MeteredList",
             "java/util/ArrayDeque",
-            GUEST + "MeteredDeque");
+            GUEST + "MeteredDeque",
+            "java/util/PriorityQueue",
+            GUEST + "MeteredQueue");
 
     private final MethodNode method;
     private final int firstSpare;
