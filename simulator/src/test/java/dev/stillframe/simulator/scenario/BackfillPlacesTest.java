@@ -7,6 +7,7 @@ import dev.stillframe.core.across.backfill.BackfillDriver;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.SimulatedBackfills;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +65,31 @@ class BackfillPlacesTest {
         stage.await(stage.startDrop("users.points")).body();
         assertThat(stage.await(stage.startDrop("users.points")).code()).isEqualTo("not_found");
         fill();
+        assertVisitsEachRowOnce();
+    }
+
+    @Test
+    void anOddNameIsRefused() {
+        for (String name : List.of(".points", ".", "users.", "u".repeat(5000) + ".points")) {
+            assertThat(stage.await(stage.startDrop(name)).code()).isIn("not_found", "bad_request");
+        }
+        assertVisitsEachRowOnce();
+    }
+
+    @Test
+    void aTableThatAnotherApplicationNowHasIsNotDropped() {
+        stage.cluster.deploy(NO_SERVICE, 1);
+        stage.await(stage.startDrop("users")).body();
+        stage.cluster.deploy(
+                TestJars.compile("@Application(name = \"apart\", services = Users.class) class Apart {}"
+                        + USERS.formatted(POINTS.formatted("shardedBy(\"user\")"))),
+                1);
+        for (int user = 0; user < ROWS; user++) {
+            stage.update(0, "users.open", user).result();
+        }
+        assertVisitsEachRowOnce();
+
+        assertThat(stage.await(stage.startDrop("users.points")).code()).isEqualTo("not_found");
         assertVisitsEachRowOnce();
     }
 

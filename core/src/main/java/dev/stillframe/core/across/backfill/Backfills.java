@@ -68,8 +68,15 @@ public final class Backfills {
     private static List<Stored> placesIn(Rows state, Catalog catalog, String name) {
         Leftovers leftovers = Leftovers.of(state);
         String service = name.substring(0, name.indexOf('.'));
+        if (service.isEmpty()) {
+            return List.of();
+        }
+        // To any application but the service's own, all of its tables look removed.
+        List<Placement> owners = catalog.placements().stream()
+                .filter(running -> running.program().service(service) != null)
+                .toList();
         Set<Long> ids = new HashSet<>();
-        for (Placement running : catalog.placements()) {
+        for (Placement running : owners.isEmpty() ? catalog.placements() : owners) {
             TypeHistory history = historyOf(state, running.program(), service);
             history.shapesLackedBy(running.program().service(service)).keySet().stream()
                     .filter(slot -> name.equals(service + "." + StoredType.nameIn(slot)))
