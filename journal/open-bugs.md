@@ -10,9 +10,8 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 |--:|---|---|---|
 | 890 | **A loss.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
 | 542 | **A loss.** `upgrade` on an old `cluster.toml` wakes the old sole disk of a group that grew under 0.3.0, which then serves alone | [No fix is possible](no-fix.md) | `old-file-wakes-old-sole-disk` |
-| 2173 | **A wrong answer.** A read that removes through a `PriorityQueue`'s iterator, with equal results of calls and tied priorities, can answer differently on one state | The JDK removes by identity there, and a reader may give two equal calls one result. A subclass that removes by value was weighed: it would take another record with its own `equals` for the one meant, and cost steps for each member. No fix was built | `shared-result-reorders-queue` |
 | 1413 | **The wrong caller.** A node whose disk and file are both old, and which reaches no peer in 2 s, takes revoked keys until it does. An empty one shows its status to such a key, and stops or forces an election for it | It sees what it would after a plain restart. Refusing the election was tried, and broke `bootstrap` | `lone-old-disk-takes-revoked-key` |
-| 2107 | **The wrong caller.** An update that crosses a very slow link can run after its key's revocation. By the code, so can one if the deadlines were lowered without a restart, and a command whose node has restarted | A leader counts an update's deadline from its arrival. To refuse it by its sender's clock would fail every update of a node whose clock is behind, and was not built | `slow-update-outlives-revocation` |
+| 2107 | **The wrong caller.** An update that crosses a very slow link can run after its key's revocation. By the code, so can one if the deadlines were lowered without a restart, and a command whose node has restarted | A leader counts an update's deadline from its arrival. To refuse it by its sender's clock would fail every update of a node whose clock is behind, and was not built | `slow-update-outlives-revocation`, `slow-link-update-outlives-revocation` |
 | 2152 | Jars that different nodes take at once do not count each other's constants, and can end nodes with smaller heaps | Only one node's deployments are added up. No fix was tried | `constants-add-up-at-two-nodes` |
 | 1509 | If the only stamp at hand is from before a loss, `replace --force` ends the old key too early, so true proofs are refused | [No one end is right](no-fix.md). `LastStamp` could still use stopped nodes' newer data | `stale-survivor-hides-leap-from-replace` |
 | 2105 | On shared nodes, a flood of updates in one group has half of another's long reads refused as `overloaded` | The fix of bug 1840 causes it, since all seats share one `Precedence`. Without that, one group's scans would starve another's updates. Telling the two cases apart needs to know why a read is long, and was not built | `busy-group-refuses-others-reads` |
@@ -54,7 +53,9 @@ All three need old copies on all of a group's disks, and no running node that kn
 | 2111 | If every group has lost a deployment, a node of a group that was added later says `not_found` for a lost method, and not `bad_token` |
 | 2016 | The TypeScript client reads a `BigDecimal` whose text is that of one of eight tiny doubles, such as `4.9E-324`, as that double |
 | 1942 | While a moved shard's old copy is being deleted, its timers and messages can keep a jar out |
-| 1762 | A replica's mount point that hangs even on `stat` still stops its shared node's start |
+| 2153 | A node that waits for `upgrade` opens each replica's folder with no time limit. One thread closes all folders' deleted files |
+| 2144 | An interrupted `replace` still shuts out an old machine that does not answer at the next command |
+| 251 | A leader whose links crawl can stop its group's updates for some seconds. The recorder's seed 551003 saw 4.3 s |
 | 1806 | A table that 0.4.0 left may return unchecked for equal members under any jar that has run. By the code, a removed method's timer with equal members still bars its jar |
 | 1460 | A routed scan that ends at `(n + 1, 0)` needs the next key's group, even if no key is negative |
 | 1824 | By the code, an earlier release's proof that depends on an overflow's message still needs the launcher's JVM option |
