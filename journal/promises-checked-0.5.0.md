@@ -165,7 +165,7 @@ The list under "Not checked" stands. Lost backfills, and losses in the middle of
 
 ## The last record
 
-A tester (a model) ran these at `83d5282c`, each once, two at a time, on five cores each and with the same flag. None showed a loss or a wrong answer
+A tester (a model) ran these at `83d5282c`, each once and with the same flag. All but 552008 ran two at a time, on five cores each. None showed a loss or a wrong answer
 beyond what the manual admits for forced elections and a majority's wrong clocks. Two runs just before that commit failed on P8d, which is not fixed.
 
 | Command | Result |
@@ -174,6 +174,7 @@ beyond what the manual admits for forced elections and a majority's wrong clocks
 | `run.py --seed 552002 --groups 3 --seconds 150` | PASS; 13 faults, 3 `known` |
 | `run.py --seed 552003 --groups 2 --replicas 5 --heap 256m --seconds 130 --grow replace,reader` | PASS; 9 faults, 99 `known` |
 | `run.py --seed 552004 --groups 3 --nodes 3 --heap 512m --seconds 130 --grow group,reader` | PASS; 12 faults |
+| `run.py --seed 552008 --groups 2 --seconds 50 --still --no-deploys --grow= --fault flood_reads,flood_updates` | PASS; 3 floods, alone on ten cores |
 | `lost.py --seed 552006 --groups 3 --heap 320m --seconds 150` | PASS; 5 losses took 136 acknowledged updates. `torn` succeeded after 3 |
 | `midway.py --seed 552007 --seconds 110` | PASS; 5 losses took 19 acknowledged updates |
 | `more.py --seed 552005 --groups 2 --replicas 5 --nodes 5 --heap 448m --seconds 110 --warm 6 --rest 0.5 --writers 5 --readers 2 --watchers 1 --grow= --fault cut_from_group,cut_off,pause_leader,kill_leader,drop_from_group,old_disk,bridge,kill_all` | PASS; 14 faults, 10,262 serial executions, 431 proofs |
@@ -187,10 +188,10 @@ beyond what the manual admits for forced elections and a majority's wrong clocks
 - **H4 is judged after forced elections again.** After those of 552001, 3,730 resent tries got a run's reply, 2,118 were barred, and settling said 993 times that none ran.
   In a short trial those counts were 645, 455 and 181, and without `aac9eda4` they were 2, 3 and 0. Three errors that were planted after a forced election were caught. `lost.py` settles no calls.
 
-**Covered,** often only in part: B1 to B7, B10, P1a, P1c to P1f, P2a, P3 to P7, P8a, P8b, P8d, P9, P10, P12, P13, S1, S5, S7, S9, S11, S21, S23, S27, M1 to M4, M7, A1, A4, A7, A8, I1 to I5,
+**Covered,** often only in part: B1 to B7, B10, P1a, P1c to P1f, P2a, P3 to P7, P8a, P8b, P8d, P9 to P13, S1, S5, S7, S9, S11, S21, S23, S27, M1 to M4, M7, A1, A4, A7, A8, I1 to I5,
 H1, H3, H4, C2, W5, F1, F2, V1 to V3, E1, R1, R10, G1 to G4, G6, N1 and N2.
 
-**Not covered** by any rule of that name: B8, B9, B11, P1b, P2b, P8c, P8e, P11, S2 to S4, S6, S8, S10, S12 to S20, S22, S24 to S26, S28, M5, M6, M8 to M10, A2, A3, A5, A6, I6, H2, H5 to H8, C1, C3 to C6, W1 to W4, W6,
+**Not covered** by any rule of that name: B8, B9, B11, P1b, P2b, P8c, P8e, S2 to S4, S6, S8, S10, S12 to S20, S22, S24 to S26, S28, M5, M6, M8 to M10, A2, A3, A5, A6, I6, H2, H5 to H8, C1, C3 to C6, W1 to W4, W6,
 F3, F4, V4, V5, E2, E3, R2 to R9, R11, G5, G7, N3 to N8, and all of U, K, L and T. No run had TLS, end users, upgrades, power cuts or the optimizing compiler.
 
 **Weaker than at the round's start.** This comes from reading, partly an earlier tester's. The first paragraphs of P1 to P13 still say what the design does. The list of promises lacks the upgrade from 0.4.0, and the 300 ms in which a leader with slow links should hand over.
