@@ -1,6 +1,14 @@
 # The fixes for 0.5.0
 
-`bugs/` has 262 new files, numbered from 1300. [Open bugs](open-bugs.md) has what is left.
+| | Bugs |
+|---|--:|
+| Fixed, each with a new file in `bugs/`. Some of those name a remainder | 315 |
+| Caused by one of these fixes, as far as is known. 2105 is open, and 1506 and 1509 in part | 35 |
+| [Open](open-bugs.md), and shown by a script or a test | 25 |
+| Rows of remainders and limits that have no test | 82 |
+| Rows of suspects that nobody has shown | 25 |
+
+Every landing's testers found new bugs, also in its last minutes, so more are to be expected.
 
 ## Who found what
 
@@ -61,7 +69,7 @@ Its 27 breaches that are called `known` were read. Neither run showed a wrong va
 - On their check: `power-cut-ends-majority`, `erased-field-stays-erased`, `layout-survives-kills`, `leading-node-fails`, `drain-cuts-upload`, `proof-flood-collapses`, `guessing-handler-holds-row-for-long`.
 - In their set-up, or by the time limit: `excess-refused-late`, `heavy-proof-flood`, `relayed-overload-leaves-doubt`, `costly-overload-leaves-doubt`, `sustained-flood-refused-late`, `overload-leaves-updates-in-doubt`, `half-dropped-timers-move-away`, `lost-deployment-denies-seen-method`, `load-skips-rows-in-reshard`, `long-reads-starve-modest-proof`, `stranded-timers-overtaken`.
 
-`lost-deployment-denies-seen-method` has never passed. Twice its first read missed its deadline, and its other two got `bad_token` as they should. The control of `lone-node-hides-leap-from-replace` failed its set-up.
+The control of `lone-node-hides-leap-from-replace` failed its set-up.
 
 The tester of the record found these promises weaker than in 0.4.0's manual, which is not settled: P1f, R10, G7, H4, C2, V2, V5, S4, S5, S15, S23, S26, A8, P10c and K5.
 
@@ -86,21 +94,85 @@ No error was planted to test its checker. `run.py --seed 916281` passed with two
 So 17 of the 18 scripts that had failed before passed once, which does not explain those failures. By the code, `erased-field-stays-erased` is one line short if its
 timer runs while the second jar is still deployed, whose constructor drops that line.
 
-A tester found nothing in the fixes of 1460 and 1901. None has tried those of 1782, 1806, 1900, 1902 or 1941, and the tester of 1810 and 2000 was cut short. The changes to the market run's checks that came with bug 1940 have had no second reader.
+A tester found nothing in the fixes of 1460 and 1901.
+
+## The fourth landing
+
+It fixes 53 bugs. Three testers (models) began on `d739529b`: of the record, of the core and the clients, and of the operator's tools. They showed nine bugs, among them
+the wrong answers of 2101 and 2106. Five more testers tried this landing's fixes, and showed 14 bugs. The tester of the last record showed what is left of bug 251.
+Fixes caused bugs 2103, 2105, 2124, 2142, 2171, 2174 and 2175. The first fix of 1944 was undone.
+
+The operator's tester upgraded loaded clusters of all four releases, mostly at `d739529b`, and opened their data, backups, tokens and proofs. Nothing was lost.
+One record across an upgrade failed a rule about minorities, probably by its own harness, and was not run again.
+[The last record](promises-checked-0.5.0.md) ran after the last fix.
+
+The fixes of 1806, 1810, 1900, 1902, 1941 and 2000 held. Those of 2122, 2141 and 2102 were only read by their testers, or tried only by their scripts.
+
+Those of 2115, 2145 and 2153 met only their own scripts, and the tester of 2173 to 2175 had under 20 minutes.
+The demo ran from the built package, outside the checkout.
+
+### Changed checks
+
+| Check | Second reader's verdict |
+|---|---|
+| Simulated backups wait for ready replicas | As strict |
+| The market run excused messages that were passed on | Looser. It now owes their run |
+| The recorder dates its resent calls | Looser after a forced election, since no try then ran. It now takes the date from a refusal, and planted errors are caught |
+| `ResendingProxy` accepts "too old" | Slightly looser. `RunTest` now requires barred calls |
+| `half-dropped-timers-move-away` has a later timer, and `erased-field-stays-erased` fails its set-up if its timer is due too soon | As strict |
+| The market's model lets an index scan lack an erased field, in all of its rows, until the field's return has answered | Looser, and it does not ask which jar the caller ran. `MarketModelTest` bounds it |
+| `LostEntriesTest`'s resharding case has a reader as its witness | It no longer covers a voter as witness |
+| `killed-at-each-step-of-upgrade` counts renames across threads. It reaches the same ten kills as before | None has read it |
+| Tests of `replace` that gained a flag, and the scripts of hung folders | As strict. `hung-folder-stops-start` hangs no replay of a real batch |
+
+### Promises that are weaker than in 0.4.0's manual
+
+Most new refusals replace a wrong answer, and the changelog names them. These four excuse a breach, and only the first and third have an argument that [no fix is possible](no-fix.md).
+
+| Promise | What the manual now admits | Bug |
+|---|---|--:|
+| P1f | A group on old disks must give up updates of a shard that had left | 1506 |
+| P8a | On shared nodes, one group's flood has another's long reads refused | 2105 |
+| P10c | A group of one that starts alone follows its own clock | 1361 |
+| P10a | After a lost merge, split or move, messages are kept as failed, with no callback | 1860 to 1862 |
+
+The manual keeps K5 and the 300 ms of a slow leader's hand-over, which the open bugs 2107 and 251 break.
+
+### Scripts and seeds
+
+663 scripts ran once or more, on saturated cores, at `d739529b`, `f36455ab` or `f1ff6a29`. Only 365 of them ran at `f1ff6a29`, which has the last fix, beside the 40 of CI.
+`state-of-ten-heaps` did not run. These failed, and are not expected to:
+
+| Script | What happened |
+|---|---|
+| `shared-nodes-grow`, `layout-survives-kills` | A proof missed its deadline. Each passed later. Not traced |
+| `long-scans-starve-updates` | Only 616 of 1,500 updates were acknowledged. It passed later |
+| `starved-reader-loses-track` | It showed bug 812 twice |
+| `new-group-misses-half-deployed-shard` | A new node did not start once. It passed before and after. Not traced |
+| `excess-refused-late`, `costly-overload-leaves-doubt`, `relayed-overload-leaves-doubt`, `overload-leaves-updates-in-doubt`, `slow-backup-fills-the-disk` | Their set-ups failed, so they checked nothing |
+| `half-dropped-timers-move-away`, `erased-field-stays-erased`, `killed-at-each-step-of-upgrade` | They were changed as above, and then passed |
+
+At `f1ff6a29`, the 750 usual seeds from 920,000 and the 200 market seeds from 20,000 passed. At `3ea71b18`, the 91st seed from 910,000 failed: `Librarians` deploys to a restored
+cluster while a resharding is under way there, and is refused. That looks like the check's fault, and was not mended.
+With the first form of 2106's fix, `LateFramesTest` counted 501 questions where it allows 499, so another change of histories may fail it.
 
 ## What the fixes cost
 
-Each commit ran three times, in turn, on a machine with 32 cores of AMD EPYC that ran nothing else. Every page was checked, and none was wrong. The first pair waited much for the machine's host.
+Each commit ran three times, in turn, on a machine with 32 cores of AMD EPYC that ran nothing else. Every page was checked, and none was wrong. The third run of `83d5282c` waited much for the machine's host.
 
     ./stillframe bench workloads/peak.toml --groups 6 --replicas 3 --readers 1 --readers-apart --rate 10000 --scale 0.01 --warmup 40 --seconds 20
 
 | Commit | CPU for a page, µs | Pages' p99, ms | Updates' p99, ms |
 |---|--:|--:|--:|
-| `cb5cb690` | 374, 354, 377 | 4.6, 4.0, 4.4 | 27.4, 26.1, 26.8 |
-| `2734e1d5` | 356, 360, 325 | 4.2, 4.1, 3.9 | 26.5, 26.1, 26.1 |
+| `cb5cb690` | 392, 392, 351 | 4.3, 4.2, 3.9 | 27.8, 26.8, 26.4 |
+| `83d5282c` | 360, 376, 412 | 4.0, 4.3, 4.4 | 26.6, 26.8, 27.1 |
+
+The difference lies within the runs' spread. The README's cluster of 12 groups of 7 was not timed again.
 
 ## Not done
 
 - Each of the eight undone fixes has been caught by the market run, but only six at its latest form.
 - The drill on shared nodes, and late refusals under overload. `state-of-ten-heaps` has run only in two parts.
-- Expected failures for the open bugs that were found only by reading or in the simulator.
+- Expected failures for the open bugs that were found only by reading, and for 251, 812 and 1361.
+- Any fix of 870, 320, 73, 1661 or 1020, and the callbacks of 1860 to 1862.
+- 20,000 seeds on the last code, five runs of CI on one commit, and the timing promises on a quiet machine.

@@ -55,7 +55,7 @@ All three need old copies on all of a group's disks, and no running node that kn
 | 1942 | While a moved shard's old copy is being deleted, its timers and messages can keep a jar out |
 | 2153 | A node that waits for `upgrade` opens each replica's folder with no time limit. One thread closes all folders' deleted files |
 | 2144 | An interrupted `replace` still shuts out an old machine that does not answer at the next command |
-| 251 | A leader whose links crawl can stop its group's updates for some seconds. The recorder's seed 551003 saw 4.3 s |
+| 251 | A leader whose links crawl can stop its group's updates for some seconds. The recorder's seeds 551003 and 551007 saw 4.1 to 4.7 s, where the manual says 300 ms. Not traced |
 | 1806 | A table that 0.4.0 left may return unchecked for equal members under any jar that has run. By the code, a removed method's timer with equal members still bars its jar |
 | 1460 | A routed scan that ends at `(n + 1, 0)` needs the next key's group, even if no key is negative |
 | 1824 | By the code, an earlier release's proof that depends on an overflow's message still needs the launcher's JVM option |
@@ -161,6 +161,7 @@ None of these is known to lose data or to answer wrongly.
 | | A `backup --final` that is killed at its first rename leaves a draft, so that its folder is refused. A stopped cluster of 0.4.0 that was upgraded once refused a resharded service's index scans while `status` showed no fill |
 | | A node that waits for `upgrade` may vouch for an old folder's keys. A change under way may remove a node whose key has only a provisional limit, and so void true proofs |
 | | Timers that are kept as failed during an erasure may keep the erased field. A follower with a hung folder once had its group refuse large updates for 4 s. A shared node starts with less than the sum of its replicas' least heaps |
+| | An interrupted `drop` of an empty table may forget its backfills in only some groups. A follower of a lost table gets `not_found`, where the manual says `bad_token`. A `TreeMap`'s range compares its last key by identity |
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused |
 | | A deployment may get no answer from a group that is apart and cannot elect again. |
 | | Each follower of a table has its own ration of retries, and only the replica that is asked keeps a followed table's longer past |

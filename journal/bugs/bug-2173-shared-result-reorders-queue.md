@@ -23,3 +23,4 @@ Service code gets `MeteredQueue`, which keeps each member in a box of its own. I
 ## Cost
 
 One small object for each member. An older proof whose read put one object into a queue twice, and removed it so, may no longer verify.
+A member that cannot be compared now fails when it is first compared, and not when it is the first to be added.
