@@ -2,6 +2,7 @@ package dev.stillframe.core.legacy;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -32,9 +33,8 @@ record OldReceipts(int group) implements Step {
 
     private static final int MOST_BYTES = 512 << 10;
     private static final byte[] FIRST_ATTEMPT =
-            StateKeys.Space.ATTEMPT_RECEIPTS.key().toBytes();
-    private static final byte[] FIRST_EXPIRY =
-            StateKeys.Space.KEY_EXPIRIES.key().toBytes();
+            PlatformRow.ATTEMPT_RECEIPTS.key().toBytes();
+    private static final byte[] FIRST_EXPIRY = PlatformRow.KEY_EXPIRIES.key().toBytes();
 
     /** What the receipts of one batch have in common. */
     private record Origin(String shard, long height, long runningMicros) {}
@@ -109,11 +109,8 @@ record OldReceipts(int group) implements Step {
         if (identity instanceof Identity.Attempt) {
             return 0;
         }
-        byte[] expiry = StateKeys.Space.KEY_EXPIRIES
-                .key()
-                .i64(runningMicros)
-                .varint(index)
-                .toBytes();
+        byte[] expiry =
+                PlatformRow.KEY_EXPIRIES.key().i64(runningMicros).varint(index).toBytes();
         long bytes = expiry.length + 2L * key.length + row.size();
         state.put(expiry, new Encoder().varint(bytes).bytes(key).toBytes());
         return bytes;
@@ -123,7 +120,7 @@ record OldReceipts(int group) implements Step {
     static long forget(WritableRows state, long attemptsBefore, long keysBeforeMicros) {
         for (Entry row : state.scan(
                 FIRST_ATTEMPT,
-                StateKeys.Space.ATTEMPT_RECEIPTS.key().i64(attemptsBefore).toBytes(),
+                PlatformRow.ATTEMPT_RECEIPTS.key().i64(attemptsBefore).toBytes(),
                 MOST_FORGOTTEN,
                 1 << 20,
                 false)) {
@@ -135,7 +132,7 @@ record OldReceipts(int group) implements Step {
         long freed = 0;
         for (Entry row : state.scan(
                 FIRST_EXPIRY,
-                StateKeys.Space.KEY_EXPIRIES.key().i64(keysBeforeMicros).toBytes(),
+                PlatformRow.KEY_EXPIRIES.key().i64(keysBeforeMicros).toBytes(),
                 MOST_FORGOTTEN,
                 Long.MAX_VALUE,
                 false)) {
@@ -150,13 +147,9 @@ record OldReceipts(int group) implements Step {
     private static byte[] keyOf(String shard, Identity identity) {
         return switch (identity) {
             case Identity.Key key ->
-                StateKeys.Space.KEYED_RECEIPTS
-                        .key()
-                        .string(shard)
-                        .string(key.key())
-                        .toBytes();
+                PlatformRow.KEYED_RECEIPTS.key().string(shard).string(key.key()).toBytes();
             case Identity.Attempt attempt ->
-                attempt.writeTo(StateKeys.Space.ATTEMPT_RECEIPTS.key()).toBytes();
+                attempt.writeTo(PlatformRow.ATTEMPT_RECEIPTS.key()).toBytes();
         };
     }
 }

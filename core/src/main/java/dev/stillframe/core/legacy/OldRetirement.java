@@ -1,7 +1,7 @@
 package dev.stillframe.core.legacy;
 
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.BlockRun;
 
@@ -9,7 +9,7 @@ import dev.stillframe.core.updates.block.BlockRun;
 record OldRetirement(Node node) implements Step {
     @Override
     public boolean advance(BlockRun run) {
-        byte[] key = StateKeys.Space.RETIRED.key().toBytes();
+        byte[] key = PlatformRow.RETIREMENT.key().toBytes();
         byte[] stamp = run.state().get(key);
         if (stamp != null && stamp.length == Long.BYTES) {
             run.state()

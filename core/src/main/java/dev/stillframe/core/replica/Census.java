@@ -5,6 +5,7 @@ import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.DiskRoom;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.node.Node;
@@ -22,11 +23,11 @@ final class Census {
 
     record Sizes(long dataBytes, long messageBytes, long timerBytes, long timers) {
         static Sizes of(Snapshot state) {
-            byte[] timers = StateKeys.Space.TIMER_IDS.key().toBytes();
+            byte[] timers = PlatformRow.TIMER_IDS.key().toBytes();
             return new Sizes(
                     DiskRoom.rowsIn(state),
-                    StateKeys.Space.OUTGOING.bytesIn(state),
-                    StateKeys.Space.TIMERS.bytesIn(state),
+                    PlatformRow.OUTGOING.bytesIn(state),
+                    PlatformRow.TIMERS.bytesIn(state),
                     state.estimateRows(timers, StateKeys.after(timers)));
         }
     }

@@ -17,8 +17,8 @@ final class ChangeBugs {
             backfill(
                     "forgets its place in a move",
                     "across/move/ShardRows.java",
-                    "ShardState.in(space) != null",
-                    "ShardState.in(space) != null && space != StateKeys.Space.BACKFILLS",
+                    "ShardState.in(kind) != null",
+                    "ShardState.in(kind) != null && kind != PlatformRow.BACKFILLS",
                     "itGoesOnThroughSplitsMovesAndMerges"),
             backfill(
                     "visits a merged shard's rows again",

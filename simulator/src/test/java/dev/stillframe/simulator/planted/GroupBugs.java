@@ -33,8 +33,8 @@ final class GroupBugs {
                     new PlantedBug(
                             "Stop: the restored cluster is stopped too",
                             "across/backup/Restoration.java",
-                            ", FinalStop::forget",
-                            ""),
+                            "!outlivesItsCluster(kind)",
+                            "!outlivesItsCluster(kind) && kind != PlatformRow.FINAL_STOP"),
                     "FinalStopTest",
                     "messagesAndTimersWaitForTheRestoredClusterAndRunOnceThere"),
             new ScriptedBug(

@@ -386,8 +386,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A shard begins to move while it is resharded",
                     "across/move/Move.java",
-                    "StateKeys.Space.RESHARDS.key().toBytes()) != null;",
-                    "StateKeys.Space.RESHARDS.key().toBytes()) != null && FORMAT < 0;"),
+                    "PlatformRow.RESHARD.key().toBytes()) != null;",
+                    "PlatformRow.RESHARD.key().toBytes()) != null && FORMAT < 0;"),
             new PlantedBug(
                     "A sealed resharding lets updates in",
                     "across/reshard/Reshard.java",
@@ -396,8 +396,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A move leaves idempotency keys behind",
                     "across/move/ShardRows.java",
-                    "ShardState.in(space) != null",
-                    "ShardState.in(space) != null && space != StateKeys.Space.KEYED_BUNDLES"),
+                    "ShardState.in(kind) != null",
+                    "ShardState.in(kind) != null && kind != PlatformRow.KEYED_BUNDLES"),
             new PlantedBug(
                     "A timer stays with its old shard",
                     "updates/mail/TimerJob.java",

@@ -161,8 +161,8 @@ final class ShardBugs {
                     new PlantedBug(
                             "A move leaves timers behind",
                             "across/move/ShardRows.java",
-                            "ShardState.in(space) != null",
-                            "ShardState.in(space) != null && space != StateKeys.Space.TIMERS"),
+                            "ShardState.in(kind) != null",
+                            "ShardState.in(kind) != null && kind != PlatformRow.TIMERS"),
                     "ShardMoveTest",
                     "keysIdsTimersAndFailedMessagesGoWithIt"),
             new ScriptedBug(
@@ -185,8 +185,8 @@ final class ShardBugs {
                     new PlantedBug(
                             "A move leaves the counts of a timer's merged queue behind",
                             "across/move/ShardRows.java",
-                            "ShardState.in(space) != null",
-                            "ShardState.in(space) != null && space != StateKeys.Space.MERGED_QUEUES"),
+                            "ShardState.in(kind) != null",
+                            "ShardState.in(kind) != null && kind != PlatformRow.MERGED_QUEUES"),
                     "TimerBacklogTest",
                     "aShardThatIsMergedAwayAndComesBackElsewhereGoesOnCounting"));
 

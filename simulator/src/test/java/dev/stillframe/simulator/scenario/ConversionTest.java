@@ -12,7 +12,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.Header;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedBackup;
@@ -130,7 +130,7 @@ class ConversionTest {
         Stage stage = new FirstRelease(JAR, 4)
                 .put(
                         3,
-                        StateKeys.Space.RETIRED.key().toBytes(),
+                        PlatformRow.RETIREMENT.key().toBytes(),
                         new Encoder().i64(1).toBytes())
                 .start();
         Topology next = NextEpoch.addGroups(stage.cluster.topology(), 1);

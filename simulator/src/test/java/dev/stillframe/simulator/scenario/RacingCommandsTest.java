@@ -8,7 +8,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Release;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -178,7 +178,7 @@ class RacingCommandsTest {
         Snapshot state = Founding.checkpointOf(
                         stage.cluster.machine(group).replica().founding())
                 .state();
-        return new Decoder(state.get(StateKeys.Space.JARS.key().string("shop").toBytes())).list(Decoder::string);
+        return new Decoder(state.get(PlatformRow.JAR_LIST.key("shop").toBytes())).list(Decoder::string);
     }
 
     /** Commands through g0 and through g2 reach the groups in opposite orders. */

@@ -12,6 +12,7 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -32,7 +33,7 @@ public final class Backfills {
     private Backfills() {}
 
     static List<Stored> all(Rows state) {
-        byte[] space = StateKeys.Space.BACKFILLS.key().toBytes();
+        byte[] space = PlatformRow.BACKFILLS.key().toBytes();
         return StateKeys.under(state, space, Integer.MAX_VALUE).stream()
                 .map(row -> {
                     var key = new Decoder(row.key(), space.length, row.key().length - space.length);

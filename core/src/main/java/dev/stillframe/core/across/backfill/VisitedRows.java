@@ -7,6 +7,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.Arrays;
@@ -59,7 +60,7 @@ public final class VisitedRows {
     }
 
     private static byte[] keyOf(String shard, long backfill) {
-        return StateKeys.Space.BACKFILLS.key().string(shard).i64(backfill).toBytes();
+        return PlatformRow.BACKFILLS.key().string(shard).i64(backfill).toBytes();
     }
 
     /** A backfill that has never run is in pass 0. */

@@ -2,7 +2,7 @@ package dev.stillframe.core.across.backup;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Reservation;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Answer;
@@ -16,7 +16,7 @@ import dev.stillframe.core.runtime.call.Refusal;
  * in which every group has the row holds all that its cluster will ever have acknowledged, whenever each group stopped.
  */
 public final class FinalStop {
-    private static final byte[] KEY = StateKeys.Space.RETIRED.key().u8(3).toBytes();
+    private static final byte[] KEY = PlatformRow.FINAL_STOP.key().toBytes();
 
     private FinalStop() {}
 
@@ -41,9 +41,5 @@ public final class FinalStop {
                 Code.STOPPED,
                 Topology.groupName(group) + " has stopped for good, for `stillframe backup --final`. Send this to the"
                         + " cluster that is restored from that backup");
-    }
-
-    static void forget(WritableRows state) {
-        state.delete(KEY);
     }
 }

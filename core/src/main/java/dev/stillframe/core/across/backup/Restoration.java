@@ -1,21 +1,19 @@
 package dev.stillframe.core.across.backup;
 
-import dev.stillframe.core.across.move.Retirement;
-import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Header;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.Tally;
 import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Snapshot;
-import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 
@@ -59,25 +57,35 @@ public final class Restoration {
         Tally tally = saved.header().tally();
         var atFrame =
                 new Tally(tally.wallMicros() + frame - saved.stamp(), tally.runningMicros(), tally.keyBytes(), ids);
-        return opening(saved.header(), saved.height() + 1, frame, atFrame, withNoRemoval(saved.state()));
+        return opening(saved.header(), saved.height() + 1, frame, atFrame, restored(saved.state()));
     }
 
-    /** The new cluster counts its epochs anew, is not stopped, and nobody will finish the removal of a group there. */
-    private static Snapshot withNoRemoval(Snapshot state) {
+    private static Snapshot restored(Snapshot state) {
         Draft draft = state.edit();
-        for (StateKeys.Space space : StateKeys.Space.values()) {
-            fateOf(space).forEach(change -> change.accept(draft));
+        for (PlatformRow kind : PlatformRow.values()) {
+            if (!outlivesItsCluster(kind)) {
+                kind.rowsIn(state).forEach(row -> draft.delete(row.key()));
+            }
         }
+        // The new cluster lacks all that came after the backup. It takes no token of the old one, so this lost time has
+        // no frame.
+        Deployment saved = Deployment.of(state.get(Deployment.key()));
+        draft.put(Deployment.key(), saved.lost(List.of(LostTime.OF_RESTORE)).toBytes());
         return draft.commit();
     }
 
-    private static List<Consumer<WritableRows>> fateOf(StateKeys.Space space) {
-        return switch (space) {
-            case RETIRED -> List.of(Retirement::forget, FinalStop::forget);
-            case SETBACK -> List.of(HistoryLoss::forget);
+    /** A backup holds every row. These are the ones that a restore keeps. */
+    private static boolean outlivesItsCluster(PlatformRow kind) {
+        return switch (kind) {
+            // The new cluster counts its epochs anew, is not stopped, and nobody will finish the removal of a group
+            // there.
+            case RETIREMENT, WRITTEN_OFF, AGREED_EPOCH, FINAL_STOP -> false;
+            // It counts its terms anew too.
+            case HISTORY_LOSS, OWN_LOSSES -> false;
             // Every group is restored to one frame, so whatever was under way between them goes on.
             case DEPLOYMENT,
-                    JARS,
+                    JAR_LIST,
+                    JAR,
                     KEYED_RECEIPTS,
                     KEY_EXPIRIES,
                     ATTEMPT_RECEIPTS,
@@ -85,8 +93,18 @@ public final class Restoration {
                     OUTGOING,
                     RECEIVED,
                     PAST_RELEASES,
+                    OFFERS,
+                    ERASURES,
+                    PAST_SERVICES,
+                    CANDIDATES,
+                    RIVAL_RELEASES,
+                    PAST_TYPES,
                     LEAPS,
                     LEFTOVERS,
+                    LEFT_KEYS,
+                    LEFT_EXPIRY,
+                    LEFT_VERSION,
+                    CONDEMNED,
                     FAILED,
                     FAILED_TOTALS,
                     TIMERS,
@@ -94,15 +112,26 @@ public final class Restoration {
                     MOVES,
                     KEYED_BUNDLES,
                     ATTEMPT_BUNDLES,
-                    RESHARDS,
+                    COPIED_BARS,
+                    RESHARD,
+                    TIMER_SORTING,
+                    SORTING_KEYS,
                     MERGED_QUEUES,
                     SKEW,
                     RESERVATION,
+                    POSSIBLE_HOMES,
+                    LOST_RELEASES,
+                    RETURNED_ROWS,
+                    POSSIBLE_KEEPERS,
+                    LATE_RETURNS,
+                    LINEAGE,
+                    STAMP_GAPS,
+                    LOST_MESSAGES,
                     SWEEP,
                     DISCARDS,
                     SHARED_LOANS,
                     BORROWERS,
-                    BACKFILLS -> List.of();
+                    BACKFILLS -> true;
         };
     }
 

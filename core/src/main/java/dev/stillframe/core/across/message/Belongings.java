@@ -1,6 +1,7 @@
 package dev.stillframe.core.across.message;
 
 import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import java.util.List;
@@ -21,7 +22,7 @@ public final class Belongings {
             return "messages from before it lost updates. See `stillframe messages list`, retry or drop them, and wait until they have run";
         }
         boolean hasQueues = channels.stream().anyMatch(each -> !Salvage.isKeeper(each.from()))
-                || Stream.of(StateKeys.Space.RECEIVED, StateKeys.Space.TIMERS, StateKeys.Space.FAILED)
+                || Stream.of(PlatformRow.RECEIVED, PlatformRow.TIMERS, PlatformRow.FAILED)
                         .anyMatch(space -> !StateKeys.under(state, space.key().toBytes(), 1)
                                 .isEmpty());
         return hasQueues || !Leftovers.of(state).tables().isEmpty()

@@ -3,6 +3,7 @@ package dev.stillframe.core.across.message;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -67,16 +68,16 @@ public record Channel(String from, String to) {
 
     /** Every channel on which this group has ever sent. */
     public static List<Channel> all(Rows state) {
-        return listed(StateKeys.Space.CHANNELS, state);
+        return listed(PlatformRow.CHANNELS, state);
     }
 
     /** Every channel on which this group has ever received. */
     public static List<Channel> allIncoming(Rows state) {
-        return listed(StateKeys.Space.RECEIVED, state);
+        return listed(PlatformRow.RECEIVED, state);
     }
 
-    private static List<Channel> listed(StateKeys.Space space, Rows state) {
-        byte[] prefix = space.key().toBytes();
+    private static List<Channel> listed(PlatformRow kind, Rows state) {
+        byte[] prefix = kind.key().toBytes();
         return StateKeys.under(state, prefix, Integer.MAX_VALUE).stream()
                 .map(row -> read(new Decoder(row.key(), prefix.length, row.key().length - prefix.length)))
                 .toList();
@@ -87,7 +88,7 @@ public record Channel(String from, String to) {
     }
 
     public Backlog backlog(Rows state) {
-        byte[] row = state.get(key(StateKeys.Space.CHANNELS));
+        byte[] row = state.get(key(PlatformRow.CHANNELS));
         return row == null ? Backlog.NONE : Backlog.read(row);
     }
 
@@ -186,7 +187,7 @@ public record Channel(String from, String to) {
 
     /** The messages that the receiver has handled. */
     public NameSet received(Rows state) {
-        byte[] row = state.get(key(StateKeys.Space.RECEIVED));
+        byte[] row = state.get(key(PlatformRow.RECEIVED));
         return row == null ? NameSet.EMPTY : readReceived(row);
     }
 
@@ -202,7 +203,7 @@ public record Channel(String from, String to) {
         }
         Encoder row = new Encoder().varint(message.sequence());
         state.put(
-                key(StateKeys.Space.RECEIVED),
+                key(PlatformRow.RECEIVED),
                 before.with(message.name()).write(row).toBytes());
         MessageName request = message.request();
         if (request != null && reversed().awaitsOutcomeOf(state, request)) {
@@ -230,14 +231,14 @@ public record Channel(String from, String to) {
     }
 
     private void store(WritableRows state, Backlog backlog) {
-        state.put(key(StateKeys.Space.CHANNELS), backlog.toBytes());
+        state.put(key(PlatformRow.CHANNELS), backlog.toBytes());
     }
 
-    byte[] key(StateKeys.Space space) {
-        return write(space.key()).toBytes();
+    byte[] key(PlatformRow kind) {
+        return write(kind.key()).toBytes();
     }
 
     private byte[] outgoingKey(long sequence) {
-        return write(StateKeys.Space.OUTGOING.key()).i64(sequence).toBytes();
+        return write(PlatformRow.OUTGOING.key()).i64(sequence).toBytes();
     }
 }

@@ -3,7 +3,7 @@ package dev.stillframe.core.across.message;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.runtime.call.Failure;
 
 /**
@@ -67,9 +67,6 @@ public record FailedMessage(Message message, Failure failure, long stamp, String
 
     /** A shard's rows lie together, and those of one sender in the order of sending. */
     static byte[] keyOf(Channel channel, long sequence) {
-        return channel.reversed()
-                .write(StateKeys.Space.FAILED.key())
-                .i64(sequence)
-                .toBytes();
+        return channel.reversed().write(PlatformRow.FAILED.key()).i64(sequence).toBytes();
     }
 }

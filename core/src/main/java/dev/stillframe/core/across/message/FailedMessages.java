@@ -4,6 +4,7 @@ import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A group's {@link FailedMessage}s, and a row of totals for each shard that has any. */
 public final class FailedMessages {
-    private static final byte[] FIRST = StateKeys.Space.FAILED.key().toBytes();
+    private static final byte[] FIRST = PlatformRow.FAILED.key().toBytes();
 
     private static final int PAGE_BYTES = 1 << 20;
     private static final Pattern ID = Pattern.compile("([^:]+):([^:]+):(\\d{1,18})");
@@ -95,7 +96,7 @@ public final class FailedMessages {
 
     /** The shards that have failed messages, or a count of discarded ones. */
     public static List<String> shards(Rows state) {
-        return StateKeys.firstNames(state, StateKeys.Space.FAILED_TOTALS);
+        return StateKeys.firstNames(state, PlatformRow.FAILED_TOTALS);
     }
 
     /** The message with an {@link FailedMessage#id}, if this group keeps it. */
@@ -138,6 +139,6 @@ public final class FailedMessages {
     }
 
     private static byte[] totalsKey(String shard) {
-        return StateKeys.Space.FAILED_TOTALS.key().string(shard).toBytes();
+        return PlatformRow.FAILED_TOTALS.key().string(shard).toBytes();
     }
 }

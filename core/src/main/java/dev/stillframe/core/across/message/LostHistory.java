@@ -2,7 +2,7 @@ package dev.stillframe.core.across.message;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.time.ClusterClock;
@@ -51,6 +51,6 @@ public record LostHistory(Channel channel, long handled, long next, long stamp) 
     }
 
     private static byte[] key() {
-        return StateKeys.Space.SETBACK.key().string("messages").toBytes();
+        return PlatformRow.LOST_MESSAGES.key().toBytes();
     }
 }

@@ -6,6 +6,7 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -36,11 +37,8 @@ public final class MergedQueues {
 
         byte[] key() {
             return heir == null
-                    ? channel.key(sends ? StateKeys.Space.CHANNELS : StateKeys.Space.RECEIVED)
-                    : channel.write(StateKeys.Space.MERGED_QUEUES
-                                    .key()
-                                    .string(heir)
-                                    .bool(sends))
+                    ? channel.key(sends ? PlatformRow.CHANNELS : PlatformRow.RECEIVED)
+                    : channel.write(PlatformRow.MERGED_QUEUES.key().string(heir).bool(sends))
                             .toBytes();
         }
     }
@@ -107,17 +105,17 @@ public final class MergedQueues {
     }
 
     private static Stream<Count> counts(Rows state) {
-        return Stream.of(StateKeys.Space.CHANNELS, StateKeys.Space.RECEIVED, StateKeys.Space.MERGED_QUEUES)
-                .flatMap(space -> StateKeys.under(state, space.key().toBytes(), Integer.MAX_VALUE).stream()
-                        .map(row -> read(space, row)))
+        return Stream.of(PlatformRow.CHANNELS, PlatformRow.RECEIVED, PlatformRow.MERGED_QUEUES)
+                .flatMap(kind -> StateKeys.under(state, kind.key().toBytes(), Integer.MAX_VALUE).stream()
+                        .map(row -> read(kind, row)))
                 .filter(count -> !Move.isPartial(state, Objects.requireNonNullElse(count.heir(), count.shard())));
     }
 
-    private static Count read(StateKeys.Space space, Entry row) {
+    private static Count read(PlatformRow kind, Entry row) {
         Decoder key = new Decoder(row.key());
-        key.skip(space.key().size());
-        String heir = space == StateKeys.Space.MERGED_QUEUES ? key.string() : null;
-        boolean sends = heir == null ? space == StateKeys.Space.CHANNELS : key.bool();
+        key.skip(kind.key().size());
+        String heir = kind == PlatformRow.MERGED_QUEUES ? key.string() : null;
+        boolean sends = heir == null ? kind == PlatformRow.CHANNELS : key.bool();
         return new Count(sends, Channel.read(key), row.value(), heir);
     }
 }

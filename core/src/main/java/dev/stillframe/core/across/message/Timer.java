@@ -4,6 +4,7 @@ import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.Version1;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -87,7 +88,7 @@ public record Timer(
 
     /** The shards that have timers in this state. */
     public static List<String> shards(Rows state) {
-        return StateKeys.firstNames(state, StateKeys.Space.TIMERS);
+        return StateKeys.firstNames(state, PlatformRow.TIMERS);
     }
 
     /** The shards whose timers are this group's to change. */
@@ -237,7 +238,7 @@ public record Timer(
     public static Timer read(Entry row) {
         Decoder key = new Decoder(row.key());
         Decoder in = new Decoder(row.value());
-        key.skip(StateKeys.Space.TIMERS.key().size());
+        key.skip(PlatformRow.TIMERS.key().size());
         Channel channel = new Channel(key.string(), in.string());
         long dueMicros = key.i64();
         int toGroup = in.below(Integer.MAX_VALUE);
@@ -259,7 +260,7 @@ public record Timer(
     }
 
     private static byte[] key(String shard, Place place) {
-        return StateKeys.Space.TIMERS
+        return PlatformRow.TIMERS
                 .key()
                 .string(shard)
                 .i64(place.dueMicros())
@@ -268,6 +269,6 @@ public record Timer(
     }
 
     private static byte[] idKey(String shard, long id) {
-        return StateKeys.Space.TIMER_IDS.key().string(shard).i64(id).toBytes();
+        return PlatformRow.TIMER_IDS.key().string(shard).i64(id).toBytes();
     }
 }

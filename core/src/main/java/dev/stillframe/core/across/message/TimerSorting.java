@@ -4,7 +4,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param next the timers before this place are with their new shards, and only those may be sent
  */
 public record TimerSorting(String service, int before, int after, Timer.Place next) {
-    private static final byte[] KEY = StateKeys.Space.RESHARDS.key().u8(1).toBytes();
+    private static final byte[] KEY = PlatformRow.TIMER_SORTING.key().toBytes();
 
     public static @Nullable TimerSorting of(Rows state) {
         byte[] row = state.get(KEY);

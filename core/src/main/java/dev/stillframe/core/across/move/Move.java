@@ -12,6 +12,7 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.Sweep;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.state.Rows;
@@ -39,7 +40,7 @@ public record Move(
         @Nullable List<String> mergedAway,
         Bookmark bookmark) {
     private static final int FORMAT = 2;
-    private static final byte[] FIRST = StateKeys.Space.MOVES.key().toBytes();
+    private static final byte[] FIRST = PlatformRow.MOVES.key().toBytes();
 
     /** Their order is part of the stored format. */
     public enum Phase {
@@ -87,7 +88,7 @@ public record Move(
 
     /** Whether a resharding is under way, which no move may disturb. */
     static boolean isBarred(Rows state) {
-        return state.get(StateKeys.Space.RESHARDS.key().toBytes()) != null;
+        return state.get(PlatformRow.RESHARD.key().toBytes()) != null;
     }
 
     /** Whether no move may begin, since a resharding, a deployment, its sweep or a drop is under way, or the group is yet to be equipped. */
@@ -204,6 +205,6 @@ public record Move(
     }
 
     private static byte[] key(String shard) {
-        return StateKeys.Space.MOVES.key().string(shard).toBytes();
+        return PlatformRow.MOVES.key().string(shard).toBytes();
     }
 }

@@ -9,7 +9,7 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.PossibleHome;
 import dev.stillframe.core.group.catalog.PossibleKeepers;
 import dev.stillframe.core.group.catalog.Shard;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.lent.Amendment;
 import dev.stillframe.core.group.lent.Borrowers;
 import dev.stillframe.core.group.state.Rows;
@@ -51,7 +51,7 @@ public final class Retirement {
         }
 
         static byte[] key() {
-            return StateKeys.Space.RETIRED.key().u8(2).toBytes();
+            return PlatformRow.WRITTEN_OFF.key().toBytes();
         }
     }
 
@@ -75,11 +75,6 @@ public final class Retirement {
         if (WrittenOff.of(state).epoch() < epoch) {
             state.delete(WrittenOff.key());
         }
-    }
-
-    /** Ends all, whatever their epoch. */
-    public static void forget(WritableRows state) {
-        List.of(key(), WrittenOff.key()).forEach(state::delete);
     }
 
     static void endIfPassedOver(Rows certified, Node node, Steps steps) {
@@ -228,6 +223,6 @@ public final class Retirement {
     }
 
     private static byte[] key() {
-        return StateKeys.Space.RETIRED.key().toBytes();
+        return PlatformRow.RETIREMENT.key().toBytes();
     }
 }

@@ -2,6 +2,7 @@ package dev.stillframe.core.across.move;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.ShardState;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -19,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 /** Which rows of a group's state are one shard's: its tables, idempotency keys, queues, failed messages, backfills and timers. */
 public final class ShardRows {
     /** Spaces whose keys go on with the shard's name. */
-    private static final List<StateKeys.Space> OWN_SPACES = Stream.of(StateKeys.Space.values())
-            .filter(space -> ShardState.in(space) != null && space != StateKeys.Space.RECEIVED)
+    private static final List<PlatformRow> OWN_KINDS = Stream.of(PlatformRow.values())
+            .filter(kind -> ShardState.in(kind) != null && kind != PlatformRow.RECEIVED)
             .toList();
 
     /** These name the sender first. There is only one for each pair of shards. */
-    private static final byte[] RECEIVED = StateKeys.Space.RECEIVED.key().toBytes();
+    private static final byte[] RECEIVED = PlatformRow.RECEIVED.key().toBytes();
 
-    private static final byte[] RECEIPTS = StateKeys.Space.KEYED_BUNDLES.key().toBytes();
+    private static final byte[] RECEIPTS = PlatformRow.KEYED_BUNDLES.key().toBytes();
 
     private final String shard;
 
@@ -40,9 +41,9 @@ public final class ShardRows {
     ShardRows(String shard, List<Long> tables, List<String> mergedAway) {
         this.shard = shard;
         mergedAway.forEach(name ->
-                prefixes.add(StateKeys.Space.KEYED_BUNDLES.key().string(name).toBytes()));
+                prefixes.add(PlatformRow.KEYED_BUNDLES.key().string(name).toBytes()));
         prefixes.add(RECEIVED);
-        OWN_SPACES.forEach(space -> prefixes.add(space.key().string(shard).toBytes()));
+        OWN_KINDS.forEach(kind -> prefixes.add(kind.key().string(shard).toBytes()));
         tables.forEach(table -> prefixes.add(new Encoder().i64(table).toBytes()));
     }
 
@@ -51,7 +52,7 @@ public final class ShardRows {
         this.shard = "";
         tables.forEach(table -> prefixes.add(new Encoder().i64(table).toBytes()));
         for (String name : shards) {
-            prefixes.add(StateKeys.Space.KEYED_BUNDLES.key().string(name).toBytes());
+            prefixes.add(PlatformRow.KEYED_BUNDLES.key().string(name).toBytes());
         }
     }
 

@@ -7,8 +7,8 @@ import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.catalog.OwnLosses;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.Skew;
-import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.time.ClusterClock;
@@ -73,17 +73,6 @@ public record HistoryLoss(long era, long noticedAt, boolean servedSince) {
         var _ = LostTime.add(state, List.of(new LostTime(0, of(state).noticedAt())));
     }
 
-    /**
-     * For a state that begins a restored cluster, whose terms start from 0. That cluster lacks all that came after its backup. It
-     * takes no token of the old one anyway, so the lost time that says so has no frame in it.
-     */
-    public static void forget(WritableRows state) {
-        state.delete(key());
-        OwnLosses.forget(state);
-        Deployment before = Deployment.of(state.get(Deployment.key()));
-        state.put(Deployment.key(), before.lost(List.of(LostTime.OF_RESTORE)).toBytes());
-    }
-
     static void end(WritableRows state) {
         state.put(
                 Deployment.key(),
@@ -110,6 +99,6 @@ public record HistoryLoss(long era, long noticedAt, boolean servedSince) {
     }
 
     private static byte[] key() {
-        return StateKeys.Space.SETBACK.key().toBytes();
+        return PlatformRow.HISTORY_LOSS.key().toBytes();
     }
 }

@@ -2,7 +2,7 @@ package dev.stillframe.core.across.rejoin;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.frame.NamedSeal;
@@ -15,8 +15,7 @@ import java.util.stream.Stream;
  * shows the two before it.
  */
 public final class Lineage {
-    private static final byte[] KEY =
-            StateKeys.Space.SETBACK.key().string("names").toBytes();
+    private static final byte[] KEY = PlatformRow.LINEAGE.key().toBytes();
 
     /** A full row is put aside, under the stamp of its oldest name. None is forgotten, since a witness may be away for any time. */
     private static final int ROW_NAMES = 64;

@@ -2,7 +2,7 @@ package dev.stillframe.core.across.rejoin;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.frame.FormerSeals;
@@ -12,8 +12,7 @@ import java.util.stream.Stream;
 
 /** A group's row of the last times in which it made no block, so that it can tell a seal from one of them for a lost block's. */
 public final class StampGaps {
-    private static final byte[] KEY =
-            StateKeys.Space.SETBACK.key().string("gaps").toBytes();
+    private static final byte[] KEY = PlatformRow.STAMP_GAPS.key().toBytes();
     private static final int MOST = 16;
 
     private record Gap(long lastStamp, long nextStamp) {}

@@ -4,6 +4,7 @@ import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
@@ -22,8 +23,8 @@ final class KeyThinning {
     static byte @Nullable [] step(Steps.Edit edit, Plan plan, ServiceType service, byte[] from, long mostBytes) {
         int count = Homes.of(edit.state()).countOf(service).shards();
         long leftBytes = mostBytes;
-        for (String shard : StateKeys.firstNames(edit.state(), StateKeys.Space.KEYED_BUNDLES)) {
-            byte[] prefix = StateKeys.Space.KEYED_BUNDLES.key().string(shard).toBytes();
+        for (String shard : StateKeys.firstNames(edit.state(), PlatformRow.KEYED_BUNDLES)) {
+            byte[] prefix = PlatformRow.KEYED_BUNDLES.key().string(shard).toBytes();
             byte[] next = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
             byte[] end = StateKeys.after(prefix);
             boolean exists = IntStream.range(0, count)

@@ -6,7 +6,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
@@ -119,6 +119,6 @@ public record Reshard(Plan plan, Phase phase, int round, List<Long> tables, Book
     }
 
     private static byte[] key() {
-        return StateKeys.Space.RESHARDS.key().toBytes();
+        return PlatformRow.RESHARD.key().toBytes();
     }
 }

@@ -2,7 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.ArrayList;
@@ -88,10 +88,6 @@ public final class Candidates {
         remove(state, candidate -> candidate.release().equals(release));
     }
 
-    public static void clear(WritableRows state) {
-        store(state, List.of());
-    }
-
     /** Forgets a release that is activated, and the others of its application. It held the group, so they must begin again. */
     public static void activated(WritableRows state, Release release) {
         remove(state, other -> other.release().application().equals(release.application()));
@@ -123,6 +119,6 @@ public final class Candidates {
 
     /** No application has the empty name. */
     private static byte[] key() {
-        return StateKeys.Space.PAST_RELEASES.key().string("").toBytes();
+        return PlatformRow.CANDIDATES.key().toBytes();
     }
 }

@@ -1,6 +1,6 @@
 package dev.stillframe.core.group.catalog;
 
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
@@ -33,6 +33,6 @@ public final class Condemned {
 
     /** It is longer than those of {@link LeftKeys}, which end after a table's prefix. */
     private static byte[] key(String service) {
-        return StateKeys.Space.LEFTOVERS.key().i64(0).string(service).toBytes();
+        return PlatformRow.CONDEMNED.key().string(service).toBytes();
     }
 }

@@ -5,7 +5,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.ledger.Changes;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -33,7 +33,7 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
     }
 
     public static byte[] key() {
-        return StateKeys.Space.DEPLOYMENT.key().toBytes();
+        return PlatformRow.DEPLOYMENT.key().toBytes();
     }
 
     public static boolean isUnconfirmed(Rows state) {
@@ -47,11 +47,7 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
     /** Whether some changes touch this row or a jar. Those have the lowest keys of all. */
     public static boolean mayChangeIn(Changes changes) {
         Changes.Cursor first = changes.cursor();
-        return first.next()
-                && Arrays.compareUnsigned(
-                                first.key(),
-                                StateKeys.after(StateKeys.Space.JARS.key().toBytes()))
-                        < 0;
+        return first.next() && Arrays.compareUnsigned(first.key(), PlatformRow.JAR.endOfSpace()) < 0;
     }
 
     /** What a group that is apart says to a call. */

@@ -2,7 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 
@@ -11,7 +11,7 @@ import dev.stillframe.core.group.state.WritableRows;
  * rewrites its page files, which still have that data. It is a row, so one that has skipped those blocks sees it too.
  */
 public final class Discards {
-    private static final byte[] KEY = StateKeys.Space.DISCARDS.key().toBytes();
+    private static final byte[] KEY = PlatformRow.DISCARDS.key().toBytes();
 
     private Discards() {}
 

@@ -1,7 +1,6 @@
 package dev.stillframe.core.group.catalog;
 
-import dev.stillframe.core.group.ledger.StateKeys;
-import dev.stillframe.core.group.ledger.StateKeys.Space;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -14,6 +13,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -24,19 +24,77 @@ public final class Equipment {
     /** A longer row of the jars is a jar, whose key names its contents. It travels alone. */
     private static final int LEAST_JAR_BYTES = 4 << 10;
 
-    private static final List<Space> SHARED =
-            List.of(Space.DEPLOYMENT, Space.JARS, Space.PAST_RELEASES, Space.LEFTOVERS);
+    private enum Fate {
+        /** The new group gets the older one's rows. */
+        COPIED,
+        /** They concern what lies in the older group, and the new one ends up without any. */
+        CLEARED,
+        /** Each group has its own. */
+        OWN
+    }
 
     private Equipment() {}
+
+    private static Fate fateOf(PlatformRow kind) {
+        return switch (kind) {
+            case DEPLOYMENT,
+                    JAR_LIST,
+                    JAR,
+                    PAST_RELEASES,
+                    OFFERS,
+                    ERASURES,
+                    PAST_SERVICES,
+                    RIVAL_RELEASES,
+                    PAST_TYPES,
+                    POSSIBLE_HOMES,
+                    SORTING_KEYS,
+                    POSSIBLE_KEEPERS -> Fate.COPIED;
+            case CANDIDATES, LEFTOVERS, LEFT_KEYS, LEFT_EXPIRY, LEFT_VERSION, CONDEMNED -> Fate.CLEARED;
+            case KEYED_RECEIPTS,
+                    KEY_EXPIRIES,
+                    ATTEMPT_RECEIPTS,
+                    CHANNELS,
+                    OUTGOING,
+                    RECEIVED,
+                    LEAPS,
+                    FAILED,
+                    FAILED_TOTALS,
+                    TIMERS,
+                    TIMER_IDS,
+                    MOVES,
+                    KEYED_BUNDLES,
+                    ATTEMPT_BUNDLES,
+                    RETIREMENT,
+                    AGREED_EPOCH,
+                    WRITTEN_OFF,
+                    FINAL_STOP,
+                    COPIED_BARS,
+                    RESHARD,
+                    TIMER_SORTING,
+                    MERGED_QUEUES,
+                    SKEW,
+                    RESERVATION,
+                    HISTORY_LOSS,
+                    LOST_RELEASES,
+                    OWN_LOSSES,
+                    RETURNED_ROWS,
+                    LATE_RETURNS,
+                    LINEAGE,
+                    STAMP_GAPS,
+                    LOST_MESSAGES,
+                    SWEEP,
+                    DISCARDS,
+                    SHARED_LOANS,
+                    BORROWERS,
+                    BACKFILLS -> Fate.OWN;
+        };
+    }
 
     /** Leaves out what concerns only the rows that lie in this state. */
     public static List<Entry> sharedRows(Rows state) {
         Draft shared = Snapshot.EMPTY.edit();
-        rowsOf(state).stream()
-                .filter(row -> row.key()[1] != Space.LEFTOVERS.ordinal())
-                .forEach(row -> shared.put(row.key(), row.value()));
+        rowsOf(state, fate -> fate == Fate.COPIED).forEach(row -> shared.put(row.key(), row.value()));
         new Leftovers(List.of(), Leftovers.of(state).services()).store(shared);
-        Candidates.clear(shared);
         Deployment deployment = Deployment.of(state.get(Deployment.key()));
         if (!deployment.lost().isEmpty()) {
             shared.put(
@@ -50,7 +108,7 @@ public final class Equipment {
     }
 
     public static boolean isJar(Entry row) {
-        return row.key()[1] == Space.JARS.ordinal() && row.value().length >= LEAST_JAR_BYTES;
+        return row.key()[1] == PlatformRow.JAR.spaceNumber() && row.value().length >= LEAST_JAR_BYTES;
     }
 
     /** For the last message, in which an empty value stands for a jar that the group must have. */
@@ -124,10 +182,13 @@ public final class Equipment {
     }
 
     private static List<Entry> rowsOf(Rows state) {
-        Stream<Entry> whole = SHARED.stream()
-                .flatMap(space -> StateKeys.under(state, space.key().toBytes(), Integer.MAX_VALUE).stream());
-        return Stream.of(whole, PossibleHome.rowsOf(state), SortingKeys.rowsOf(state), PossibleKeepers.rowsOf(state))
-                .flatMap(rows -> rows)
+        return rowsOf(state, fate -> fate != Fate.OWN);
+    }
+
+    private static List<Entry> rowsOf(Rows state, Predicate<Fate> wanted) {
+        return Stream.of(PlatformRow.values())
+                .filter(kind -> wanted.test(fateOf(kind)))
+                .flatMap(kind -> kind.rowsIn(state).stream())
                 .toList();
     }
 }

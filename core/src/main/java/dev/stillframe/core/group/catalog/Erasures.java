@@ -9,7 +9,7 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.Erasure;
 import dev.stillframe.core.codec.FormerFields;
 import dev.stillframe.core.codec.TypeShape;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.ArrayList;
@@ -233,6 +233,6 @@ public final class Erasures {
 
     /** The lower numbers are those of other rows, or were. */
     private static byte[] keyOf(String application) {
-        return StateKeys.Space.PAST_RELEASES.key().string(application).u8(4).toBytes();
+        return PlatformRow.ERASURES.key(application).toBytes();
     }
 }

@@ -2,7 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.ArrayList;
@@ -88,10 +88,10 @@ public final class Jars {
     }
 
     private static byte[] listKey(Release release) {
-        return StateKeys.Space.JARS.key().string(release.application()).toBytes();
+        return PlatformRow.JAR_LIST.key(release.application()).toBytes();
     }
 
     private static byte[] jarKey(String application, String version) {
-        return StateKeys.Space.JARS.key().string(application).string(version).toBytes();
+        return PlatformRow.JAR.key(application).string(version).toBytes();
     }
 }

@@ -3,7 +3,7 @@ package dev.stillframe.core.group.catalog;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.ArrayList;
@@ -86,6 +86,6 @@ public final class LeftKeys {
     }
 
     private static byte[] keyOf(long prefix) {
-        return StateKeys.Space.LEFTOVERS.key().i64(prefix).toBytes();
+        return PlatformRow.LEFT_KEYS.key(prefix).toBytes();
     }
 }

@@ -4,7 +4,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.Evolution;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
@@ -39,6 +39,6 @@ public final class LeftVersions {
     }
 
     private static byte[] keyOf(long prefix) {
-        return StateKeys.Space.LEFTOVERS.key().i64(prefix).u8(1).toBytes();
+        return PlatformRow.LEFT_VERSION.key(prefix).toBytes();
     }
 }

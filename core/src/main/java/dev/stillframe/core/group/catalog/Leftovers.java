@@ -5,6 +5,7 @@ import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.StoredType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -231,6 +232,6 @@ public record Leftovers(List<Table> tables, List<Service> services) {
     }
 
     private static byte[] key() {
-        return StateKeys.Space.LEFTOVERS.key().toBytes();
+        return PlatformRow.LEFTOVERS.key().toBytes();
     }
 }

@@ -2,7 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * made way for it and are lost too. So it takes them again as it would a rollback.
  */
 public final class LostReleases {
-    private static final byte[] KEY = StateKeys.Space.SETBACK.key().u8(1).toBytes();
+    private static final byte[] KEY = PlatformRow.LOST_RELEASES.key().toBytes();
 
     private LostReleases() {}
 

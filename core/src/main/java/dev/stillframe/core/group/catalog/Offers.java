@@ -4,7 +4,7 @@ import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.ArrayList;
@@ -96,6 +96,6 @@ public final class Offers {
     }
 
     private static byte[] keyOf(String application) {
-        return StateKeys.Space.PAST_RELEASES.key().string(application).u8(2).toBytes();
+        return PlatformRow.OFFERS.key(application).toBytes();
     }
 }

@@ -2,7 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.ArrayList;
@@ -69,6 +69,6 @@ public final class PastReleases {
     }
 
     private static byte[] keyOf(Release release) {
-        return StateKeys.Space.PAST_RELEASES.key().string(release.application()).toBytes();
+        return PlatformRow.PAST_RELEASES.key(release.application()).toBytes();
     }
 }

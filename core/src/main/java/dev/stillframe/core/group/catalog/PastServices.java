@@ -4,7 +4,7 @@ import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
@@ -56,10 +56,6 @@ final class PastServices {
     }
 
     private static byte[] keyOf(Release release) {
-        return StateKeys.Space.PAST_RELEASES
-                .key()
-                .string(release.application())
-                .u8(16)
-                .toBytes();
+        return PlatformRow.PAST_SERVICES.key(release.application()).toBytes();
     }
 }

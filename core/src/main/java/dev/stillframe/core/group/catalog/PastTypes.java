@@ -6,6 +6,7 @@ import dev.stillframe.core.app.StoredType;
 import dev.stillframe.core.app.TypeHistory;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -78,7 +79,7 @@ public final class PastTypes {
     /** Every service that a version of an application has had, as far as this group knows. Some may be another application's. */
     static SortedSet<String> services(Rows state, String application, @Nullable Program running) {
         SortedSet<String> services = new TreeSet<>();
-        byte[] prefix = StateKeys.Space.PAST_RELEASES.key().string("").toBytes();
+        byte[] prefix = PlatformRow.PAST_TYPES.key().toBytes();
         for (Entry row : StateKeys.under(state, prefix, Integer.MAX_VALUE)) {
             // Other rows lie at the prefix itself, and at the empty name.
             if (row.key().length > keyOf("").length) {
@@ -127,6 +128,6 @@ public final class PastTypes {
 
     /** No application has the empty name. */
     private static byte[] keyOf(String service) {
-        return StateKeys.Space.PAST_RELEASES.key().string("").string(service).toBytes();
+        return PlatformRow.PAST_TYPES.key().string(service).toBytes();
     }
 }

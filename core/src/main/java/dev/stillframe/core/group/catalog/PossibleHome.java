@@ -2,6 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param attempt names that try. Each has rows of its own, since one may fail while another goes on
  */
 public record PossibleHome(int group, String shard, long attempt) {
-    private static final byte[] SPACE = StateKeys.Space.RESERVATION.key().toBytes();
+    private static final byte[] SPACE = PlatformRow.POSSIBLE_HOMES.key().toBytes();
 
     public static PossibleHome of(Shard shard, long attempt) {
         return new PossibleHome(shard.group(), shard.name(), attempt);
@@ -81,7 +82,7 @@ public record PossibleHome(int group, String shard, long attempt) {
     }
 
     private byte[] key() {
-        return StateKeys.Space.RESERVATION
+        return PlatformRow.POSSIBLE_HOMES
                 .key()
                 .varint(group)
                 .string(shard)

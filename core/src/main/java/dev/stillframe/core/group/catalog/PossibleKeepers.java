@@ -2,6 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -35,6 +36,6 @@ public final class PossibleKeepers {
     }
 
     private static Encoder prefix() {
-        return StateKeys.Space.SETBACK.key().string("keepers");
+        return PlatformRow.POSSIBLE_KEEPERS.key();
     }
 }

@@ -2,7 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
@@ -91,6 +91,6 @@ public record Reservation(String holder, long untilStamp, boolean broughtJar, Li
     }
 
     private static byte[] key() {
-        return StateKeys.Space.RESERVATION.key().toBytes();
+        return PlatformRow.RESERVATION.key().toBytes();
     }
 }

@@ -2,6 +2,7 @@ package dev.stillframe.core.group.catalog;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -16,8 +17,7 @@ import java.util.stream.Stream;
  * that deleted those rows are lost too. It serves only to tell the operator.
  */
 public final class ReturnedRows {
-    private static final byte[] KEY =
-            StateKeys.Space.SETBACK.key().string("tables").toBytes();
+    private static final byte[] KEY = PlatformRow.RETURNED_ROWS.key().toBytes();
     private static final long SHOWN_MICROS = TimeUnit.DAYS.toMicros(1);
 
     private ReturnedRows() {}

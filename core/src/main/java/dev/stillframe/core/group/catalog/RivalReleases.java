@@ -5,7 +5,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.ArrayList;
@@ -123,6 +123,6 @@ public final class RivalReleases {
 
     /** No application or service has the empty name. */
     private static byte[] key() {
-        return StateKeys.Space.PAST_RELEASES.key().string("").string("").toBytes();
+        return PlatformRow.RIVAL_RELEASES.key().toBytes();
     }
 }

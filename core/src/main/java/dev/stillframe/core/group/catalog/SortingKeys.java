@@ -5,6 +5,7 @@ import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -93,6 +94,6 @@ public record SortingKeys(String service, long generation, long splitFromOne, So
     }
 
     private static Encoder prefix() {
-        return StateKeys.Space.RESHARDS.key().u8(2);
+        return PlatformRow.SORTING_KEYS.key();
     }
 }

@@ -1,6 +1,6 @@
 package dev.stillframe.core.group.catalog;
 
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +35,6 @@ public final class Sweep {
     }
 
     private static byte[] key() {
-        return StateKeys.Space.SWEEP.key().toBytes();
+        return PlatformRow.SWEEP.key().toBytes();
     }
 }

@@ -107,15 +107,15 @@ public final class DiskRoom {
     }
 
     /** What of a state counts against {@link #queueBytes}, given the size of each space. */
-    public static long queuedIn(ToLongFunction<StateKeys.Space> bytesOf) {
-        return bytesOf.applyAsLong(StateKeys.Space.OUTGOING)
-                + bytesOf.applyAsLong(StateKeys.Space.KEYED_BUNDLES)
-                + bytesOf.applyAsLong(StateKeys.Space.ATTEMPT_BUNDLES);
+    public static long queuedIn(ToLongFunction<PlatformRow> bytesOf) {
+        return bytesOf.applyAsLong(PlatformRow.OUTGOING)
+                + bytesOf.applyAsLong(PlatformRow.KEYED_BUNDLES)
+                + bytesOf.applyAsLong(PlatformRow.ATTEMPT_BUNDLES);
     }
 
     /** What of a state counts against {@link #rowBytes}. */
     public static long rowsIn(Snapshot state) {
-        return state.estimateBytes() - queuedIn(space -> space.bytesIn(state));
+        return state.estimateBytes() - queuedIn(kind -> kind.bytesIn(state));
     }
 
     /** Whether a state is within a tenth of the limit, or would be with so much more. */

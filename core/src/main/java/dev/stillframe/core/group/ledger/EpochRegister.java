@@ -55,6 +55,6 @@ public final class EpochRegister {
 
     /** Beside the other row that concerns the list of nodes. */
     private static byte[] key() {
-        return StateKeys.Space.RETIRED.key().u8(1).toBytes();
+        return PlatformRow.AGREED_EPOCH.key().toBytes();
     }
 }

@@ -13,9 +13,9 @@ public enum ShardState {
     TIMERS,
     BACKFILL_PLACES;
 
-    /** Null for a space that is its group's. */
-    public static @Nullable ShardState in(StateKeys.Space space) {
-        return switch (space) {
+    /** Null for a kind that is its group's. */
+    public static @Nullable ShardState in(PlatformRow kind) {
+        return switch (kind) {
             case KEYED_BUNDLES -> IDEMPOTENCY_KEYS;
             case CHANNELS, OUTGOING, RECEIVED, MERGED_QUEUES -> QUEUES;
             case FAILED, FAILED_TOTALS -> FAILED_MESSAGES;
@@ -26,16 +26,42 @@ public enum ShardState {
             // These are about rows, but a shard waits for them to end before it moves or is resharded.
             case SHARED_LOANS, BORROWERS, SWEEP -> null;
             case DEPLOYMENT,
-                    JARS,
+                    JAR_LIST,
+                    JAR,
                     PAST_RELEASES,
+                    OFFERS,
+                    ERASURES,
+                    PAST_SERVICES,
+                    CANDIDATES,
+                    RIVAL_RELEASES,
+                    PAST_TYPES,
                     LEAPS,
                     LEFTOVERS,
+                    LEFT_KEYS,
+                    LEFT_EXPIRY,
+                    LEFT_VERSION,
+                    CONDEMNED,
                     MOVES,
-                    RETIRED,
-                    RESHARDS,
+                    RETIREMENT,
+                    AGREED_EPOCH,
+                    WRITTEN_OFF,
+                    FINAL_STOP,
+                    COPIED_BARS,
+                    RESHARD,
+                    TIMER_SORTING,
+                    SORTING_KEYS,
                     SKEW,
                     RESERVATION,
-                    SETBACK,
+                    POSSIBLE_HOMES,
+                    HISTORY_LOSS,
+                    LOST_RELEASES,
+                    OWN_LOSSES,
+                    RETURNED_ROWS,
+                    POSSIBLE_KEEPERS,
+                    LATE_RETURNS,
+                    LINEAGE,
+                    STAMP_GAPS,
+                    LOST_MESSAGES,
                     DISCARDS -> null;
         };
     }

@@ -27,7 +27,7 @@ public record Skew(long micros, long floorMicros, long vouchedMicros) {
     }
 
     public static byte[] key() {
-        return StateKeys.Space.SKEW.key().toBytes();
+        return PlatformRow.SKEW.key().toBytes();
     }
 
     public static Skew of(byte @Nullable [] row) {

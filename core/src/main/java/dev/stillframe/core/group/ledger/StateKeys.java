@@ -11,110 +11,31 @@ import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Where things lie in a group's state. A table's rows start with an eight-byte hash whose first bit is set, and the
- * platform's with a zero and their {@link Space}.
+ * platform's with a zero. {@link PlatformRow} lists those.
  */
 public final class StateKeys {
     public static final int MAX_BYTES = 1024;
     public static final long NO_TABLE = 0;
 
-    /** The platform's own tables. Their order is part of the stored format. */
-    public enum Space {
-        DEPLOYMENT,
-        JARS,
-        KEYED_RECEIPTS,
-        KEY_EXPIRIES,
-        ATTEMPT_RECEIPTS,
-        CHANNELS,
-        OUTGOING,
-        RECEIVED,
-        PAST_RELEASES,
-        LEAPS,
-        LEFTOVERS,
-        FAILED,
-        FAILED_TOTALS,
-        TIMERS,
-        TIMER_IDS,
-        MOVES,
-        KEYED_BUNDLES,
-        ATTEMPT_BUNDLES,
-        RETIRED,
-        RESHARDS,
-        MERGED_QUEUES,
-        SKEW,
-        RESERVATION,
-        SETBACK,
-        SWEEP,
-        DISCARDS,
-        SHARED_LOANS,
-        BORROWERS,
-        BACKFILLS;
+    /** The rows that any thread may read without a {@link PageMiss}. */
+    public static final ResidentKeys RESIDENT = new ResidentKeys(PlatformRow.spacesWhere(PlatformRow::isResident));
 
-        /** The start of a key in this space. */
-        public Encoder key() {
-            return new Encoder().u8(0).u8(ordinal());
-        }
-
-        /** About what its rows take. */
-        public long bytesIn(Snapshot state) {
-            byte[] prefix = key().toBytes();
-            return state.estimateBytes(prefix, after(prefix));
-        }
-    }
-
-    private static final Set<Space> INTERNAL = EnumSet.of(
-            Space.KEYED_RECEIPTS,
-            Space.KEY_EXPIRIES,
-            Space.ATTEMPT_RECEIPTS,
-            Space.CHANNELS,
-            Space.OUTGOING,
-            Space.RECEIVED,
-            Space.KEYED_BUNDLES,
-            Space.ATTEMPT_BUNDLES,
-            Space.LEAPS,
-            Space.FAILED,
-            Space.FAILED_TOTALS,
-            Space.MERGED_QUEUES,
-            Space.SHARED_LOANS,
-            Space.BACKFILLS,
-            Space.TIMERS,
-            Space.TIMER_IDS);
-
-    /** The rows that any thread may read without a {@link PageMiss}. A start reads them all, so none may grow with the traffic. */
-    public static final ResidentKeys RESIDENT = allBut(
-            Space.KEYED_RECEIPTS,
-            Space.KEY_EXPIRIES,
-            Space.ATTEMPT_RECEIPTS,
-            Space.KEYED_BUNDLES,
-            Space.ATTEMPT_BUNDLES,
-            Space.OUTGOING,
-            Space.FAILED,
-            Space.TIMERS,
-            Space.TIMER_IDS);
-
+    private static final long INTERNAL_SPACES = PlatformRow.spacesWhere(PlatformRow::isInternal);
     private static final int LEAF_ROWS = 16;
-    private static final Space[] SPACES = Space.values();
 
     private StateKeys() {}
 
-    private static ResidentKeys allBut(Space first, Space... others) {
-        return new ResidentKeys(EnumSet.complementOf(EnumSet.of(first, others)).stream()
-                .mapToLong(space -> 1L << space.ordinal())
-                .sum());
-    }
-
-    /** Whether a key is of a receipt or a message queue. No read uses those, so a block keeps them apart from its changes. */
+    /** Whether a key is of a kind that {@linkplain PlatformRow#isInternal no read uses}. */
     public static boolean isInternal(byte[] key) {
         return key.length > 1
                 && key[0] == 0
                 && key[1] >= 0
-                && key[1] < SPACES.length
-                && INTERNAL.contains(SPACES[key[1]]);
+                && key[1] < Long.SIZE
+                && (INTERNAL_SPACES >>> key[1] & 1) != 0;
     }
 
     public static long tablePrefix(String shard, String table) {
@@ -171,14 +92,14 @@ public final class StateKeys {
         }
     }
 
-    /** The different names with which the keys of a space go on. It costs one search for each. */
-    public static List<String> firstNames(Rows rows, Space space) {
-        byte[] prefix = space.key().toBytes();
+    /** The different names with which the keys of a kind go on. It costs one search for each. */
+    public static List<String> firstNames(Rows rows, PlatformRow kind) {
+        byte[] prefix = kind.key().toBytes();
         byte[] end = after(prefix);
         List<String> names = new ArrayList<>();
         for (byte[] key = rows.firstKey(prefix, end); key != null; ) {
             names.add(new Decoder(key, prefix.length, key.length - prefix.length).string());
-            key = rows.firstKey(after(space.key().string(names.getLast()).toBytes()), end);
+            key = rows.firstKey(after(kind.key().string(names.getLast()).toBytes()), end);
         }
         return names;
     }

@@ -3,13 +3,14 @@ package dev.stillframe.core.group.lent;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import java.util.List;
 
 /** A row for each table and group, for as long as that group has any exclusive {@link Loan} in that table. These are always in memory. */
 public final class Borrowers {
-    private static final byte[] PREFIX = StateKeys.Space.BORROWERS.key().toBytes();
+    private static final byte[] PREFIX = PlatformRow.BORROWERS.key().toBytes();
 
     /** A group that may be changing a table's rows. */
     public record Borrowing(long table, int group) {

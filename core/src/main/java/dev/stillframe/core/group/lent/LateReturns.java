@@ -2,6 +2,7 @@ package dev.stillframe.core.group.lent;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
@@ -73,6 +74,6 @@ public final class LateReturns {
     }
 
     private static Encoder prefix() {
-        return StateKeys.Space.SETBACK.key().string("returns");
+        return PlatformRow.LATE_RETURNS.key();
     }
 }

@@ -3,6 +3,7 @@ package dev.stillframe.core.group.lent;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
@@ -27,7 +28,7 @@ public record Loan(int borrower, long number, long stamp, Range span, boolean ex
 
     private static final int OVERHEAD_BYTES = 700;
     private static final byte[] MARK = new Encoder().i64(MARKS).toBytes();
-    private static final byte[] SHARED = StateKeys.Space.SHARED_LOANS.key().toBytes();
+    private static final byte[] SHARED = PlatformRow.SHARED_LOANS.key().toBytes();
 
     /** About the heap that a loan, or a request for one, takes at either end, also if it has no rows. */
     public static long heapBytes(Range span) {

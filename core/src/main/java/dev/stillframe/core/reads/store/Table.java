@@ -1,6 +1,7 @@
 package dev.stillframe.core.reads.store;
 
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import org.jspecify.annotations.Nullable;
 
@@ -55,10 +56,10 @@ public final class Table {
             return Keys.word(key, length, 0);
         }
         int space = length >= 2 && key[0] == 0 ? key[1] : -1;
-        if (space == StateKeys.Space.DEPLOYMENT.ordinal()) {
+        if (space == PlatformRow.DEPLOYMENT.spaceNumber()) {
             return DEPLOYMENT;
         }
-        return space == StateKeys.Space.SKEW.ordinal() ? SKEW : NONE;
+        return space == PlatformRow.SKEW.spaceNumber() ? SKEW : NONE;
     }
 
     /** No key follows the prefix -1, so that table would have no end. */
@@ -73,9 +74,7 @@ public final class Table {
     public static byte[] prefixOf(long id) {
         return id < 0
                 ? new Encoder(Long.BYTES).i64(id).toBytes()
-                : (id == SKEW ? StateKeys.Space.SKEW : StateKeys.Space.DEPLOYMENT)
-                        .key()
-                        .toBytes();
+                : (id == SKEW ? PlatformRow.SKEW : PlatformRow.DEPLOYMENT).key().toBytes();
     }
 
     public boolean isOfPlatform() {

@@ -22,6 +22,7 @@ import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Overlay;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.ledger.Tally;
@@ -159,8 +160,8 @@ public final class BlockRun {
     }
 
     /** About what a space took before this block. */
-    public long bytesBefore(StateKeys.Space space) {
-        byte[] prefix = space.key().toBytes();
+    public long bytesBefore(PlatformRow kind) {
+        byte[] prefix = kind.key().toBytes();
         return previous.tree().estimateBytes(prefix, StateKeys.after(prefix));
     }
 

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.block;
 
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Goes once through the receipts of idempotency keys that were stored before the block in which it began, a slice in each block. */
 public final class EarlierReceipts {
-    private static final byte[] ALL = StateKeys.Space.KEYED_BUNDLES.key().toBytes();
+    private static final byte[] ALL = PlatformRow.KEYED_BUNDLES.key().toBytes();
     private static final long SLICE_BYTES = 128 << 10;
 
     private byte @Nullable [] next = ALL;

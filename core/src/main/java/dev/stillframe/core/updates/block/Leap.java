@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.block;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.Rows;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param untilRunningMicros when every such sender has given up
  */
 record Leap(long fromStamp, long untilRunningMicros) {
-    private static final byte[] PREFIX = StateKeys.Space.LEAPS.key().toBytes();
+    private static final byte[] PREFIX = PlatformRow.LEAPS.key().toBytes();
 
     static @Nullable Leap oldest(Rows state) {
         List<Entry> rows = StateKeys.under(state, PREFIX, 1);
@@ -37,6 +38,6 @@ record Leap(long fromStamp, long untilRunningMicros) {
     }
 
     private byte[] key() {
-        return StateKeys.Space.LEAPS.key().i64(fromStamp).toBytes();
+        return PlatformRow.LEAPS.key().i64(fromStamp).toBytes();
     }
 }

@@ -2,6 +2,7 @@ package dev.stillframe.core.updates.block;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
@@ -27,7 +28,7 @@ public record ReceiptTable(String shard, boolean keyed) {
     public static List<ReceiptTable> all(Rows state) {
         List<ReceiptTable> shelves = new ArrayList<>();
         for (boolean keyed : new boolean[] {true, false}) {
-            StateKeys.firstNames(state, spaceOf(keyed)).forEach(shard -> shelves.add(new ReceiptTable(shard, keyed)));
+            StateKeys.firstNames(state, kindOf(keyed)).forEach(shard -> shelves.add(new ReceiptTable(shard, keyed)));
         }
         return shelves;
     }
@@ -35,7 +36,7 @@ public record ReceiptTable(String shard, boolean keyed) {
     /** About the part of a state's bytes that each shard's idempotency keys take. */
     public static Map<String, Long> keyBytesOf(Snapshot state) {
         Map<String, Long> bytes = new HashMap<>();
-        for (String shard : StateKeys.firstNames(state, spaceOf(true))) {
+        for (String shard : StateKeys.firstNames(state, kindOf(true))) {
             bytes.put(shard, StateKeys.bytesUnder(state, new ReceiptTable(shard, true).prefix()));
         }
         return bytes;
@@ -43,7 +44,7 @@ public record ReceiptTable(String shard, boolean keyed) {
 
     /** What the keys of its rows start with. */
     public byte[] prefix() {
-        return spaceOf(keyed).key().string(shard).toBytes();
+        return kindOf(keyed).key().string(shard).toBytes();
     }
 
     /** Its first rows from a height on, and about {@code maxBytes} of them. */
@@ -80,10 +81,10 @@ public record ReceiptTable(String shard, boolean keyed) {
     }
 
     private Encoder start(long height) {
-        return spaceOf(keyed).key().string(shard).i64(height);
+        return kindOf(keyed).key().string(shard).i64(height);
     }
 
-    private static StateKeys.Space spaceOf(boolean keyed) {
-        return keyed ? StateKeys.Space.KEYED_BUNDLES : StateKeys.Space.ATTEMPT_BUNDLES;
+    private static PlatformRow kindOf(boolean keyed) {
+        return keyed ? PlatformRow.KEYED_BUNDLES : PlatformRow.ATTEMPT_BUNDLES;
     }
 }

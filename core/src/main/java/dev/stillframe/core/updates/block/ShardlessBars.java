@@ -1,6 +1,7 @@
 package dev.stillframe.core.updates.block;
 
 import dev.stillframe.core.across.move.ShardRows;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
@@ -18,7 +19,7 @@ public final class ShardlessBars {
     private static final byte[] PREFIX = new ReceiptTable(Bar.NO_SHARD, true).prefix();
 
     /** Of a row with the last key that was copied, so that a copy which begins again doubles nothing. */
-    private static final byte[] PLACE_KEY = StateKeys.Space.RETIRED.key().u8(4).toBytes();
+    private static final byte[] PLACE_KEY = PlatformRow.COPIED_BARS.key().toBytes();
 
     private ShardlessBars() {}
 

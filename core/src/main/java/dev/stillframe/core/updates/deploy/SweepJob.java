@@ -15,6 +15,7 @@ import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.Sweep;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
@@ -105,9 +106,8 @@ public final class SweepJob implements Job {
         Catalog catalog = cut.run().catalog();
         NavigableMap<byte[], Consumer<Entry>> parts = new TreeMap<>(Arrays::compareUnsigned);
         var letters = new ErasedLetters(state, catalog);
-        parts.put(
-                StateKeys.Space.FAILED.key().toBytes(), row -> strip(FailedMessage.read(row.value()), letters, state));
-        parts.put(StateKeys.Space.TIMERS.key().toBytes(), row -> strip(Timer.read(row), letters, state));
+        parts.put(PlatformRow.FAILED.key().toBytes(), row -> strip(FailedMessage.read(row.value()), letters, state));
+        parts.put(PlatformRow.TIMERS.key().toBytes(), row -> strip(Timer.read(row), letters, state));
         for (Placement running : catalog.placements()) {
             Erasures erasures = Erasures.of(state, running.release().application());
             for (Shard shard :

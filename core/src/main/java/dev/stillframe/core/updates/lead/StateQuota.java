@@ -12,7 +12,7 @@ import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.DiskRoom;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Overload;
@@ -226,7 +226,7 @@ public final class StateQuota {
         if (queuesFit(cut, moreBytes, room.queueBytes())) {
             return true;
         }
-        long overdrawnBytes = cut.run().bytesBefore(StateKeys.Space.OUTGOING) - messageBytes();
+        long overdrawnBytes = cut.run().bytesBefore(PlatformRow.OUTGOING) - messageBytes();
         return queuesFit(cut, moreBytes, room.queueBytes() + overdrawnBytes);
     }
 

@@ -6,7 +6,7 @@ import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.Tally;
 import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Snapshot;
@@ -55,7 +55,7 @@ class RestorationTest {
     @Test
     void aRemovalThatTheLastReleaseBeganEnds() {
         Draft state = Snapshot.EMPTY.edit();
-        state.put(StateKeys.Space.RETIRED.key().toBytes(), new byte[Long.BYTES]);
+        state.put(PlatformRow.RETIREMENT.key().toBytes(), new byte[Long.BYTES]);
         AppliedBlock saved = AppliedBlock.of(
                 Restoration.opening(Header.origin(Snapshot.EMPTY), 1, 1, new Tally(0, 0, 0, 0), state.commit()));
 

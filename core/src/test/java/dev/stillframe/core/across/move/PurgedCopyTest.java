@@ -3,6 +3,7 @@ package dev.stillframe.core.across.move;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.across.backfill.VisitedRows;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Entry;
@@ -20,12 +21,12 @@ class PurgedCopyTest {
 
         VisitedRows.bequeath(state, "cart", 2, 4);
 
-        assertThat(StateKeys.under(state, StateKeys.Space.BACKFILLS.key().toBytes(), 10))
+        assertThat(StateKeys.under(state, PlatformRow.BACKFILLS.key().toBytes(), 10))
                 .map(Entry::key)
                 .containsExactly(placeOf("cart-0"), placeOf("cart-1"), placeOf("cart-2"));
     }
 
     private static byte[] placeOf(String shard) {
-        return StateKeys.Space.BACKFILLS.key().string(shard).i64(7).toBytes();
+        return PlatformRow.BACKFILLS.key().string(shard).i64(7).toBytes();
     }
 }

@@ -6,7 +6,7 @@ import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Snapshot;
 import java.util.List;
@@ -38,7 +38,7 @@ class LeftKeysTest {
                 .contains("users.tiers", "first deploy the jar that last had the table");
 
         state.put(
-                StateKeys.Space.PAST_RELEASES.key().string("shop").toBytes(),
+                PlatformRow.PAST_RELEASES.key("shop").toBytes(),
                 new Encoder()
                         .list(List.of("old"), (version, out) -> out.string(version))
                         .toBytes());

@@ -23,6 +23,7 @@ import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.TypeRecovery;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.group.state.Draft;
@@ -87,7 +88,7 @@ class UnrecordedTypesTest {
                 .list(List.of("shop.Account", ""), (name, out) -> out.string(name))
                 .size();
         state.put(
-                StateKeys.Space.PAST_RELEASES.key().string("").string("bank").toBytes(),
+                PlatformRow.PAST_TYPES.key().string("bank").toBytes(),
                 new Encoder()
                         .bool(true)
                         .string("bank")
@@ -284,8 +285,7 @@ class UnrecordedTypesTest {
     /** A row from cluster version 2 says that it may lack later releases. */
     private void noteAsSecondRelease(Placement ran) {
         PastTypes.note(state, ran.program());
-        byte[] key =
-                StateKeys.Space.PAST_RELEASES.key().string("").string("bank").toBytes();
+        byte[] key = PlatformRow.PAST_TYPES.key().string("bank").toBytes();
         byte[] row = state.get(key).clone();
         row[0] = 0;
         state.put(key, row);
