@@ -19,6 +19,7 @@ record Recording(String commit) {
     static final Recording FIRST_RELEASE = new Recording("e6bc0b3");
     static final Recording THIRD_RELEASE = new Recording("0b03404");
     static final Recording FOURTH_RELEASE = new Recording("cb5cb69");
+    static final Recording FIFTH_RELEASE = new Recording("5f48fcb");
 
     Path resolve(String name) {
         return Path.of("src/test/released", commit, name).toAbsolutePath();

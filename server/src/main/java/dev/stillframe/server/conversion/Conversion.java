@@ -41,10 +41,14 @@ public record Conversion(NodeFolder folder, DataFolder data) {
     /** The same folder, once the old files are gone. */
     private static final String CONVERTED = "converted";
 
-    /** An empty file, which says that the prepared files supersede the old. No replica runs while it exists. */
+    /**
+     * A file which says that the prepared files supersede the old. No replica runs while it exists. It holds the cluster version for
+     * which they were prepared, except that release 0.5.0 left it empty.
+     */
     private static final String VOUCHER = "converting";
 
     private static final int FIRST_VERSION_WITH_PAGES = 4;
+    private static final int VERSION_WITH_EMPTY_VOUCHER = 5;
 
     /** An empty disk beside an old cluster file waits too, since the cluster may yet go back to the old release. */
     public boolean isDue() throws IOException {
@@ -79,6 +83,7 @@ public record Conversion(NodeFolder folder, DataFolder data) {
      */
     public Map<String, Preparation> prepare(ClusterConfig config, Settings settings, boolean carriesOver)
             throws IOException {
+        requireNoEarlierSwap();
         // A whole checkpoint may also be one that was copied over a converted disk.
         boolean keepsFiles = Math.max(rosterVersion(), Identity.versionOf(data)) >= FIRST_VERSION_WITH_PAGES
                 && !StateFiles.lastIsWhole(data);
@@ -104,6 +109,14 @@ public record Conversion(NodeFolder folder, DataFolder data) {
                     keepsFiles ? Preparation.ofKeptFiles(Replica.isEmpty(data)) : writeNewFiles(settings));
         }
         return found;
+    }
+
+    /** Some of the old files may be gone, so that only the prepared ones are whole. */
+    private void requireNoEarlierSwap() throws IOException {
+        if (rosterVersion() == VERSION_WITH_EMPTY_VOUCHER && "".equals(data.readText(VOUCHER))) {
+            throw new ClusterException(folder.data() + " is in the middle of its upgrade to 0.5.0."
+                    + " Start the node once on 0.5.0, which finishes that upgrade");
+        }
     }
 
     /** Release 0.4.0 did not vouch for what it prepared, so only the operator can tell whether that is stale, or the only copy. */
@@ -132,7 +145,7 @@ public record Conversion(NodeFolder folder, DataFolder data) {
     /** For the process that has prepared, just before it goes on. */
     public void vouch() throws IOException {
         if (Files.isDirectory(path(PREPARED))) {
-            data.writeText(VOUCHER, "");
+            data.writeText(VOUCHER, Integer.toString(Version.CURRENT));
         }
     }
 

@@ -5,11 +5,11 @@ package dev.stillframe.core.base.cluster;
  * behaviour that nodes share. A release that changes any takes the next number, and is taken by one restart of the whole cluster.
  */
 public final class Version {
-    public static final int CURRENT = 5;
+    public static final int CURRENT = 6;
 
     private Version() {}
 
     public static String release() {
-        return "0.5.0";
+        return "0.6.0";
     }
 }
