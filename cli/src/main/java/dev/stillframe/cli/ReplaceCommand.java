@@ -50,10 +50,9 @@ final class ReplaceCommand implements Runnable {
     boolean otherCopyLost;
 
     @Option(
-            names = "--never-lost-updates",
-            description =
-                    "No group has ever lost updates, so this machine's clock may date the old key's end if no node can.")
-    boolean neverLost;
+            names = {"--latest-data", "--never-lost-updates"},
+            description = "If no node is ready: no group has lost updates since the newest data at hand was written.")
+    boolean latestData;
 
     @Option(names = "--latest-keys", description = "If no node answers: no other copy has had a later rotation.")
     boolean latestKeys;
@@ -66,8 +65,11 @@ final class ReplaceCommand implements Runnable {
 
     @Override
     public void run() {
-        Replacement.Done done = new Replacement(node, host, port, force, sameHost.allowed, neverLost, latestKeys)
-                .apply(catchUp ? new CatchUp(otherCopies, otherCopyLost).apply(cluster.open()) : cluster.open());
+        Replacement.Done done = new Replacement(node, host, port, force, sameHost.allowed, latestData, latestKeys)
+                .apply(
+                        catchUp
+                                ? new CatchUp(otherCopies, otherCopyLost, latestData).apply(cluster.open())
+                                : cluster.open());
         done.untold().forEach(untold -> System.out.println("Will hear of it from a peer, " + untold));
         NodeFolder folder = done.folder();
         System.out.printf(

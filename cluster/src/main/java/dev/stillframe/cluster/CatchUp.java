@@ -12,8 +12,9 @@ import java.util.function.Function;
  *
  * @param otherFiles the cluster files of those copies
  * @param otherLost the operator's consent that a replaced key which none of them dates counts until now
+ * @param latestData as for a {@link Replacement}
  */
-public record CatchUp(List<Path> otherFiles, boolean otherLost) {
+public record CatchUp(List<Path> otherFiles, boolean otherLost, boolean latestData) {
     /** Returns the folder as it then is. */
     public ClusterFolder apply(ClusterFolder cluster) {
         ClusterConfig config = cluster.config();
@@ -50,7 +51,8 @@ public record CatchUp(List<Path> otherFiles, boolean otherLost) {
                             + " such copy's cluster.toml with --other-copy. If one is lost, add --other-copy-lost, and the key then counts for"
                             + " proofs of frames up to now");
         }
-        return signers.withKeysEnded(undated, FormerSigners.predecessorsEnd(nodes, LastStamp.of(cluster, nodes)));
+        return signers.withKeysEnded(
+                undated, FormerSigners.predecessorsEnd(nodes, LastStamp.of(cluster, nodes, latestData)));
     }
 
     private static Signers signersIn(Path file) {

@@ -144,7 +144,7 @@ final class FormerSigners {
         return nodes.stream().filter(FormerSigners::isSure).mapToLong(NodeStatus::clockMicros);
     }
 
-    private static boolean isSure(NodeStatus node) {
+    static boolean isSure(NodeStatus node) {
         return node.isReady() || node.isLeader();
     }
 

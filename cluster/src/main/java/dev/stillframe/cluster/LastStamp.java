@@ -10,22 +10,32 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Finds how far a cluster's stamps have come, also while no node is ready. No wall clock shows that, since they leap at each loss. */
 final class LastStamp {
     private LastStamp() {}
 
-    /** The latest that these nodes tell of, or else that the stopped nodes of this folder have. It is 0 if none has any. */
-    static long of(ClusterFolder cluster, List<NodeStatus> nodes) {
-        long told = nodes.stream()
-                .mapToLong(node -> Math.max(node.clockMicros(), node.lastLoggedStamp()))
-                .reduce(0, Math::max);
-        return told > 0
-                ? told
-                : cluster.config().voters().stream()
-                        .mapToLong(voter -> storedIn(cluster.node(voter.node()).data()))
-                        .reduce(0, Math::max);
+    /**
+     * The latest that these nodes tell of, or that the stopped nodes of this folder have. It is 0 if none has any.
+     *
+     * @param latestData the operator's word that no loss of updates is later than all of that, without which some node must be sure
+     */
+    static long of(ClusterFolder cluster, List<NodeStatus> nodes, boolean latestData) {
+        LongStream told = nodes.stream().mapToLong(node -> Math.max(node.clockMicros(), node.lastLoggedStamp()));
+        if (nodes.stream().anyMatch(FormerSigners::isSure)) {
+            return told.reduce(0, Math::max);
+        }
+        if (!latestData) {
+            throw new ClusterException("nothing was changed: no node is ready, so none can say how far the frames have"
+                    + " come, and true proofs that the old key has signed might fail afterwards. Add --latest-data if no"
+                    + " group has ever lost updates, or if a node that runs, or a stopped one in this folder, has data"
+                    + " from after the last such loss");
+        }
+        LongStream stored = cluster.config().voters().stream()
+                .mapToLong(voter -> storedIn(cluster.node(voter.node()).data()));
+        return LongStream.concat(told, stored).reduce(0, Math::max);
     }
 
     private static long storedIn(Path data) {

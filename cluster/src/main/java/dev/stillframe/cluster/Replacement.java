@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param port the new node's HTTP port, which its link port follows, or null to keep both
  * @param force the operator's word that the old machine will never run again, in place of the fence
  * @param allowSameHost the operator's consent to break the rule of {@link HostSpread}
- * @param neverLost the operator's word that no group has ever lost updates, in place of a {@link LastStamp}
+ * @param latestData the operator's word that the {@link LastStamp} is from after every loss of updates, in place of a ready node's
  * @param latestKeys the operator's word that no other copy has had a later rotation, in place of a node's
  */
 public record Replacement(
@@ -30,7 +30,7 @@ public record Replacement(
         @Nullable Integer port,
         boolean force,
         boolean allowSameHost,
-        boolean neverLost,
+        boolean latestData,
         boolean latestKeys) {
     public Replacement(String id, String host, @Nullable Integer port, boolean force) {
         this(id, host, port, force, false, false, false);
@@ -104,15 +104,7 @@ public record Replacement(
                     .toList();
             fences.forEach(fence -> require(fence, up, List.of()));
 
-            long lastStamp = LastStamp.of(cluster, nodes);
-            if (lastStamp == 0 && voter && force && !neverLost) {
-                throw new ClusterException(
-                        "nothing was changed: no node says how far the frames have come, so proofs that "
-                                + id
-                                + " has signed might fail afterwards. Start any other node that has its data, which need not"
-                                + " become ready. Or add --never-lost-updates if no group has ever lost its majority or used old disks");
-            }
-
+            long lastStamp = LastStamp.of(cluster, nodes, latestData);
             List<byte[]> retired = Rivals.keysToRetire(old, admin, nodes);
             byte[] signingKey = Keys.newKey();
             var members = new ArrayList<>(cluster.config().everyMember());

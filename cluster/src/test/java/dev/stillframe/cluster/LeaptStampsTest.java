@@ -28,8 +28,18 @@ class LeaptStampsTest {
                 JsonNodeFactory.instance.objectNode().put("role", "recovering").put("stamp", clock - WEEK_MICROS);
         List<NodeStatus> nodes = List.of(new NodeStatus(cluster.config().member(0), json));
 
-        assertThat(FormerSigners.predecessorsEnd(nodes, LastStamp.of(cluster, nodes)))
+        assertThat(FormerSigners.predecessorsEnd(nodes, LastStamp.of(cluster, nodes, true)))
                 .isBetween(clock, clock + WEEK_MICROS);
+    }
+
+    @Test
+    void butThatNodesDiskMayBeFromBeforeALeapSoItNeedsConsent(@TempDir Path dir) {
+        ClusterFolder cluster = ClusterPlan.loopback(1, 3, 7000).create(dir);
+        var json =
+                JsonNodeFactory.instance.objectNode().put("role", "recovering").put("stamp", WEEK_MICROS);
+        List<NodeStatus> nodes = List.of(new NodeStatus(cluster.config().member(0), json));
+
+        assertThatThrownBy(() -> LastStamp.of(cluster, nodes, false)).hasMessageContaining("--latest-data");
     }
 
     @Test
@@ -39,7 +49,7 @@ class LeaptStampsTest {
                 JsonNodeFactory.instance.objectNode().put("role", "recovering").put("stamp", WEEK_MICROS);
         json.putObject("gauges").put("last_logged_stamp", HISTORY_MICROS);
 
-        assertThat(LastStamp.of(cluster, List.of(new NodeStatus(cluster.config().member(0), json))))
+        assertThat(LastStamp.of(cluster, List.of(new NodeStatus(cluster.config().member(0), json)), true))
                 .isEqualTo(HISTORY_MICROS);
     }
 

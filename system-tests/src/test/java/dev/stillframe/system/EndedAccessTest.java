@@ -193,7 +193,7 @@ class EndedAccessTest {
         Member old = TestCluster.plan(1, 3).create(dir).config().member(1);
         assertThat(Cli.run("replace", old.id(), "--host", "127.0.0.1", "--force", "--latest-keys", "--cluster", dir)
                         .complaint())
-                .contains("nothing was changed", "--never-lost-updates");
+                .contains("nothing was changed", "--latest-data");
         long beforeMicros = System.currentTimeMillis() * 1000;
         Cli.run(
                         "replace",

@@ -34,7 +34,16 @@ class ForcedSuccessorTest {
         for (String file : List.of("cluster.toml", "admin.key")) {
             Files.copy(dir.resolve(file), old.resolve(file), StandardCopyOption.COPY_ATTRIBUTES);
         }
-        Cli.run("replace", "g0-r1", "--host", "127.0.0.1", "--force", "--latest-keys", "--cluster", dir)
+        Cli.run(
+                        "replace",
+                        "g0-r1",
+                        "--host",
+                        "127.0.0.1",
+                        "--force",
+                        "--latest-data",
+                        "--latest-keys",
+                        "--cluster",
+                        dir)
                 .output();
 
         try (TestCluster cluster = TestCluster.of(ClusterFolder.open(dir))) {

@@ -128,15 +128,16 @@ class ReplaceTest {
             Path desk = copy(rival, dir.resolve("desk"));
             // No node hears of this one, and it gives the old key no end.
             List.of(0, 2).forEach(cluster.nodes::kill);
-            replace("g0-r1", desk, "--force", "--latest-keys").output();
+            replace("g0-r1", desk, "--force", "--latest-keys", "--latest-data").output();
             Starts.edit(desk.resolve(ClusterFile.NAME), text -> text.replace("signed_until.", "replacing_until."));
             List.of(0, 2).forEach(cluster.nodes::start);
             awaitAnswers(cluster, 0, 2);
-            replace("g0-r1", rival).output();
+            replace("g0-r1", rival, "--latest-data").output();
 
-            assertThat(replace("g0-r1", desk).complaint()).contains("nothing was changed", "out of date");
+            assertThat(replace("g0-r1", desk, "--latest-data").complaint())
+                    .contains("nothing was changed", "out of date");
 
-            replace("g0-r1", desk, "--catch-up", "--other-copy", rival.resolve(ClusterFile.NAME))
+            replace("g0-r1", desk, "--latest-data", "--catch-up", "--other-copy", rival.resolve(ClusterFile.NAME))
                     .output();
             assertThat(ClusterFolder.open(desk).config().member(LOST).retiredKeys())
                     .containsExactlyElementsOf(
@@ -151,15 +152,15 @@ class ReplaceTest {
             List.of(LOST, 2).forEach(cluster.nodes::kill);
             Path one = copy(cluster.folder().path(), dir.resolve("one"));
             Path other = copy(cluster.folder().path(), dir.resolve("other"));
-            replace("g0-r1", one, "--force").output();
+            replace("g0-r1", one, "--force", "--latest-data").output();
             cluster.nodes.kill(0);
             cluster.nodes.start(2);
             awaitAnswers(cluster, 2);
-            replace("g0-r1", other, "--force").output();
+            replace("g0-r1", other, "--force", "--latest-data").output();
             cluster.nodes.start(0);
             awaitAnswers(cluster, 0);
 
-            replace("g0-r1", one).output();
+            replace("g0-r1", one, "--latest-data").output();
 
             assertThat(ClusterFolder.open(one).config().member(LOST).retiredKeys())
                     .contains(ClusterFolder.open(other).config().member(LOST).publicKey());
@@ -176,7 +177,7 @@ class ReplaceTest {
         try (TestCluster cluster = TestCluster.start(ClusterPlan.loopback(1, 3, port), dir.resolve("hosts"))) {
             List.of(0, LOST, 2).forEach(cluster.nodes::kill);
             Path desk = copy(cluster.folder().path(), dir.resolve("desk"));
-            replace("g0-r1", desk, "--port", port + 6, "--force", "--latest-keys")
+            replace("g0-r1", desk, "--port", port + 6, "--force", "--latest-keys", "--latest-data")
                     .output();
             Starts.edit(desk.resolve(ClusterFile.NAME), text -> text.replace("signed_until.", "replacing_until."));
             List.of(0, LOST, 2).forEach(cluster.nodes::start);
@@ -212,7 +213,7 @@ class ReplaceTest {
             }
             List.of(0, 2).forEach(cluster.nodes::start);
             awaitAnswers(cluster, 0, 2);
-            replace("g0-r1", rival).output();
+            replace("g0-r1", rival, "--latest-data").output();
 
             assertThat(addReader(desk, port + 6).complaint()).contains("another copy has put g0-r1", "out of date");
         }
