@@ -6,6 +6,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.codec.Version4;
+import dev.stillframe.core.codec.Version5;
 import dev.stillframe.core.reads.chain.Chains;
 import dev.stillframe.core.reads.proof.Evidence;
 import dev.stillframe.core.reads.proof.Proof;
@@ -64,8 +65,7 @@ public final class Verifier {
         Thread.ofPlatform().name("verifier").stackSize(STACK_BYTES).start(() -> {
             try {
                 SavedAnswer saved = SavedAnswer.parse(answer, keys.topology());
-                outcome.complete(
-                        saved.proof().format() < Proof.FORMAT ? Version4.rerun(() -> check(saved)) : check(saved));
+                outcome.complete(checkByItsRules(saved));
             } catch (Throwable e) {
                 outcome.completeExceptionally(e);
             }
@@ -78,6 +78,14 @@ public final class Verifier {
             }
             throw e;
         }
+    }
+
+    private Verified checkByItsRules(SavedAnswer answer) throws InvalidProof {
+        return switch (answer.proof().format()) {
+            case Proof.FORMAT -> check(answer);
+            case Proof.FORMAT_OF_VERSION_5 -> Version5.rerun(() -> check(answer));
+            default -> Version4.rerun(() -> check(answer));
+        };
     }
 
     private Verified check(SavedAnswer answer) throws InvalidProof {

@@ -58,8 +58,12 @@ record Forger(Topology topology, List<byte[]> signingKeys) {
 
     /** The same in format 3, for a cluster that is in its first epoch. */
     byte[] inFormat3(ObjectNode honest) throws InvalidProof {
+        return inFormat(3, honest);
+    }
+
+    byte[] inFormat(int format, ObjectNode honest) throws InvalidProof {
         ObjectNode answer = honest.deepCopy();
-        answer.withObject("/proof").put("format", 3);
+        answer.withObject("/proof").put("format", format);
         return certified(answer, 0, Forger::signersOf);
     }
 

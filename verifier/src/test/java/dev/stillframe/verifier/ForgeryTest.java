@@ -200,10 +200,10 @@ abstract class ForgeryTest {
 
     @Test
     void aLaterFormat() {
-        answer.withObject("/proof").put("format", 5).put("more", true);
+        answer.withObject("/proof").put("format", 6).put("more", true);
 
         assertThatThrownBy(() -> verifier.verify(bytes(answer)))
-                .hasMessage("the proof has format 5, and this release reads 1 to 4");
+                .hasMessage("the proof has format 6, and this release reads 1 to 5");
     }
 
     @Test

@@ -32,6 +32,7 @@ class RefusedReadsTest {
                 @Exposed public static Post post(Read cx, Set<Name> names) {
                     return names.isEmpty() ? null : new Post("" + names.contains(new Name("ANN")), new LinkedHashSet<>(List.of(1, 2)).reversed());
                 }
+                @Exposed public static double echo(Read cx, double number) { return number; }
                 @Exposed public static String pass(Read cx, Note note) { return "EDITION " + cx.askShard(1, Bills::edition, note).get(); }
             }
             @Service(name = "bills", shards = 2) class Bills {
@@ -101,6 +102,15 @@ class RefusedReadsTest {
 
         assertThat(verifier.verify(forger.inFormat3(answer)).result()).isEqualTo(result);
         assertHoldsOnlyInTheOlderFormat(answer, result, "takes this call");
+    }
+
+    @Test
+    void anArgumentThatWasRoundedHoldsUpToFormat4() throws InvalidProof {
+        ObjectNode answer = prove("front", "echo", "0.5");
+        answer.withObject("/proof/call").put("argument", "0.50000000000000000001");
+
+        assertThat(verifier.verify(forger.inFormat(4, answer)).result()).isEqualTo("0.5");
+        assertHoldsOnlyInTheOlderFormat(answer, "0.5", "takes this call");
     }
 
     @Test

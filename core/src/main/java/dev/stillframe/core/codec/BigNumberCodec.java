@@ -74,9 +74,11 @@ final class BigNumberCodec extends ScalarCodec {
         return whole ? number.unscaledValue() : number;
     }
 
+    /** A small {@code e} tells it from a double, whose text may have a digit that a client need not keep, as {@code 4.9E-324} has. */
     @Override
     void printBody(Object value, JsonOutput out) {
-        out.bare(value.toString());
+        String text = value.toString();
+        out.bare(text.contains("E-") && !Version5.rulesApply() ? text.replace('E', 'e') : text);
     }
 
     @Override

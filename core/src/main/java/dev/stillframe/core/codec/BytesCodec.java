@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Base64;
 
 /** Byte arrays, the one kind of value that cannot be made immutable. In JSON they are Base64. */
@@ -39,11 +40,24 @@ final class BytesCodec extends Codec {
 
     @Override
     Object parseBody(JsonInput in, int depth) throws IOException {
+        String text = in.string();
+        byte[] bytes;
         try {
-            return Base64.getDecoder().decode(in.string());
+            bytes = Base64.getDecoder().decode(text);
         } catch (IllegalArgumentException e) {
             throw new BadValueException("expected Base64");
         }
+        if (!endsAsWritten(text, bytes) && !Version5.rulesApply()) {
+            throw new BadValueException("expected Base64, but its last character has bits that belong to no byte");
+        }
+        return bytes;
+    }
+
+    /** The JDK's decoder drops such bits, as those of a text that was cut short. */
+    private static boolean endsAsWritten(String text, byte[] bytes) {
+        int groups = bytes.length / 3;
+        byte[] rest = Arrays.copyOfRange(bytes, 3 * groups, bytes.length);
+        return text.startsWith(Base64.getEncoder().withoutPadding().encodeToString(rest), 4 * groups);
     }
 
     @Override

@@ -55,6 +55,10 @@ final class FloatCodec extends ScalarCodec {
         if (!named && Double.isInfinite(number.doubleValue())) {
             throw new BadValueException("out of range for " + kind);
         }
+        if (!named && !Floats.keeps(number, text) && !Version5.rulesApply()) {
+            throw new BadValueException("a " + (single ? "float" : "double") + " would round this number to " + number
+                    + ". Send it rounded, or declare a " + (single ? "double or a " : "") + "BigDecimal");
+        }
         return number;
     }
 

@@ -150,11 +150,16 @@ final class IntegerCodec extends ScalarCodec implements Textual {
 
     @Override
     public Object fromText(String text) {
+        long number;
         try {
-            return checked(Long.parseLong(text));
+            number = Long.parseLong(text);
         } catch (NumberFormatException e) {
             throw outOfRange();
         }
+        if (!Long.toString(number).equals(text) && !Version5.rulesApply()) {
+            throw new BadValueException("expected a whole number in its plain form, such as \"" + number + "\"");
+        }
+        return checked(number);
     }
 
     private Object checked(long number) {

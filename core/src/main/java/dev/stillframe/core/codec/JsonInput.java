@@ -47,6 +47,9 @@ final class JsonInput {
     static @Nullable Object read(byte[] json, Codec codec, KeptKey keptKey) {
         boolean marked = json.length >= BOM.length && Arrays.equals(json, 0, BOM.length, BOM, 0, BOM.length);
         byte[] text = marked ? Arrays.copyOfRange(json, BOM.length, json.length) : json;
+        if (!JsonText.isUtf8(text) && !Version5.rulesApply()) {
+            throw new BadValueException("malformed JSON: the text is not UTF-8");
+        }
         try (JsonParser parser = parserOf(text)) {
             JsonInput in = new JsonInput(text, parser, keptKey);
             if (parser.nextToken() == null) {

@@ -1,10 +1,14 @@
 package dev.stillframe.core.codec;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,6 +18,8 @@ public final class JsonText {
     private static final Pattern BACKSLASH_OR_SURROGATE =
             Pattern.compile("\\\\(?:\\\\|u([dD][89a-fA-F]\\p{XDigit}{2}))");
 
+    private static final int PIECE_CHARS = 256;
+
     private JsonText() {}
 
     /** A map's keys are names, so these may have any length, and hashes that collide by chance in Jackson's table. */
@@ -22,6 +28,24 @@ public final class JsonText {
                 .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
                 .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
                 .streamReadConstraints(limits.maxNameLength(Integer.MAX_VALUE).build());
+    }
+
+    /** Jackson would make some character of an overlong sequence, or of one beyond Unicode. */
+    static boolean isUtf8(byte[] json) {
+        int bits = 0;
+        for (byte each : json) {
+            bits |= each;
+        }
+        if (bits >= 0) {
+            return true;
+        }
+        CharsetDecoder decoder = UTF_8.newDecoder();
+        ByteBuffer rest = ByteBuffer.wrap(json);
+        CharBuffer piece = CharBuffer.allocate(PIECE_CHARS);
+        while (decoder.decode(rest, piece, true).isOverflow()) {
+            piece.clear();
+        }
+        return !rest.hasRemaining();
     }
 
     /** Whether it has the escape of a surrogate whose other half is not beside it. */

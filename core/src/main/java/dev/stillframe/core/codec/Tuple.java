@@ -143,6 +143,21 @@ enum Tuple {
         };
     }
 
+    /**
+     * Whether a text names the value that {@link #parse} has made of it. The JDK takes signs and misplaced dashes in a UUID, and for
+     * an instant it turns a leap second into the one before, and 24:00 into the next day.
+     */
+    boolean isNamedBy(String text, Object value) {
+        return switch (this) {
+            case ID -> value.toString().equalsIgnoreCase(text);
+            case INSTANT -> {
+                int minutes = text.indexOf(':');
+                yield !text.startsWith("24", minutes - 2) && !text.startsWith(":60", minutes + 3);
+            }
+            default -> true;
+        };
+    }
+
     private static String ofLength(int length, String text) {
         if (text.length() != length) {
             throw new IllegalArgumentException("expected " + length + " characters");

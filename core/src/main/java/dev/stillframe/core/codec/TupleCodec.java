@@ -57,12 +57,21 @@ final class TupleCodec extends ScalarCodec implements Textual {
 
     @Override
     public Object fromText(String text) {
+        Object value;
         try {
-            return tuple.parse(text);
+            value = tuple.parse(text);
         } catch (DateTimeException | IllegalArgumentException | ArithmeticException e) {
-            throw new BadValueException(
-                    "expected a text such as \"" + tuple.example + "\", found " + BadValueException.quote(text));
+            throw unlikeExample(text);
         }
+        if (!tuple.isNamedBy(text, value) && !Version5.rulesApply()) {
+            throw unlikeExample(text);
+        }
+        return value;
+    }
+
+    private BadValueException unlikeExample(String text) {
+        return new BadValueException(
+                "expected a text such as \"" + tuple.example + "\", found " + BadValueException.quote(text));
     }
 
     @Override

@@ -134,7 +134,7 @@ class JsonTest {
             {"lines": [{"quantity": -1}]}                   | lines[0]: not a valid Line: a quantity cannot be negative
             {"colours": {"128": "RED"}}                     | colours["128"]: out of range
             {"colours": {"1": "red"}}                       | colours["1"]: expected one of [RED, GREEN, BLUE], found "red"
-            {"colours": {"1": "RED", "01": "RED"}}          | colours[1]: duplicate key
+            {"colours": {"1": "RED", "1": "RED"}}           | colours[1]: duplicate key
             {"tags": ["a", "a"]}                            | tags[1]: duplicate key
             {"tags": [null]}                                | tags[0]: a key cannot be null
             {"ids": [{"key": {"value": 1}}]}                | ids[0]: an entry needs one "key" and one "value"

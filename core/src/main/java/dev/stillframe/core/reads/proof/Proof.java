@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * @param groups one for each of the answer's heights
  */
 public record Proof(int format, byte[] cluster, int node, Call call, List<Evidence> groups) {
-    /** It has the fields of the one before, but its read ran without the faults of cluster version 4. */
-    public static final int FORMAT = 4;
+    /** It has the fields of the one before, but its read ran without the faults of cluster version 5. */
+    public static final int FORMAT = 5;
+
+    /** The same holds between this and the one before, of cluster version 4. */
+    public static final int FORMAT_OF_VERSION_5 = 4;
 
     /** The first whose signatures name an epoch. */
     public static final int FORMAT_WITH_EPOCHS = 3;
