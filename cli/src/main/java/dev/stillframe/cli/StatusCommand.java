@@ -9,6 +9,7 @@ import dev.stillframe.cluster.KeyCheck;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.cluster.Replacement;
 import dev.stillframe.cluster.ReturnedMachines;
+import dev.stillframe.cluster.RunningLimits;
 import dev.stillframe.cluster.ShardLoad;
 import dev.stillframe.cluster.UnfinishedRotations;
 import dev.stillframe.core.base.cluster.Topology;
@@ -57,6 +58,7 @@ final class StatusCommand implements Runnable {
             } else {
                 System.out.println(report.text());
                 unfinished.forEach(System.out::println);
+                RunningLimits.differences(folder.config(), nodes).forEach(System.out::println);
             }
             if (!json && nodes.stream().noneMatch(NodeStatus::isUnknown)) {
                 showShards(

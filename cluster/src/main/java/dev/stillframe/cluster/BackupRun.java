@@ -2,6 +2,7 @@ package dev.stillframe.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.across.backup.Pins;
+import dev.stillframe.core.across.backup.Restoration;
 import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -94,7 +95,19 @@ public final class BackupRun {
         // This copy of the cluster file may be from before the cluster had users.
         boolean needsKeys = config.needsKeys()
                 || sources.stream().anyMatch(source -> KeyCheck.needsKeys(admin, config.holderOf(source)));
-        return new Backup(path, frame, config.topology(), config.limits(), digests, needsKeys);
+        Topology topology = Restoration.topologyOf(
+                config.topology(), newestRoster(nodes).topology().voting());
+        return new Backup(path, frame, topology, RunningLimits.covering(nodes), digests, needsKeys);
+    }
+
+    /** This copy of the cluster file may be from before replicas or readers were added. */
+    Roster newestRoster(List<NodeStatus> nodes) {
+        List<NodeStatus> ahead = nodes.stream()
+                .filter(node -> node.epoch() > config.topology().epoch())
+                .max(Comparator.comparingLong(NodeStatus::epoch))
+                .stream()
+                .toList();
+        return admin.rostersStillGivenBy(ahead).stream().findAny().orElseGet(config::roster);
     }
 
     /** A copy of the cluster file from before a group was added would leave that group's shards out. */

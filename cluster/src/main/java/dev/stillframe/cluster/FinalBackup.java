@@ -26,8 +26,9 @@ public final class FinalBackup {
     public static Backup take(ClusterFolder cluster, Path path, Watch watch) {
         ClusterConfig config = cluster.config();
         try (var admin = new AdminClient(cluster.requireUpgraded())) {
-            List<NodeStatus> nodes = new BackupRun(config, admin, path).requireEveryGroup();
-            mark(path, config);
+            var run = new BackupRun(config, admin, path);
+            List<NodeStatus> nodes = run.requireEveryGroup();
+            mark(path, config.with(run.newestRoster(nodes)));
             if (nodes.stream().noneMatch(NodeStatus::leadsStopped)) {
                 rehearse(config, admin, path.resolve(TRIAL), watch);
                 awaitSameVersions(admin, watch);

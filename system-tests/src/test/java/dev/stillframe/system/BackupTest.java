@@ -184,6 +184,33 @@ class BackupTest {
     }
 
     @Test
+    void theLimitsAndReplicasAreTheNodesAndNotThoseOfTheOperatorsFile() throws IOException {
+        Limits raised = Limits.DEFAULTS.with(Limit.VALUE_BYTES, 4 << 20).with(Limit.CALL_DEPTH, 9);
+        var plan = TestCluster.plan(1, 2).withFirstPort(FreePorts.find(6)).withLimits(raised);
+        try (TestCluster cluster = TestCluster.start(plan, dir.resolve("raised"))) {
+            Path folder = cluster.folder().path();
+            Path stale = Files.createDirectory(dir.resolve("operator"));
+            Files.copy(folder.resolve("admin.key"), stale.resolve("admin.key"));
+            Files.writeString(
+                    stale.resolve("cluster.toml"),
+                    Files.readString(folder.resolve("cluster.toml"))
+                            .replace("value_bytes = 4194304", "value_bytes = 2097152")
+                            .replace("call_depth = 9", "call_depth = 30"));
+            assertThat(Cli.run("status", "--cluster", stale).output())
+                    .contains("has value_bytes = 2097152, but it is 4194304 on g0-r0, g0-r1.");
+            assertThat(Cli.run("status", "--cluster", folder).output()).doesNotContain("value_bytes");
+
+            Cli.run("replicas", 3, "--wait-s", 0, "--cluster", folder).complaint();
+            cluster.nodes.follow();
+            Cli.run("replicas", 3, "--cluster", folder).output();
+            Cli.run("backup", dir.resolve("by-operator"), "--cluster", stale).output();
+        }
+        Backup saved = Backup.open(dir.resolve("by-operator"));
+        assertThat(Limit.values()).allMatch(limit -> saved.limits().get(limit) == raised.get(limit));
+        assertThat(saved.topology().replicas()).isEqualTo(3);
+    }
+
+    @Test
     void aBackupThatIsDamagedMixedOrOfAnotherShapeMakesNoCluster() throws IOException {
         Path copy = Files.createDirectory(dir.resolve("copy"));
         Path target = dir.resolve("never");

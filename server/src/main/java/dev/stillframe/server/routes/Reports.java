@@ -71,8 +71,9 @@ public final class Reports {
         if (!aside.admits(done)) {
             return;
         }
-        read(reading ->
-                aside.reply(() -> StatusJson.render(reading, isHeld() ? null : ProcessUsage.measure(data)), done));
+        read(reading -> aside.reply(
+                () -> StatusJson.render(reading, config.get().limits(), isHeld() ? null : ProcessUsage.measure(data)),
+                done));
     }
 
     void metrics(ClientKey caller, Consumer<Reply> done) {

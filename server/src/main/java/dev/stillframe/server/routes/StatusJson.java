@@ -2,6 +2,9 @@ package dev.stillframe.server.routes;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.stillframe.cluster.RunningLimits;
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.ShardFigures;
 import dev.stillframe.core.replica.Status;
@@ -22,7 +25,7 @@ final class StatusJson {
     private StatusJson() {}
 
     /** {@code usage} is null for a held replica, so that sums count its node's only once. */
-    static Reply render(Reading reading, @Nullable ProcessUsage usage) throws IOException {
+    static Reply render(Reading reading, Limits limits, @Nullable ProcessUsage usage) throws IOException {
         Status status = reading.status();
         var bytes = new ByteArrayOutputStream();
         try (JsonGenerator out = JSON.createGenerator(bytes)) {
@@ -57,6 +60,13 @@ final class StatusJson {
             }
             out.writeEndObject();
             write(out, "applications", status.applications(), Function.identity());
+            out.writeObjectFieldStart(RunningLimits.FIELD);
+            for (Limit limit : Limit.values()) {
+                if (limits.get(limit) != limit.defaultValue()) {
+                    out.writeNumberField(limit.key(), limits.get(limit));
+                }
+            }
+            out.writeEndObject();
             write(out, "gauges", status.gauges(), Function.identity());
             write(out, "counters", reading.counters(), Counter::label);
             write(out, "failures", reading.failures(), Code::label);

@@ -1,0 +1,64 @@
+package dev.stillframe.cluster;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toCollection;
+
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.TreeMap;
+
+/** The limits that nodes run under. Each read them from its own cluster file as it started, so a command's copy proves nothing. */
+public final class RunningLimits {
+    /** The field of a node's status that has each limit which is not at its default. */
+    public static final String FIELD = "limits";
+
+    private RunningLimits() {}
+
+    /**
+     * For a cluster that is to hold these nodes' data. Where they differ, as in a rolling restart, a row may need the highest figure.
+     * A share of the heap takes the lowest, so that the shares still fit together.
+     */
+    static Limits covering(List<NodeStatus> nodes) {
+        Limits limits = Limits.DEFAULTS;
+        for (Limit limit : Limit.values()) {
+            LongSummaryStatistics figures =
+                    told(nodes).stream().mapToLong(node -> of(node, limit)).summaryStatistics();
+            if (figures.getCount() == 0) {
+                throw new ClusterException("no node says what its limits are. Do they run this command's release?");
+            }
+            limits = limits.with(limit, limit.key().endsWith("_percent") ? figures.getMin() : figures.getMax());
+        }
+        return limits;
+    }
+
+    /** A line for each figure that some nodes have, and this copy of the cluster file has not. */
+    public static List<String> differences(ClusterConfig config, List<NodeStatus> nodes) {
+        List<String> lines = new ArrayList<>();
+        for (Limit limit : Limit.values()) {
+            told(nodes).stream()
+                    .filter(node -> of(node, limit) != config.limits().get(limit))
+                    .collect(groupingBy(
+                            node -> of(node, limit),
+                            TreeMap::new,
+                            mapping(node -> config.holderOf(node.member()).id(), toCollection(LinkedHashSet::new))))
+                    .forEach((figure, ids) -> lines.add("This copy of " + ClusterFile.NAME + " has "
+                            + config.limits().describe(limit) + ", but it is " + figure + " on "
+                            + String.join(", ", ids)
+                            + ". Make every copy agree, and restart each node whose file has changed."));
+        }
+        return lines;
+    }
+
+    private static List<NodeStatus> told(List<NodeStatus> nodes) {
+        return nodes.stream().filter(node -> node.json().has(FIELD)).toList();
+    }
+
+    private static long of(NodeStatus node, Limit limit) {
+        return node.json().path(FIELD).path(limit.key()).asLong(limit.defaultValue());
+    }
+}
