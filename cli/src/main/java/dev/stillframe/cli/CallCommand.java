@@ -83,17 +83,27 @@ final class CallCommand implements Callable<Integer> {
     @Nullable
     Integer deadlineMs;
 
-    @Option(names = "--idempotency-key", paramLabel = "KEY", description = "Default: a new one.")
-    String idempotencyKey = UUID.randomUUID().toString();
+    @Option(names = "--idempotency-key", paramLabel = "KEY", description = "For an update. Default: a new one.")
+    @Nullable
+    String idempotencyKey;
 
     @Option(names = "--proof", description = "Ask for a proof, with DIR/admin.key unless --key-file is given.")
     boolean proof;
 
-    @Option(names = "--trace", description = "Ask for the call's trace.")
+    @Option(names = "--trace", description = "Ask for a read's trace.")
     boolean trace;
 
     @Override
     public Integer call() throws IOException {
+        if (kind == Kind.UPDATE && (proof || trace || consistency != Consistency.FRAME)) {
+            throw new ClusterException("--proof, --trace and --consistency are for reads only");
+        }
+        if (kind == Kind.READ && idempotencyKey != null) {
+            throw new ClusterException("--idempotency-key is for updates only");
+        }
+        if (kind == Kind.UPDATE && idempotencyKey == null) {
+            idempotencyKey = UUID.randomUUID().toString();
+        }
         requireIntact();
         ClusterFolder folder = cluster.open();
         TokenFile tokenFile = new TokenFile(folder.path().resolve("client.token"));
@@ -130,7 +140,8 @@ final class CallCommand implements Callable<Integer> {
                     "the argument is not text in this locale's encoding, " + System.getProperty("native.encoding")
                             + ". Set LC_ALL=C.UTF-8, or give - and pipe it in as UTF-8");
         }
-        if (!idempotencyKey.matches("[ -~]*") || !idempotencyKey.equals(idempotencyKey.strip())) {
+        if (idempotencyKey != null
+                && (!idempotencyKey.matches("[ -~]*") || !idempotencyKey.equals(idempotencyKey.strip()))) {
             throw new ClusterException("the idempotency key must be one line of ASCII, with no space at either end");
         }
     }
@@ -175,8 +186,10 @@ final class CallCommand implements Callable<Integer> {
                     .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                     .header("Stillframe-Consistency", consistency.name())
                     .header("Stillframe-Proof", Boolean.toString(proof))
-                    .header("Stillframe-Trace", Boolean.toString(trace))
-                    .header("Idempotency-Key", idempotencyKey);
+                    .header("Stillframe-Trace", Boolean.toString(trace));
+            if (idempotencyKey != null) {
+                request.header("Idempotency-Key", idempotencyKey);
+            }
             if (deadlineMs != null) {
                 request.header("Stillframe-Deadline-Ms", deadlineMs.toString());
             }

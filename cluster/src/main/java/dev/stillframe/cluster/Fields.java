@@ -27,7 +27,11 @@ public final class Fields {
         if (parser.nextToken() != JsonToken.START_OBJECT) {
             throw new ClusterException("expected an object");
         }
-        return new Fields("", (Map<?, ?>) value(parser));
+        var fields = new Fields("", (Map<?, ?>) value(parser));
+        if (parser.nextToken() != null) {
+            throw new ClusterException("expected nothing after the object");
+        }
+        return fields;
     }
 
     private static Object value(JsonParser parser) throws IOException {
@@ -37,7 +41,9 @@ public final class Fields {
                 while (parser.nextToken() != JsonToken.END_OBJECT) {
                     String key = parser.currentName();
                     parser.nextToken();
-                    table.put(key, value(parser));
+                    if (table.put(key, value(parser)) != null) {
+                        throw new ClusterException("the key " + key + " is given twice");
+                    }
                 }
                 yield table;
             }

@@ -1,8 +1,11 @@
 package dev.stillframe.server.http;
 
+import dev.stillframe.core.runtime.call.Code;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,8 @@ public record Route(
         Map<String, String> headers) {
     /** Too few to fill any of a node's queues for reads or reports, so that no one connection gets others refused. */
     public static final int FEW = 16;
+
+    private static final Pattern NOTHING = Pattern.compile("\\s*+(\\{\\s*+})?\\s*+");
 
     public Route(int maxBodyBytes, String bodyLimit, Handler handler) {
         this(maxBodyBytes, bodyLimit, handler, FEW, false);
@@ -51,6 +56,17 @@ public record Route(
         return new Route(64 << 10, "64 KiB", handler);
     }
 
+    /** For a handler that reads no body. An empty object asks for nothing, and is what many tools post. */
+    public static Route withNoBody(Handler handler) {
+        return withSmallBody((body, done) -> {
+            if (NOTHING.matcher(new String(body, StandardCharsets.ISO_8859_1)).matches()) {
+                handler.handle(body, done);
+            } else {
+                done.accept(Reply.failure(Code.BAD_REQUEST, "this path takes no body"));
+            }
+        });
+    }
+
     public Route handledBy(Handler given) {
         return new Route(maxBodyBytes, bodyLimit, given, sideBySide, reads, null, headers);
     }
@@ -70,7 +86,7 @@ public record Route(
         return new Route(maxBodyBytes, bodyLimit, handler, sideBySide, reads, again, given);
     }
 
-    static Reply adding(Map<String, String> more, Reply reply) {
+    public static Reply adding(Map<String, String> more, Reply reply) {
         if (more.isEmpty()) {
             return reply;
         }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * One connection's tickets. Each is good for one request, on this connection alone, and a request with any other never runs.
  * So however often a proxy sends a request that has a ticket, at most one try is taken, and its refusal holds for them all.
  */
-final class Tickets {
-    static final AsciiString HEADER = AsciiString.cached("Stillframe-Ticket");
+public final class Tickets {
+    public static final AsciiString HEADER = AsciiString.cached("Stillframe-Ticket");
 
     /** Asks for a ticket, and binds its own request to nothing. */
     private static final String NEW = "new";

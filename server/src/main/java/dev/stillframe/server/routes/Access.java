@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides who is calling. */
 public final class Access {
     private static final String BEARER = "Bearer ";
-    private static final AsciiString CLUSTER = AsciiString.cached("Stillframe-Cluster");
+    static final AsciiString CLUSTER = AsciiString.cached("Stillframe-Cluster");
 
     /** Whoever can reach a keyless cluster may call what its services expose, and sees no more than they answer. */
     private static final ClientKey ANONYMOUS =

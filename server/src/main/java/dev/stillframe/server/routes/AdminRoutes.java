@@ -1,9 +1,5 @@
 package dev.stillframe.server.routes;
 
-import static dev.stillframe.server.routes.Heads.get;
-import static dev.stillframe.server.routes.Heads.parameter;
-import static dev.stillframe.server.routes.Heads.post;
-
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.FirstData;
@@ -24,7 +20,6 @@ import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
-import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
@@ -52,13 +47,13 @@ public final class AdminRoutes {
         this.node = node;
     }
 
-    Route route(String path, HttpRequest head) {
+    Route route(String path, Head head) {
         return switch (path) {
-            case "/v1/admin/status" -> get(head, (_, done) -> reports.status(done));
+            case "/v1/admin/status" -> head.get((_, done) -> reports.status(done));
             case "/v1/admin/log" -> ofVoter(log(head));
-            case "/v1/admin/deploy" -> post(head, deploy(head));
-            case "/v1/admin/equip" -> ofVoter(post(head, equip(head)));
-            case "/v1/admin/drop" -> post(head, Route.withSmallBody(this::drop));
+            case "/v1/admin/deploy" -> head.post(deploy(head));
+            case "/v1/admin/equip" -> ofVoter(head.post(equip(head)));
+            case "/v1/admin/drop" -> head.post(Route.withSmallBody(this::drop));
             case "/v1/admin/messages/list" -> triage(head, Triage.Verb.LIST);
             case "/v1/admin/messages/retry" -> triage(head, Triage.Verb.RETRY);
             case "/v1/admin/messages/drop" -> triage(head, Triage.Verb.DROP);
@@ -67,7 +62,7 @@ public final class AdminRoutes {
             case "/v1/admin/messages/cancel_timers" -> triage(head, Triage.Verb.CANCEL_TIMERS);
             case "/v1/admin/pin" -> ofVoter(pin(head));
             case "/v1/admin/pinned" -> ofVoter(pinned(head));
-            case "/v1/admin/stop" -> toLeader(head, _ -> new Command.Stop());
+            case "/v1/admin/stop" -> toLeader(head, new Command.Stop());
             case "/v1/admin/move" -> move(head);
             case "/v1/admin/shards" -> toLeader(head, Command.DescribeShards::new);
             case "/v1/admin/reshard" -> reshard(head);
@@ -75,26 +70,21 @@ public final class AdminRoutes {
             case "/v1/admin/write-off" -> writeOff(head);
             case "/v1/admin/epoch" -> proposeEpoch(head);
             case "/v1/admin/roster" ->
-                lasting(post(head, new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body)))));
+                lasting(head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body)))));
             case "/v1/admin/known-roster" ->
-                get(
-                        head,
-                        (_, done) -> done.accept(new Reply(
-                                200,
-                                "application/toml",
-                                node.folder().get().config().roster().toBytes())));
-            case "/v1/admin/founding" -> ofVoter(get(head, (_, done) -> replica.run(it -> done.accept(founding(it)))));
-            case "/v1/admin/found" -> lasting(post(head, found(head)));
-            case "/v1/admin/shut-down" -> post(head, Route.withSmallBody((_, done) -> shutDown(done)));
-            case "/v1/admin/force-election" ->
-                ofVoter(post(head, Route.withSmallBody((_, done) -> forceElection(done))));
+                head.get((_, done) -> done.accept(new Reply(
+                        200,
+                        "application/toml",
+                        node.folder().get().config().roster().toBytes())));
+            case "/v1/admin/founding" -> ofVoter(head.get((_, done) -> replica.run(it -> done.accept(founding(it)))));
+            case "/v1/admin/found" -> lasting(head.post(found(head)));
+            case "/v1/admin/shut-down" -> head.post(Route.withNoBody((_, done) -> shutDown(done)));
+            case "/v1/admin/force-election" -> ofVoter(head.post(Route.withNoBody((_, done) -> forceElection(done))));
             case "/v1/admin/lost" ->
-                ofVoter(get(
-                        head,
-                        (_, done) -> replica.run(
-                                it -> done.accept(Reply.of(it.tornRows().lostTimes())))));
+                ofVoter(head.get((_, done) ->
+                        replica.run(it -> done.accept(Reply.of(it.tornRows().lostTimes())))));
             case "/v1/admin/torn" -> ofVoter(torn(head));
-            case "/v1/admin/faults" -> post(head, Route.withSmallBody((body, done) -> done.accept(inject(body))));
+            case "/v1/admin/faults" -> head.post(Route.withSmallBody((body, done) -> done.accept(inject(body))));
             default -> throw Routes.notFound(path);
         };
     }
@@ -117,12 +107,10 @@ public final class AdminRoutes {
         return route;
     }
 
-    private Route log(HttpRequest head) {
-        long from = parameter(head, "from", 0, Long.MAX_VALUE);
-        return get(
-                head,
-                (_, done) -> replica.run(it -> it.log(
-                        from, LOG_PAGE_BYTES, lines -> done.accept(new Reply(200, "application/x-ndjson", lines)))));
+    private Route log(Head head) {
+        long from = head.parameter("from", 0, Long.MAX_VALUE, 0);
+        return head.get((_, done) -> replica.run(it ->
+                it.log(from, LOG_PAGE_BYTES, lines -> done.accept(new Reply(200, "application/x-ndjson", lines)))));
     }
 
     private static Reply founding(Replica replica) {
@@ -132,10 +120,10 @@ public final class AdminRoutes {
                 : new Reply(200, "application/octet-stream", replica.founding());
     }
 
-    private Route found(HttpRequest head) {
-        int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
-        int total = (int) parameter(head, "total", 1, Integer.MAX_VALUE);
-        int offset = (int) parameter(head, "offset", 0, total);
+    private Route found(Head head) {
+        int group = (int) head.parameter("group", 0, Topology.MOST_GROUPS - 1);
+        int total = (int) head.parameter("total", 1, Integer.MAX_VALUE);
+        int offset = (int) head.parameter("offset", 0, total);
         return new Route(
                 FirstData.PART_BYTES,
                 "1 MiB",
@@ -156,16 +144,16 @@ public final class AdminRoutes {
         node.stop().run();
     }
 
-    private Route equip(HttpRequest head) {
-        int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
-        return Route.withSmallBody((_, done) ->
+    private Route equip(Head head) {
+        int group = (int) head.parameter("group", 0, Topology.MOST_GROUPS - 1);
+        return Route.withNoBody((_, done) ->
                 replica.run(it -> it.equip(group, response -> done.accept(Reply.of(response)))));
     }
 
-    private Route deploy(HttpRequest head) {
-        int spread = (int) parameter(head, "spread", 1, Release.MAX_SPREAD, Release.SAME_SPREAD);
-        var consent = new Consent(Heads.texts(head, "erase"), Heads.texts(head, "expire"));
-        boolean keepCallers = parameter(head, "keep_callers", 0, 1, 0) == 1;
+    private Route deploy(Head head) {
+        int spread = (int) head.parameter("spread", 1, Release.MAX_SPREAD, Release.SAME_SPREAD);
+        var consent = new Consent(head.texts("erase"), head.texts("expire"));
+        boolean keepCallers = head.parameter("keep_callers", 0, 1, 0) == 1;
         return new Route(
                 Limits.MAX_JAR_BYTES,
                 (Limits.MAX_JAR_BYTES >> 20) + " MiB for a jar",
@@ -182,79 +170,74 @@ public final class AdminRoutes {
                 use);
     }
 
-    private Route triage(HttpRequest head, Triage.Verb verb) {
+    private Route triage(Head head, Triage.Verb verb) {
         return toLeader(head, name -> new Command.Messages(new Triage(verb, name)));
     }
 
-    private Route move(HttpRequest head) {
-        int to = (int) parameter(head, "to", 0, Topology.MOST_GROUPS - 1);
-        boolean follows = parameter(head, "follow", 0, 1, 0) == 1;
+    private Route move(Head head) {
+        int to = (int) head.parameter("to", 0, Topology.MOST_GROUPS - 1);
+        boolean follows = head.parameter("follow", 0, 1, 0) == 1;
         return toLeader(head, shard -> new Command.MoveShard(shard, to, follows));
     }
 
-    private Route reshard(HttpRequest head) {
-        int shards = (int) parameter(head, "shards", 1, Homes.MOST_SHARDS);
+    private Route reshard(Head head) {
+        int shards = (int) head.parameter("shards", 1, Homes.MOST_SHARDS);
         return toLeader(head, service -> new Command.ReshardService(service, shards));
     }
 
-    private Route retire(HttpRequest head) {
-        long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE - 1);
-        return toLeader(head, _ -> new Command.RetireGroup(epoch));
+    private Route retire(Head head) {
+        long epoch = head.parameter("epoch", 0, Long.MAX_VALUE - 1);
+        return toLeader(head, new Command.RetireGroup(epoch));
     }
 
-    private Route writeOff(HttpRequest head) {
-        long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE - 1, Retirement.ANY_EPOCH);
-        int silent = (int) parameter(head, "silent", 0, Topology.MOST_GROUPS - 1);
-        boolean dropMessages = parameter(head, "drop_messages", 0, 1) == 1;
-        return toLeader(head, _ -> new Command.WriteOff(silent, epoch, dropMessages));
+    private Route writeOff(Head head) {
+        long epoch = head.parameter("epoch", 0, Long.MAX_VALUE - 1, Retirement.ANY_EPOCH);
+        int silent = (int) head.parameter("silent", 0, Topology.MOST_GROUPS - 1);
+        boolean dropMessages = head.parameter("drop_messages", 0, 1, 0) == 1;
+        return toLeader(head, new Command.WriteOff(silent, epoch, dropMessages));
     }
 
-    private Route proposeEpoch(HttpRequest head) {
-        long epoch = parameter(head, "epoch", 0, Long.MAX_VALUE);
+    private Route proposeEpoch(Head head) {
+        long epoch = head.parameter("epoch", 0, Long.MAX_VALUE);
         Route route = toLeader(head, change -> new Command.ProposeEpoch(epoch, change));
         return new Route(ROSTER_BYTES, "4 MiB", route.handler());
     }
 
     /** Makes a command of the body, for the leader of the group that the query names. */
-    private Route toLeader(HttpRequest head, Function<String, Command> command) {
-        int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
-        return post(
-                head,
-                Route.withSmallBody((body, done) -> command(
-                        done,
-                        (it, then) ->
-                                it.administer(group, command.apply(new String(body, StandardCharsets.UTF_8)), then))));
+    private Route toLeader(Head head, Function<String, Command> command) {
+        int group = (int) head.parameter("group", 0, Topology.MOST_GROUPS - 1);
+        return head.post(Route.withSmallBody((body, done) -> command(
+                done,
+                (it, then) -> it.administer(group, command.apply(new String(body, StandardCharsets.UTF_8)), then))));
     }
 
-    private Route torn(HttpRequest head) {
-        int group = (int) parameter(head, "group", 0, Topology.MOST_GROUPS - 1);
-        var lost =
-                new LostTime(parameter(head, "after", 0, Long.MAX_VALUE), parameter(head, "until", 0, Long.MAX_VALUE));
-        return get(
-                head,
-                (_, done) -> replica.run(
-                        it -> it.tornRows().list(group, lost, response -> done.accept(Reply.of(response)))));
+    /** The same for a command that has no body. */
+    private Route toLeader(Head head, Command command) {
+        return Route.withNoBody(toLeader(head, _ -> command).handler());
     }
 
-    private Route pin(HttpRequest head) {
-        long frame = parameter(head, "frame", 0, Long.MAX_VALUE);
-        return post(
-                head,
-                Route.withSmallBody((_, done) ->
-                        replica.run(it -> it.pins().pin(frame, response -> done.accept(Reply.of(response))))));
+    private Route torn(Head head) {
+        int group = (int) head.parameter("group", 0, Topology.MOST_GROUPS - 1);
+        var lost = new LostTime(head.parameter("after", 0, Long.MAX_VALUE), head.parameter("until", 0, Long.MAX_VALUE));
+        return head.get((_, done) ->
+                replica.run(it -> it.tornRows().list(group, lost, response -> done.accept(Reply.of(response)))));
     }
 
-    private Route pinned(HttpRequest head) {
-        long frame = parameter(head, "frame", 0, Long.MAX_VALUE);
-        int index = (int) parameter(head, "part", 0, Integer.MAX_VALUE);
-        return get(
-                head,
-                (_, done) -> replica.run(it -> it.pins()
-                        .part(
-                                frame,
-                                index,
-                                part -> done.accept(new Reply(200, "application/octet-stream", part)),
-                                failure -> done.accept(Reply.of(failure)))));
+    private Route pin(Head head) {
+        long frame = head.parameter("frame", 0, Long.MAX_VALUE);
+        return head.post(Route.withNoBody((_, done) ->
+                replica.run(it -> it.pins().pin(frame, response -> done.accept(Reply.of(response))))));
+    }
+
+    private Route pinned(Head head) {
+        long frame = head.parameter("frame", 0, Long.MAX_VALUE);
+        int index = (int) head.parameter("part", 0, Integer.MAX_VALUE);
+        return head.get((_, done) -> replica.run(it -> it.pins()
+                .part(
+                        frame,
+                        index,
+                        part -> done.accept(new Reply(200, "application/octet-stream", part)),
+                        failure -> done.accept(Reply.of(failure)))));
     }
 
     private Reply announce(byte[] roster) {

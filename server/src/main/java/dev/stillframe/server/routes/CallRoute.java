@@ -20,7 +20,6 @@ import dev.stillframe.server.lane.HttpLane;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
-import java.util.Iterator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +33,7 @@ final class CallRoute {
     private static final AsciiString CONSISTENCY = AsciiString.cached("Stillframe-Consistency");
     private static final AsciiString PROOF = AsciiString.cached("Stillframe-Proof");
     private static final AsciiString TRACE = AsciiString.cached("Stillframe-Trace");
-    private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
+    static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
 
     /** Updates mostly wait for their block, and a node has room for eight times as many. */
     private static final int UPDATES_SIDE_BY_SIDE = 256;
@@ -95,25 +94,28 @@ final class CallRoute {
             @Nullable TraceContext context) {}
 
     /** {@code target} is the end of the path: the service, a slash and the method. */
-    Route route(Kind kind, String target, HttpHeaders headers) {
+    Route route(Kind kind, String target, Head head) {
         BooleanSupplier sameKeys = access.watchKeys();
-        Principal who = access.principal(headers);
+        Principal who = access.principal(head.headers());
         boolean update = kind != Kind.READ;
         Target named = Target.of(target);
         var particulars = new Particulars(
-                single(headers, Particulars.TOKEN),
-                single(headers, Particulars.DEADLINE),
-                update ? single(headers, Particulars.IDEMPOTENCY_KEY) : null,
-                update ? single(headers, Particulars.CALL) : null);
-        Consistency consistency = consistency(single(headers, CONSISTENCY));
-        boolean proof = flag(headers, PROOF);
-        boolean trace = flag(headers, TRACE);
+                head.header(Particulars.TOKEN),
+                head.header(Particulars.DEADLINE),
+                update ? head.header(Particulars.IDEMPOTENCY_KEY) : null,
+                update ? head.header(Particulars.CALL) : null);
+        Consistency consistency = consistency(head.header(CONSISTENCY));
+        boolean proof = flag(head, PROOF);
+        boolean trace = flag(head, TRACE);
         if (who.isUser() && (proof || trace || consistency == Consistency.REPLICATED)) {
             throw Access.forbidden("an end user may not ask for a proof, a trace or a replicated read");
         }
         authorize(who.key(), update, proof, trace);
+        if (update && (proof || trace || consistency != Consistency.FRAME)) {
+            throw bad(proof ? PROOF : trace ? TRACE : CONSISTENCY, "is for reads only");
+        }
         var form = new Form(
-                kind, named.service(), named.method(), consistency, proof, trace, who, context(headers, trace));
+                kind, named.service(), named.method(), consistency, proof, trace, who, context(head.headers(), trace));
         Route route = route(form, particulars);
         // Each call of a trace has a span of its own.
         return form.context() != null
@@ -248,7 +250,7 @@ final class CallRoute {
     }
 
     /** As the standard asks, a header that is malformed or repeated counts as none, and never fails the call. */
-    private static @Nullable TraceContext context(HttpHeaders headers, boolean trace) {
+    static @Nullable TraceContext context(HttpHeaders headers, boolean trace) {
         TraceContext continued =
                 headers.contains(TRACEPARENT) && headers.getAll(TRACEPARENT).size() == 1
                         ? TraceContext.childOf(headers.get(TRACEPARENT))
@@ -267,9 +269,6 @@ final class CallRoute {
             throw Access.forbidden("the key '" + caller.name()
                     + "' has no right to ask for traces, which show what a read called. A key made with --proofs has");
         }
-        if (proof && update) {
-            throw bad(PROOF, "is for reads only");
-        }
     }
 
     private static String decode(String segment) {
@@ -280,29 +279,17 @@ final class CallRoute {
         }
     }
 
-    static @Nullable String single(HttpHeaders headers, AsciiString name) {
-        if (!headers.contains(name)) {
-            return null;
-        }
-        Iterator<String> values = headers.valueStringIterator(name);
-        String value = values.next();
-        if (values.hasNext()) {
-            throw bad(name, "must be given once");
-        }
-        return value;
-    }
-
     static int deadlineMs(@Nullable String text) {
         if (text == null) {
             return 0;
         }
-        return (int) Heads.number(Particulars.DEADLINE.toString(), text, 1, Integer.MAX_VALUE);
+        return (int) Head.number(Particulars.DEADLINE.toString(), text, 1, Integer.MAX_VALUE);
     }
 
     /** Whether a watch's first answer must be fresh. It refuses what only a single read may ask for. */
-    static boolean isFreshWatch(HttpHeaders headers) {
-        Consistency consistency = consistency(single(headers, CONSISTENCY));
-        if (consistency == Consistency.REPLICATED || flag(headers, PROOF) || flag(headers, TRACE)) {
+    static boolean isFreshWatch(Head head) {
+        Consistency consistency = consistency(head.header(CONSISTENCY));
+        if (consistency == Consistency.REPLICATED || flag(head, PROOF) || flag(head, TRACE)) {
             throw new Refusal(
                     Code.BAD_REQUEST, "a watch cannot be replicated, proved or traced: use /v1/read for that");
         }
@@ -318,8 +305,8 @@ final class CallRoute {
         };
     }
 
-    private static boolean flag(HttpHeaders headers, AsciiString name) {
-        String text = single(headers, name);
+    private static boolean flag(Head head, AsciiString name) {
+        String text = head.header(name);
         if (text != null && !text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
             throw bad(name, "must be true or false, not '" + text + "'");
         }

@@ -1,8 +1,5 @@
 package dev.stillframe.server.routes;
 
-import static dev.stillframe.server.routes.Heads.get;
-import static dev.stillframe.server.routes.Heads.post;
-
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.KeyReport;
 import dev.stillframe.core.runtime.call.Code;
@@ -15,6 +12,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -52,32 +50,50 @@ public final class Routes implements Function<HttpRequest, Route> {
     }
 
     @Override
-    public Route apply(HttpRequest head) {
-        access.refuseOtherOrigins(head.headers());
-        access.refuseOtherClusters(head.headers());
-        int query = head.uri().indexOf('?');
-        String path = query < 0 ? head.uri() : head.uri().substring(0, query);
+    public Route apply(HttpRequest request) {
+        access.refuseOtherOrigins(request.headers());
+        access.refuseOtherClusters(request.headers());
+        return Head.route(request, this::route);
+    }
+
+    private Route route(Head head) {
+        String path = head.path();
         boolean update = path.startsWith(UPDATE);
         if (update || path.startsWith(READ)) {
             String target = path.substring((update ? UPDATE : READ).length());
-            return post(
-                    head, calls.route(update ? CallRoute.Kind.UPDATE : CallRoute.Kind.READ, target, head.headers()));
+            return head.post(calls.route(update ? CallRoute.Kind.UPDATE : CallRoute.Kind.READ, target, head));
         }
         if (path.startsWith(SETTLE)) {
             return settle(path.substring(SETTLE.length()), head);
         }
         if (WatchRoute.serves(path)) {
-            return post(head, watches.route(path, head));
+            return head.post(watches.route(path, head));
         }
         if (path.equals("/v1/health")) {
-            return get(head, (_, done) -> done.accept(health.reply()));
+            return head.get((_, done) -> done.accept(health.reply()));
         }
-        return report(path, head).handledBy((body, done) -> serve(path, head, body, done, OUT_OF_TOUCH_TRIES));
+        Route route = report(path, head);
+        int deadlineMs = path.startsWith(TableRoutes.PATH) ? TableRoutes.earlyDeadlineMs(head) : 0;
+        return route.handledBy((body, done) ->
+                serve(path, head, body, deadlineMs == 0 ? done : within(deadlineMs, done), OUT_OF_TOUCH_TRIES));
+    }
+
+    /** Replies in time, while the work goes on to its own end. */
+    private Consumer<Reply> within(int deadlineMs, Consumer<Reply> done) {
+        var replied = new AtomicBoolean();
+        Consumer<Reply> once = reply -> {
+            if (!replied.getAndSet(true)) {
+                done.accept(reply);
+            }
+        };
+        CompletableFuture.delayedExecutor(deadlineMs, TimeUnit.MILLISECONDS, crossing.lane())
+                .execute(() -> once.accept(Reply.failure(Code.DEADLINE, "no answer within " + deadlineMs + " ms")));
+        return once;
     }
 
     /** A body may come long after its head, so the caller's rights are those of this moment. */
     @SuppressWarnings("ReferenceEquality")
-    private void serve(String path, HttpRequest head, byte[] body, Consumer<Reply> done, int triesLeft) {
+    private void serve(String path, Head head, byte[] body, Consumer<Reply> done, int triesLeft) {
         Consumer<Reply> answered = reply -> {
             if (reply == AdminRoutes.OUT_OF_TOUCH && triesLeft > 0) {
                 CompletableFuture.delayedExecutor(OUT_OF_TOUCH_PAUSE_MS, TimeUnit.MILLISECONDS, crossing.lane())
@@ -99,18 +115,21 @@ public final class Routes implements Function<HttpRequest, Route> {
         route.handler().handle(body, answered);
     }
 
-    private Route settle(String target, HttpRequest head) {
+    private Route settle(String target, Head head) {
         if (head.method().equals(HttpMethod.GET)) {
-            return calls.route(CallRoute.Kind.CHECK, target, head.headers());
+            return calls.route(CallRoute.Kind.CHECK, target, head);
+        }
+        if (!head.method().equals(HttpMethod.POST)) {
+            throw Refusal.wrongMethod("GET, POST", "this path takes GET or POST, not " + head.method());
         }
         try {
-            return post(head, calls.route(CallRoute.Kind.SETTLE, target, head.headers()));
+            return calls.route(CallRoute.Kind.SETTLE, target, head);
         } catch (Refusal e) {
             throw access.mayHaveAdmitted(head.headers()) ? e.reworded(Access::forSettling) : e;
         }
     }
 
-    private Route report(String path, HttpRequest head) {
+    private Route report(String path, Head head) {
         if (path.startsWith(ADMIN)) {
             access.requireAdmin(head.headers());
             return admin.route(path, head);
@@ -119,13 +138,13 @@ public final class Routes implements Function<HttpRequest, Route> {
             return table(path, head);
         }
         if (path.startsWith(CONSOLE)) {
-            return get(head, (_, done) -> reports.consoleFile(path.substring(CONSOLE.length()), done));
+            return head.get((_, done) -> reports.consoleFile(path.substring(CONSOLE.length()), done));
         }
         return switch (path) {
-            case "/", "/console" -> get(head, (_, done) -> done.accept(Reply.redirect("." + CONSOLE)));
+            case "/", "/console" -> head.get((_, done) -> done.accept(Reply.redirect("." + CONSOLE)));
             case "/v1/survey" -> survey(head);
             case "/v1/openapi.json" -> openApi(head);
-            case "/v1/ready" -> get(head, (_, done) -> reports.readiness(done));
+            case "/v1/ready" -> head.get((_, done) -> reports.readiness(done));
             case "/v1/nodes" -> nodes(head);
             case KeyReport.PATH -> keys(head);
             case "/metrics" -> metrics(head);
@@ -141,36 +160,36 @@ public final class Routes implements Function<HttpRequest, Route> {
     }
 
     /** A follower's request waits for changes, which may be from after its key's end. */
-    private Route table(String path, HttpRequest head) {
+    private Route table(String path, Head head) {
         Principal who = access.principal(head.headers());
         Route route = TableRoutes.route(path, head, access.caller(head.headers()), replica);
         return route.handledBy((body, done) ->
                 route.handler().handle(body, reply -> done.accept(Objects.requireNonNullElse(who.refusal(), reply))));
     }
 
-    private Route nodes(HttpRequest head) {
+    private Route nodes(Head head) {
         access.caller(head.headers());
-        return get(head, (_, done) -> reports.nodes(access.cluster(), done));
+        return head.get((_, done) -> reports.nodes(access.cluster(), done));
     }
 
-    private Route keys(HttpRequest head) {
+    private Route keys(Head head) {
         boolean admin = access.isAdmin(head.headers());
-        return get(head, (_, done) -> reports.keys(access, admin, done));
+        return head.get((_, done) -> reports.keys(access, admin, done));
     }
 
-    private Route metrics(HttpRequest head) {
+    private Route metrics(Head head) {
         ClientKey caller = access.caller(head.headers());
-        return get(head, (_, done) -> reports.metrics(caller, done));
+        return head.get((_, done) -> reports.metrics(caller, done));
     }
 
-    private Route survey(HttpRequest head) {
+    private Route survey(Head head) {
         access.requireAdminUnlessKeyless(head.headers());
         boolean admin = access.caller(head.headers()).admin();
-        return get(head, (_, done) -> reports.survey(admin, done));
+        return head.get((_, done) -> reports.survey(admin, done));
     }
 
-    private Route openApi(HttpRequest head) {
+    private Route openApi(Head head) {
         ClientKey caller = access.caller(head.headers());
-        return get(head, (_, done) -> reports.openApi(caller, access.needsKeys(), done));
+        return head.get((_, done) -> reports.openApi(caller, access.needsKeys(), done));
     }
 }

@@ -7,13 +7,18 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A call's place in a W3C trace. The call is one span, and its ids are safe to put in a header. */
-record TraceContext(String traceId, String spanId, boolean sampled) {
+record TraceContext(String traceId, String spanId, int flags) {
+    private static final int SAMPLED = 1;
+
+    /** The standard has a span pass on these two, "sampled" and "random trace id", and clear the rest. */
+    private static final int KNOWN_FLAGS = 3;
+
     /** No id is all zeros, and there is no version ff. Versions after 00 may add fields. */
     private static final Pattern TRACEPARENT = Pattern.compile("(?!ff)(?<version>[0-9a-f]{2})"
             + "-(?!0{32})(?<trace>[0-9a-f]{32})-(?!0{16})[0-9a-f]{16}-(?<flags>[0-9a-f]{2})(?<more>-.*)?");
 
     static TraceContext start() {
-        return new TraceContext(newId() + newId(), newId(), true);
+        return new TraceContext(newId() + newId(), newId(), SAMPLED);
     }
 
     /** Null if the header is not a valid {@code traceparent}. */
@@ -23,11 +28,11 @@ record TraceContext(String traceId, String spanId, boolean sampled) {
             return null;
         }
         return new TraceContext(
-                parent.group("trace"), newId(), (HexFormat.fromHexDigits(parent.group("flags")) & 1) != 0);
+                parent.group("trace"), newId(), HexFormat.fromHexDigits(parent.group("flags")) & KNOWN_FLAGS);
     }
 
     String header() {
-        return "00-" + traceId + "-" + spanId + (sampled ? "-01" : "-00");
+        return "00-" + traceId + "-" + spanId + "-0" + flags;
     }
 
     private static String newId() {

@@ -35,20 +35,24 @@ public final class WaitingRoutes implements Function<HttpRequest, Route> {
     }
 
     @Override
-    public Route apply(HttpRequest head) {
-        access.refuseOtherOrigins(head.headers());
-        access.refuseOtherClusters(head.headers());
-        Matcher held = ReplicaRoutes.PATH.matcher(head.uri());
+    public Route apply(HttpRequest request) {
+        access.refuseOtherOrigins(request.headers());
+        access.refuseOtherClusters(request.headers());
+        return Head.route(request, this::route);
+    }
+
+    private Route route(Head head) {
+        Matcher held = ReplicaRoutes.PATH.matcher(head.path());
         String name = held.matches() ? held.group(1) : id;
-        return switch (held.matches() ? held.group(2) : head.uri()) {
-            case "/v1/health" -> Heads.get(head, (_, done) -> done.accept(Reply.OK));
+        return switch (held.matches() ? held.group(2) : head.path()) {
+            case "/v1/health" -> head.get((_, done) -> done.accept(Reply.OK));
             case "/v1/admin/status" -> {
                 access.requireAdmin(head.headers());
-                yield Heads.get(head, (_, done) -> done.accept(Reply.json(statusOf(name))));
+                yield head.get((_, done) -> done.accept(Reply.json(statusOf(name))));
             }
             case Preparation.GO_ON -> {
                 access.requireAdmin(head.headers());
-                yield Heads.post(head, Route.withSmallBody((_, done) -> {
+                yield head.post(Route.withNoBody((_, done) -> {
                     told = true;
                     done.accept(Reply.OK);
                 }));

@@ -11,7 +11,9 @@ import dev.stillframe.server.http.Refusal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Parses the body of {@code POST /v1/watch}. Each argument stays the text that the client sent. */
 final class WatchList {
@@ -51,7 +53,9 @@ final class WatchList {
         String service = "";
         String method = "";
         byte[] argument = {};
+        Set<String> given = new HashSet<>();
         for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
+            require(given.add(field));
             in.nextToken();
             switch (field) {
                 case "service" -> service = nameOf(in);

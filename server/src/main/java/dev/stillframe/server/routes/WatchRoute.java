@@ -8,10 +8,9 @@ import dev.stillframe.server.http.Particulars;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Route;
 import dev.stillframe.server.lane.HttpLane;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
+import java.util.Map;
 
 /** Turns a request to watch one read, or a list of them, into a stream on its lane. */
 final class WatchRoute {
@@ -29,14 +28,13 @@ final class WatchRoute {
         return path.equals(PATH) || path.startsWith(PATH + "/");
     }
 
-    Route route(String path, HttpRequest head) {
-        HttpHeaders headers = head.headers();
-        Principal who = shared.access.principal(headers);
+    Route route(String path, Head head) {
+        Principal who = shared.access.principal(head.headers());
         CallRoute.Target single = path.equals(PATH) ? null : CallRoute.Target.of(path.substring(PATH.length() + 1));
-        String token = CallRoute.single(headers, Particulars.TOKEN);
-        int deadlineMs = CallRoute.deadlineMs(CallRoute.single(headers, Particulars.DEADLINE));
-        boolean fresh = CallRoute.isFreshWatch(headers);
-        boolean chunked = !head.protocolVersion().equals(HttpVersion.HTTP_1_0);
+        String token = head.header(Particulars.TOKEN);
+        int deadlineMs = CallRoute.deadlineMs(head.header(Particulars.DEADLINE));
+        boolean fresh = CallRoute.isFreshWatch(head);
+        boolean chunked = !head.version().equals(HttpVersion.HTTP_1_0);
         Route.Handler handler = (body, done) -> {
             List<WatchList.Item> items;
             try {
@@ -52,13 +50,15 @@ final class WatchRoute {
             var request = new WatchRequest(reads, token == null || token.isEmpty() ? null : token, fresh);
             new WatchClient(shared, who, request, single == null, chunked, done).open(lane);
         };
+        TraceContext context = CallRoute.context(head.headers(), false);
         // It runs beside no other request, so that a connection never has two streams.
         return new Route(
-                (int) shared.limits.get(Limit.VALUE_BYTES),
-                shared.limits.describe(Limit.VALUE_BYTES),
-                handler,
-                1,
-                true);
+                        (int) shared.limits.get(Limit.VALUE_BYTES),
+                        shared.limits.describe(Limit.VALUE_BYTES),
+                        handler,
+                        1,
+                        true)
+                .withHeaders(context == null ? Map.of() : Map.of(CallRoute.TRACEPARENT.toString(), context.header()));
     }
 
     private static Request readOf(WatchList.Item item, int deadlineMs, Principal who) {

@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes a page's calls to one node, a reader at first, and moves on to the next when that one fails. It never sends a key. */
 final class Forwarder implements AutoCloseable {
-    private static final List<String> PASSED_HEADERS =
-            List.of("Stillframe-Token", "Stillframe-Deadline-Ms", "Stillframe-Consistency", "Idempotency-Key");
+    /** All that a node obeys or refuses, but for a ticket, which is good on one connection. */
+    private static final Pattern PASSED_HEADERS =
+            Pattern.compile("(?i)Stillframe-(?!Ticket$).*|Idempotency-Key|traceparent");
+
     private static final Pattern NOT_PRINTABLE_ASCII = Pattern.compile("[^ -~]+");
     private static final int MAX_BODY_BYTES = 64 << 10;
     private static final int UNAVAILABLE = 503;
@@ -63,12 +65,16 @@ final class Forwarder implements AutoCloseable {
         HttpRequest.Builder request = HttpRequest.newBuilder()
                 .timeout(watch ? WATCH_PATIENCE : PATIENCE)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body));
-        for (String name : PASSED_HEADERS.stream().filter(headers::containsKey).toList()) {
-            // The JDK's client would send a question mark, and so make one idempotency key of many.
-            if (NOT_PRINTABLE_ASCII.matcher(headers.getFirst(name)).find()) {
-                return Reply.failure(Code.BAD_REQUEST, name + " must be printable ASCII");
+        for (String name : headers.keySet().stream()
+                .filter(PASSED_HEADERS.asMatchPredicate())
+                .toList()) {
+            for (String value : headers.getOrDefault(name, List.of())) {
+                // The JDK's client would send a question mark, and so make one idempotency key of many.
+                if (NOT_PRINTABLE_ASCII.matcher(value).find()) {
+                    return Reply.failure(Code.BAD_REQUEST, name + " must be printable ASCII");
+                }
+                request.header(name, value);
             }
-            request.header(name, headers.getFirst(name));
         }
         for (int tries = 0; tries < nodes.size(); tries++) {
             int node = current.get();

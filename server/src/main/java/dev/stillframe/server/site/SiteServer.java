@@ -86,11 +86,13 @@ public final class SiteServer implements AutoCloseable {
         }
         String path = exchange.getRequestURI().getRawPath();
         if (exchange.getRequestMethod().equals("POST") && CALL.matcher(path).matches()) {
-            return forwarder.forward(path, headers, exchange.getRequestBody(), () -> {
-                exchange.getResponseHeaders().set("content-type", "text/event-stream");
-                exchange.sendResponseHeaders(200, 0);
-                return exchange.getResponseBody();
-            });
+            String query = exchange.getRequestURI().getRawQuery();
+            return forwarder.forward(
+                    query == null ? path : path + "?" + query, headers, exchange.getRequestBody(), () -> {
+                        exchange.getResponseHeaders().set("content-type", "text/event-stream");
+                        exchange.sendResponseHeaders(200, 0);
+                        return exchange.getResponseBody();
+                    });
         }
         return path.equals("/console")
                 ? Reply.redirect(forwarder.node().resolve("/console/").toString())

@@ -14,7 +14,7 @@ class TraceContextTest {
     private static final String IDS = "-" + TRACE + "-" + SPAN + "-";
 
     @ParameterizedTest
-    @CsvSource({"00, 01, 01", "00, 00, 00", "00, fe, 00", "07, 03-from-the-future, 01"})
+    @CsvSource({"00, 01, 01", "00, 00, 00", "00, fc, 00", "00, fe, 02", "07, 03-from-the-future, 03"})
     void aChildKeepsTheTraceAndItsSampling(String version, String rest, String flags) {
         TraceContext child = requireNonNull(TraceContext.childOf(version + IDS + rest));
 

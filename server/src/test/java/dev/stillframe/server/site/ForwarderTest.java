@@ -23,7 +23,7 @@ class ForwarderTest {
     @CsvSource(delimiter = '|', textBlock = """
             order 1+1% | order 1+1%
             caf%C3%A9 | caf%C3%A9
-            café | {"error":{"code":"bad_request","message":"Idempotency-Key must be printable ASCII"}}
+            café | {"error":{"code":"bad_request","message":"Idempotency-key must be printable ASCII"}}
             """)
     void anIdempotencyKeyArrivesAsItWasSentOrIsRefused(String key, String heard) throws IOException {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);

@@ -28,7 +28,7 @@ public final class Exports {
     private static final int MOST_TABLES = 64;
 
     /** The clients wait for 5 s, and must hear how it has ended. */
-    private static final long DEADLINE_MICROS = 4_500_000;
+    public static final long DEADLINE_MICROS = 4_500_000;
 
     /** For how long a request that a slow link has outlasted is kept for its repeat. */
     private static final long KEPT_MICROS = 15_000_000;
