@@ -128,7 +128,7 @@ final class BenchCommand implements Callable<Integer> {
         @Option(names = "--fill-only", description = "Deploy and fill, and play nothing.")
         boolean fillOnly;
 
-        @Option(names = "--inject", description = "Apply lag and partitions, on nodes that allow faults.")
+        @Option(names = "--inject", description = "Apply lag, partition, late and deploy, on nodes that allow faults.")
         boolean inject;
 
         @Option(
@@ -232,7 +232,7 @@ final class BenchCommand implements Callable<Integer> {
                     striker == null
                             || (faults.stream().allMatch(striker::canApply)
                                     && job.generator().index() == 0),
-                    "--inject is for generator 0, and for lag and partitions only. `bench host` applies every kind");
+                    "--inject is for generator 0, and for lag, partition, late and deploy only. `bench host` applies every kind");
             require(
                     faults.isEmpty() || striker != null || !ending.faultRecords.isEmpty() || ending.results != null,
                     "this workload has faults. Apply them with `bench host` or yourself, and pass --fault-record");

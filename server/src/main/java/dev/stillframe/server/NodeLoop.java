@@ -497,6 +497,7 @@ final class NodeLoop {
 
     private void inject(Faults faults) {
         inbox.inject(faults);
+        replicas.lateReplicas().delay(inbox.delaysOfHeldReplicas(), FaultyInbox.MAX_DELAYED_BYTES);
         seats.inject(faults);
         LOG.warn("injected {}", faults);
     }

@@ -80,6 +80,28 @@ class BenchTest {
         assertThat(report.path("broken").toString()).doesNotContain("unplanned", "converge", "digest");
     }
 
+    @Test
+    void everyPageIsRightThroughADeploymentAndALateGroupOnSharedNodes() throws IOException {
+        String faults = """
+                [[fault]]
+                at_s = 0
+                for_s = 1
+                kind = "deploy"
+
+                [[fault]]
+                at_s = 1
+                for_s = 2
+                kind = "late"
+                group = "auth"
+                lag_ms = 200
+                """;
+
+        JsonNode report = bench(WORKLOAD + faults, "--groups", 2, "--replicas", 1, "--nodes", 1);
+
+        assertThat(report.at("/recovery/faults").findValuesAsText("what")).containsExactly("deploy", "late");
+        assertThat(report.path("left_out").asLong()).isPositive();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"wipe", "replace"})
     void aLeaderThatLosesItsDiskRejoinsBesideClientsThatStall(String kind) throws IOException {

@@ -15,6 +15,7 @@ import dev.stillframe.bench.model.Post;
 import dev.stillframe.bench.model.Replay;
 import dev.stillframe.bench.model.Wrong;
 import dev.stillframe.bench.tally.Findings;
+import dev.stillframe.bench.tally.LateGroups;
 import dev.stillframe.bench.tally.Scorer;
 import dev.stillframe.bench.tally.Tally;
 import dev.stillframe.cluster.ClusterException;
@@ -72,7 +73,8 @@ public final class ClusterCheck {
         acknowledgements.close();
         long slowestOrderMicros = new OrderCheck(plan.market(), history, updates, findings).check(orders, evidence);
 
-        Scorer scorer = new Scorer(plan.workload());
+        var late = new LateGroups(plan.workload(), plan.market().layout(), plan.origin());
+        Scorer scorer = new Scorer(plan.workload(), late::holdUp);
         PageCheck pages = new PageCheck(plan, history, acknowledgements, findings);
         Tally tally = Ledger.visits(reads).parallel().map(pages::judge).collect(scorer.toTally());
         tally.add(updates.judgements().collect(scorer.toTally()));

@@ -24,15 +24,8 @@ record ReaderVictims(Topology topology) {
         readers.stream()
                 .filter(node -> !taken.test(node) && !sheltered.test(node))
                 .limit(wanted)
-                .forEach(node -> (leavesMajority(node, taken.or(struck::contains)) ? struck : spared).add(node));
+                .forEach(node -> (Victims.leavesMajority(topology, node, taken.or(struck::contains)) ? struck : spared)
+                        .add(node));
         return new Victims(struck, spared);
-    }
-
-    private boolean leavesMajority(int node, IntPredicate down) {
-        return topology.groupsOn(node).stream()
-                .allMatch(group -> topology.nodesOf(group).stream()
-                                .filter(sibling -> !down.test(topology.holderOf(sibling)))
-                                .count()
-                        > topology.majority());
     }
 }

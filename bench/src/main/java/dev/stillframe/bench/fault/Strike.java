@@ -18,6 +18,9 @@ import java.util.List;
  * @param spared whether it was left alone, so that its group kept a healthy majority
  */
 public record Strike(int fault, String node, long fromMs, long toMs, boolean spared) {
+    /** Stands for the node of a fault that strikes none, such as a deployment. */
+    static final String CLUSTER = "cluster";
+
     private static final ObjectMapper JSON =
             new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 

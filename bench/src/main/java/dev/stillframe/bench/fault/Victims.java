@@ -1,6 +1,7 @@
 package dev.stillframe.bench.fault;
 
 import dev.stillframe.bench.workload.Fault;
+import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,6 +32,15 @@ record Victims(List<Integer> struck, List<Integer> spared) {
         candidates.removeIf(sheltered::test);
         int size = who == Fault.Who.LEADER || who == Fault.Who.FOLLOWER ? 1 : (replicas - 1) / 2;
         return within(candidates.subList(0, Math.min(size, candidates.size())), replicas, healthy.size());
+    }
+
+    /** Whether each of this node's groups can spare it, beside those that are down. */
+    static boolean leavesMajority(Topology topology, int node, IntPredicate down) {
+        return topology.groupsOn(node).stream()
+                .allMatch(group -> topology.nodesOf(group).stream()
+                                .filter(sibling -> !down.test(topology.holderOf(sibling)))
+                                .count()
+                        > topology.majority());
     }
 
     /** Strikes as many of the wanted as leaves a healthy majority. */

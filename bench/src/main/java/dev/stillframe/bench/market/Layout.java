@@ -65,6 +65,11 @@ public final class Layout {
         return homes[shard.service().ordinal()][shard.number()];
     }
 
+    /** The group of the first shard of the service with this name. */
+    public int firstGroupOf(String service) {
+        return groupOf(new Shard(Service.named(service).orElseThrow(), 0));
+    }
+
     public int groupOf(Service service, int key) {
         return groupOf(shardOf(service, key));
     }

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
  * @param updatesResumedMs from the strike until an update that was due after it was acknowledged, in the slowest of the
  *     struck groups. It includes the wait for such an update to arrive
  * @param readyS from the fault's end until the last victim reported that it was ready, rounded up to a look
+ * @param badSeconds see {@link BadSeconds}
  * @param elsewhere the requests that went to the other nodes
  */
 public record Aftermath(
@@ -29,6 +30,7 @@ public record Aftermath(
         double endedS,
         double updatesResumedMs,
         double readyS,
+        long badSeconds,
         Requests elsewhere,
         Requests atVictims) {
     /** An update that is due sooner after the strike could be served before the signal lands, or by a difference of clocks. */
@@ -85,8 +87,11 @@ public record Aftermath(
                 .collect(Collectors.toSet());
         long atMs = strikes.stream().mapToLong(Strike::fromMs).min().orElseThrow() - setup.originMs();
         long endedMs = strikes.stream().mapToLong(Strike::toMs).max().orElseThrow() - setup.originMs();
-        double readyS =
-                strikes.stream().mapToDouble(strike -> readyS(results, strike)).reduce(0, Math::max);
+        double readyS = fault.kind() == Fault.Kind.DEPLOY
+                ? 0
+                : strikes.stream()
+                        .mapToDouble(strike -> readyS(results, strike))
+                        .reduce(0, Math::max);
         int first = (int) Math.max(0, atMs / 1000);
         int last = (int)
                 Math.min((double) endedMs / 1000 + readyS + 1, setup.workload().seconds() - 1);
@@ -113,12 +118,13 @@ public record Aftermath(
         }
         return new Aftermath(
                 strikes.getFirst().fault(),
-                fault.kind().label() + " " + fault.who().label(),
+                fault.what(),
                 names,
                 (double) atMs / 1000,
                 (double) endedMs / 1000,
                 resumedMs.values().stream().reduce(0.0, Math::max),
                 readyS,
+                BadSeconds.of(results, fault),
                 elsewhere,
                 atVictims);
     }

@@ -27,6 +27,7 @@ public record Recovery(long elections, long calmElections, Map<String, Kind> byK
     /** Like faults. Their requests are added up, and the worst second is the worst of all. */
     public record Kind(
             int faults,
+            long badSeconds,
             Range updatesResumedMs,
             Range readyS,
             Aftermath.Requests elsewhere,
@@ -34,6 +35,7 @@ public record Recovery(long elections, long calmElections, Map<String, Kind> byK
         static Kind of(List<Aftermath> faults) {
             return new Kind(
                     faults.size(),
+                    faults.stream().mapToLong(Aftermath::badSeconds).sum(),
                     Range.of(faults, Aftermath::updatesResumedMs),
                     Range.of(faults, Aftermath::readyS),
                     faults.stream().map(Aftermath::elsewhere).reduce(Aftermath.Requests.NONE, Aftermath.Requests::plus),

@@ -97,6 +97,7 @@ final class Rules {
         int idle = 0;
         for (int index = 0; index < faults.size(); index++) {
             if (struck(index)) {
+                judge(index + 1, faults.get(index));
                 continue;
             }
             if (faults.get(index).drawn()) {
@@ -109,6 +110,18 @@ final class Rules {
         int drawn = faults.size() - workload.listedFaults().size();
         if (2 * idle > drawn) {
             broken.add("%d of the %d random faults struck nobody".formatted(idle, drawn));
+        }
+    }
+
+    private void judge(int number, Fault fault) {
+        long badSeconds = BadSeconds.of(results, fault);
+        if (badSeconds > fault.mostBadSeconds()) {
+            broken.add("fault %d (%s) cost %d bad seconds, and may cost %d"
+                    .formatted(number, fault.describe(), badSeconds, fault.mostBadSeconds()));
+        }
+        if (fault.kind() == Fault.Kind.ROLL
+                && results.strikes().stream().anyMatch(strike -> strike.fault() == number && strike.spared())) {
+            broken.add("fault %d (%s) did not reach every node in its time".formatted(number, fault.describe()));
         }
     }
 

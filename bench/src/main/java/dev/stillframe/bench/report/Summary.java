@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 /** A report as a terminal shows it: a table for each phase, the costs, and the verdict last. */
 public record Summary(Report report, PrintWriter out) {
     private static final String ROW = "  %-18s %11s %9s %9s %9s %9s %9s%n";
-    private static final String FAULT_ROW = "  %-26s %5s %26s %20s %15s %12s %18s%n";
+    private static final String FAULT_ROW = "  %-26s %5s %26s %20s %15s %12s %18s %12s%n";
 
     public void print() {
         for (int i = 0; i < report.phases().size(); i++) {
@@ -20,8 +20,7 @@ public record Summary(Report report, PrintWriter out) {
         recovery();
         report.strikes().stream()
                 .filter(Strike::spared)
-                .forEach(strike ->
-                        out.printf("fault %d spared %s, to leave a majority%n", strike.fault(), strike.node()));
+                .forEach(strike -> out.printf("fault %d spared %s%n", strike.fault(), strike.node()));
         report.failureExamples().values().forEach(example -> out.println("a failure: " + example));
         report.findings()
                 .examples()
@@ -55,6 +54,9 @@ public record Summary(Report report, PrintWriter out) {
                 number(phase.cpuCores()),
                 number(phase.staleP99Ms()),
                 number(phase.staleMaxMs()));
+        if (phase.leftOut() > 0) {
+            out.printf("  left out, since they had to wait for a late group: %,d%n", phase.leftOut());
+        }
         counts("failures", phase.failures());
         counts("runaways", phase.runaways());
     }
@@ -138,9 +140,17 @@ public record Summary(Report report, PrintWriter out) {
         out.printf(
                 "%nfaults, with %d elections, of which %d in a calm group%n",
                 recovery.elections(), recovery.calmElections());
-        out.printf(FAULT_ROW, "", "", "updates resumed, ms", "ready again, s", "elsewhere", "", "at the victims");
+        out.printf(FAULT_ROW, "", "", "updates resumed, ms", "ready again, s", "elsewhere", "", "at the victims", "");
         out.printf(
-                FAULT_ROW, "", "count", "least / median / most", "", "failed/unsent", "worst p99 ms", "failed/unsent");
+                FAULT_ROW,
+                "",
+                "count",
+                "least / median / most",
+                "",
+                "failed/unsent",
+                "worst p99 ms",
+                "failed/unsent",
+                "bad seconds");
         recovery.byKind()
                 .forEach((what, kind) -> out.printf(
                         FAULT_ROW,
@@ -150,7 +160,8 @@ public record Summary(Report report, PrintWriter out) {
                         range(kind.readyS()),
                         failed(kind.elsewhere()),
                         number(kind.elsewhere().worstSecondP99Ms()),
-                        failed(kind.atVictims())));
+                        failed(kind.atVictims()),
+                        kind.badSeconds()));
     }
 
     private static String range(Recovery.Range range) {

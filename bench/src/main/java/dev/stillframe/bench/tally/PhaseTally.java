@@ -26,7 +26,8 @@ public record PhaseTally(
         SENT_LATE,
         PAGES_CHECKED,
         SUB_READS,
-        STALE_PAGES
+        STALE_PAGES,
+        LEFT_OUT
     }
 
     public PhaseTally() {

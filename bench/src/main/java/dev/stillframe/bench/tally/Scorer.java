@@ -8,11 +8,20 @@ import dev.stillframe.bench.tally.PhaseTally.Count;
 import dev.stillframe.bench.workload.Phase;
 import dev.stillframe.bench.workload.Workload;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collector;
 
-/** Holds judged visits to their phase's goals. The warm-up is checked like the rest, but not scored. */
-public record Scorer(Workload workload) {
+/**
+ * Holds judged visits to their phase's goals. The warm-up is checked like the rest, but not scored.
+ *
+ * @param leftOut tells other visits that are only checked and counted
+ */
+public record Scorer(Workload workload, Predicate<Visit> leftOut) {
     public static final int LATE_MS = 10;
+
+    public Scorer(Workload workload) {
+        this(workload, _ -> false);
+    }
 
     public Collector<Judgement, Tally, Tally> toTally() {
         return Collector.of(Tally::new, this::score, Tally::add);
@@ -30,6 +39,10 @@ public record Scorer(Workload workload) {
         PhaseTally phase = tally.phase(phaseNumber);
         phase.count(Count.SENT, 1);
         phase.count(Count.SENT_LATE, visit.lateMicros() > LATE_MS * 1000L ? 1 : 0);
+        if (leftOut.test(visit)) {
+            phase.count(Count.LEFT_OUT, 1);
+            return;
+        }
         if (visit.reply() instanceof Reply.Failure(String code, String message)) {
             boolean runaway = visit.call() instanceof Call.Runaway;
             (runaway ? phase.runaways() : phase.failures()).merge(code, 1L, Long::sum);

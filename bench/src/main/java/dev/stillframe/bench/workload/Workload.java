@@ -60,9 +60,8 @@ public record Workload(
         List<Phase> newPhases = phases.stream()
                 .map(phase -> phase.lasting((int) Math.max(1, Math.round(phase.seconds() * factor))))
                 .toList();
-        List<Fault> newFaults = listedFaults.stream()
-                .map(f -> new Fault(f.atS() * factor, f.forS() * factor, f.kind(), f.who(), f.group(), f.lagMs()))
-                .toList();
+        List<Fault> newFaults =
+                listedFaults.stream().map(fault -> fault.stretched(factor)).toList();
         return new Workload(seed, warmupS, data, newPhases, newFaults, randomFaults);
     }
 }

@@ -14,10 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Reads a workload file, and refuses whatever the format does not define. */
 public final class WorkloadFile {
@@ -26,8 +27,13 @@ public final class WorkloadFile {
     private static final int MAX_COUNT = 1_000_000_000;
     private static final int MAX_ITEMS = 500;
     private static final int MAX_STALLED = 10_000;
+    private static final List<String> SERVICES = List.of("auth", "catalog", "pricing", "inventory", "reputation");
     private static final List<String> FAULT_GROUPS =
-            List.of(Fault.ALL_GROUPS, "auth", "catalog", "pricing", "inventory", "reputation");
+            Stream.concat(Stream.of(Fault.ALL_GROUPS), SERVICES.stream()).toList();
+    private static final EnumSet<Fault.Who> LISTED_VICTIMS = EnumSet.complementOf(EnumSet.of(Fault.Who.EVERY));
+    private static final EnumSet<Fault.Who> DRAWN_VICTIMS =
+            EnumSet.complementOf(EnumSet.of(Fault.Who.EVERY, Fault.Who.ZONE));
+    private static final EnumSet<Fault.Kind> DRAWN_KINDS = EnumSet.range(Fault.Kind.KILL, Fault.Kind.OUTAGE);
     private static final String[] PHASE_KEYS = """
             seconds pages updates page_mix update_mix items product_skew user_skew drift_s hot_writes anonymous
             read_after_write runaway latency_ms stale_ms update_ms good good_second good_updates stalled""".split("\\s", -1);
@@ -112,8 +118,8 @@ public final class WorkloadFile {
             throw phase.error("items must be [lo, hi] with 1 <= lo <= hi <= %d, not %s".formatted(MAX_ITEMS, items));
         }
         var traffic = new Phase.Traffic(
-                mix(phase.section("page_mix"), PageKind.class, pages),
-                mix(phase.section("update_mix"), UpdateKind.class, updates),
+                mix(phase.section("page_mix"), EnumSet.allOf(PageKind.class), pages),
+                mix(phase.section("update_mix"), EnumSet.allOf(UpdateKind.class), updates),
                 items.get(0).intValue(),
                 items.get(1).intValue(),
                 phase.number("product_skew", 0, 2),
@@ -134,10 +140,9 @@ public final class WorkloadFile {
         return new Phase(phase.whole("seconds", 1, MAX_SECONDS), pages, updates, stalled, traffic, goals);
     }
 
-    private static <K extends Enum<K> & Labelled> Map<K, Double> mix(Section mix, Class<K> type, double rate) {
-        K[] kinds = type.getEnumConstants();
-        mix.allowing(Arrays.stream(kinds).map(kind -> kind.label()).toArray(String[]::new));
-        Map<K, Double> weights = new EnumMap<>(type);
+    private static <K extends Enum<K> & Labelled> Map<K, Double> mix(Section mix, EnumSet<K> kinds, double rate) {
+        mix.allowing(kinds.stream().map(kind -> kind.label()).toArray(String[]::new));
+        Map<K, Double> weights = new TreeMap<>();
         for (K kind : kinds) {
             weights.put(kind, mix.has(kind.label()) ? mix.number(kind.label(), 0, MAX_COUNT) : 0);
         }
@@ -149,8 +154,8 @@ public final class WorkloadFile {
 
     private static RandomFaults randomFaults(Section table) {
         table.allowing("every_s", "shortest_s", "longest_s", "kind_mix", "who_mix", "lag_ms");
-        Map<Fault.Kind, Double> kinds = mix(table.section("kind_mix"), Fault.Kind.class, 1);
-        Map<Fault.Who, Double> victims = mix(table.section("who_mix"), Fault.Who.class, 1);
+        Map<Fault.Kind, Double> kinds = mix(table.section("kind_mix"), DRAWN_KINDS, 1);
+        Map<Fault.Who, Double> victims = mix(table.section("who_mix"), DRAWN_VICTIMS, 1);
         if (victims.getOrDefault(Fault.Who.TENTH, 0.0) > 0) {
             throw table.error("a random fault strikes one group, so who_mix cannot have tenth");
         }
@@ -165,21 +170,34 @@ public final class WorkloadFile {
     }
 
     private static Fault fault(Section fault, long runSeconds) {
-        fault.allowing("at_s", "for_s", "kind", "who", "group", "lag_ms");
+        fault.allowing("at_s", "for_s", "kind", "who", "group", "lag_ms", "percent", "bad_seconds");
         Fault.Kind kind = fault.oneOf("kind", Fault.Kind.values());
-        if (kind != Fault.Kind.LAG && fault.has("lag_ms")) {
-            throw fault.error("lag_ms goes only with kind = \"lag\"");
-        }
-        Fault.Who who = fault.oneOf("who", Fault.Who.values());
-        if (who.isAmongReaders() && fault.has("group")) {
-            throw fault.error("who = \"" + who.label() + "\" takes no group");
-        }
+        String named = "kind = \"" + kind.label() + "\"";
+        Fault.Who who = takes(fault, "who", kind.takesWho(), named)
+                ? fault.oneOf("who", LISTED_VICTIMS.toArray(Fault.Who[]::new))
+                : Fault.Who.EVERY;
+        boolean isLate = kind == Fault.Kind.LATE;
+        boolean hasGroup = kind.takesWho()
+                ? takes(fault, "group", who.takesGroup(), "who = \"" + who.label() + "\"")
+                : takes(fault, "group", isLate, named);
         return new Fault(
                 fault.number("at_s", 0, (double) runSeconds),
                 fault.number("for_s", 0, MAX_SECONDS),
                 kind,
                 who,
-                who.isAmongReaders() ? Fault.ALL_GROUPS : fault.oneOf("group", FAULT_GROUPS),
-                kind == Fault.Kind.LAG ? fault.whole("lag_ms", 1, MAX_COUNT) : 0);
+                hasGroup ? fault.oneOf("group", isLate ? SERVICES : FAULT_GROUPS) : Fault.ALL_GROUPS,
+                takes(fault, "lag_ms", isLate || kind == Fault.Kind.LAG, named)
+                        ? fault.whole("lag_ms", 1, MAX_COUNT)
+                        : 0,
+                takes(fault, "percent", kind == Fault.Kind.LOSSY, named) ? fault.whole("percent", 1, 100) : 0,
+                fault.has("bad_seconds") ? fault.whole("bad_seconds", 0, MAX_SECONDS) : Fault.UNJUDGED);
+    }
+
+    /** Returns {@code wanted}, and refuses a key that is not. */
+    private static boolean takes(Section fault, String key, boolean wanted, String setting) {
+        if (!wanted && fault.has(key)) {
+            throw fault.error(setting + " takes no " + key);
+        }
+        return wanted;
     }
 }

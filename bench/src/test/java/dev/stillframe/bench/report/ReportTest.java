@@ -165,6 +165,21 @@ class ReportTest {
     }
 
     @Test
+    void aBadSecondIsChargedToTheFaultThatBeganLast() {
+        String deploy = "[[fault]]\nat_s = %s\nfor_s = 0.1\nkind = \"deploy\"\nbad_seconds = 1\n";
+        workload = Workloads.parse(Workloads.SMALL + deploy.formatted(0) + deploy.formatted(0.2))
+                .lasting(20);
+        List<Strike> strikes = List.of(
+                new Strike(1, "cluster", START_MS, START_MS + 1000, false),
+                new Strike(2, "cluster", START_MS + 2000, START_MS + 3000, false));
+
+        refusedAtFirst = 202;
+        assertThat(Report.of(results(0).withStrikes(strikes)).broken())
+                .filteredOn(rule -> rule.startsWith("fault"))
+                .containsExactly("fault 1 (deploy at 0 s) cost 2 bad seconds, and may cost 1");
+    }
+
+    @Test
     void generatorsResultsAddUp() {
         generators = 2;
         Results second = results(1);

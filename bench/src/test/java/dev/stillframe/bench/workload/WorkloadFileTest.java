@@ -23,6 +23,7 @@ class WorkloadFileTest {
         "writes,120,0",
         "runaway,123,0",
         "faults,150,5",
+        "bad-day,420,8",
         "soak,3600,238",
         "recovery,410,16",
         "rejoin,130,2",
@@ -90,6 +91,8 @@ class WorkloadFileTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             kind = "melt"  | fault 1: kind must be one of kill, pause, lag, partition
             kind = "lag"   | fault 1: lag_ms is missing
+            kind = "lossy" | fault 1: percent is missing
+            kind = "roll"  | fault 1: kind = "roll" takes no who
             """)
     void namesTheMistakeInAFault(String kind, String message) {
         String fault = "[[fault]]\nat_s = 1\nfor_s = 1\nwho = \"leader\"\ngroup = \"all\"\n" + kind;

@@ -13,6 +13,7 @@ import dev.stillframe.core.runtime.host.FolderHangs;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.runtime.link.Bundles;
+import dev.stillframe.core.runtime.link.LateReplicas;
 import dev.stillframe.core.runtime.node.Precedence;
 import dev.stillframe.core.runtime.time.ClusterClock;
 import dev.stillframe.core.runtime.time.Load;
@@ -62,6 +63,7 @@ public final class NodeReplicas {
     private final NodeHost nodeHost;
     private final Settings settings;
     private final Timers timers;
+    private final LateReplicas late;
     private final HostedReplica own;
     private final Relaunches relaunches = new Relaunches();
     private final LeadShedding shedding = new LeadShedding();
@@ -91,7 +93,8 @@ public final class NodeReplicas {
         this.bySeat = new HostedReplica[settings.nodeRoom()];
         this.busyLinkNotedAt = new long[settings.nodeRoom()];
         this.catchingUp = new ArrayList<>(settings.topology().heldBy(settings.self()));
-        this.bundles = new Bundles(settings, host, this::deliver);
+        this.late = new LateReplicas(settings, timers, this::deliver);
+        this.bundles = new Bundles(settings, host, late);
         this.contacts = new Contacts(settings, bundles, now());
         this.sharedLogs = settings.topology().isShared(settings.self()) ? openLogs(settings, nodeHost) : null;
         this.logs = sharedLogs == null ? LogWriter.single(host.logWorker()) : sharedLogs.writer();
@@ -131,6 +134,10 @@ public final class NodeReplicas {
 
     public HostedReplica own() {
         return own;
+    }
+
+    public LateReplicas lateReplicas() {
+        return late;
     }
 
     /** Null unless the node has that seat, and its replica runs. */
@@ -250,6 +257,7 @@ public final class NodeReplicas {
         if (unsettled) {
             settle();
         }
+        late.turn();
         contacts.turn(now());
         shedding.turn(timers.load(), now(), held);
         long dueAt = pass();

@@ -1,6 +1,7 @@
 package dev.stillframe.server.link;
 
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Faults;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -9,16 +10,18 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Delays or drops arriving batches on request. Each peer's stay in order, as they would on a slow network. */
 public final class FaultyInbox implements Inbox {
+    public static final long MAX_DELAYED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
     private record Delayed(long dueNanos, byte[] batch) {}
 
     private final Membership membership;
     private final long leastDelayNanos;
     private final ScheduledExecutorService loop;
     private final Inbox inbox;
-    private final long maxDelayedBytes = Runtime.getRuntime().maxMemory() / 8;
     private final Map<Integer, ArrayDeque<Delayed>> delayed = new HashMap<>();
     private long delayedBytes;
     private Map<Integer, Integer> delayMs = Map.of();
@@ -40,8 +43,18 @@ public final class FaultyInbox implements Inbox {
         faults.delayMs()
                 .forEach((peer, ms) -> newDelayMs.put(config.member(peer).node(), ms));
         faults.drop().forEach(peer -> newDropped.set(config.member(peer).node()));
+        if (newDropped.stream().anyMatch(config.topology()::isHeld)) {
+            throw new ClusterException("a replica on a shared node has no links of its own to drop. Name its node");
+        }
         delayMs = newDelayMs;
         dropped = newDropped;
+    }
+
+    /** In microseconds. Their batches come inside their nodes' bundles, so this class cannot hold them back. */
+    public Map<Integer, Long> delaysOfHeldReplicas() {
+        return delayMs.keySet().stream()
+                .filter(membership.config().topology()::isHeld)
+                .collect(Collectors.toMap(seat -> seat, seat -> delayMs.getOrDefault(seat, 0) * 1000L));
     }
 
     public boolean drops(int node) {
@@ -57,8 +70,7 @@ public final class FaultyInbox implements Inbox {
                 + (delayMs.isEmpty() ? 0 : TimeUnit.MILLISECONDS.toNanos(delayMs.getOrDefault(node, 0)));
         if (delayNanos == 0 && (delayedBytes == 0 || !delayed.containsKey(node))) {
             inbox.receive(node, batch, length);
-        } else if (delayedBytes + length <= maxDelayedBytes) {
-
+        } else if (delayedBytes + length <= MAX_DELAYED_BYTES) {
             delayed.computeIfAbsent(node, _ -> new ArrayDeque<>())
                     .add(new Delayed(System.nanoTime() + delayNanos, Arrays.copyOf(batch, length)));
             delayedBytes += length;
