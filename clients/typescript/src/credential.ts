@@ -1,3 +1,4 @@
+import { parse } from "./json.js";
 import { forHeader, now } from "./platform.js";
 import { type Attempt, type Headers, type Lost, NOT_RUN, type Refused, refusalOf } from "./transport.js";
 
@@ -9,6 +10,12 @@ export const UNAUTHENTICATED = 401;
  */
 export type UserToken = (renew: boolean) => string | null | Promise<string | null>;
 
+interface User {
+  /** The issuer and the subject. */
+  readonly name: string;
+  readonly audiences: readonly unknown[];
+}
+
 type Granted = { readonly kind: "granted"; readonly headers: Headers };
 
 /** What a client's requests show of their caller: nothing, a fixed key, or a user's token. */
@@ -18,7 +25,7 @@ export class Credential {
   readonly #userToken: UserToken | undefined;
   /** Calls that are refused together share one renewal. */
   #renewal: Promise<Granted | Refused | Lost> | undefined;
-  #user: string | undefined;
+  #user: User | undefined;
 
   constructor(key: string | undefined, userToken: UserToken | undefined) {
     if (key?.trim() && userToken) {
@@ -89,10 +96,13 @@ export class Credential {
       return denied("the user is not signed in");
     }
     const user = userOf(token);
-    this.#user ??= user;
-    return user === undefined || user === this.#user
-      ? { kind: "granted", headers: bearing(token) }
-      : denied("the token is another user's: make a new client for each user who signs in");
+    const known = this.#user;
+    if (user && (!known || isWithin(user, known))) {
+      this.#user = user;
+    } else if (user && known && !isWithin(known, user)) {
+      return denied("the token is another user's: make a new client for each user who signs in");
+    }
+    return { kind: "granted", headers: bearing(token) };
   }
 }
 
@@ -100,14 +110,23 @@ function bearing(secret: string): Headers {
   return { Authorization: `Bearer ${forHeader(secret.trim())}` };
 }
 
-/** Undefined for what is no JWT, which every node refuses. Another audience may mean another key, and so another user. */
-function userOf(token: string): string | undefined {
+/** Undefined for what is no JWT, which every node refuses. */
+function userOf(token: string): User | undefined {
   try {
-    const { iss, aud, sub } = JSON.parse(atob(`${token.split(".")[1]}`.replaceAll("-", "+").replaceAll("_", "/")));
-    return JSON.stringify([iss, [aud].flat().sort(), sub]);
+    const json = atob(`${token.split(".")[1]}`.replaceAll("-", "+").replaceAll("_", "/"));
+    const { iss, aud, sub, client_id, azp } = parse(json) as Record<string, unknown>;
+    return { name: JSON.stringify([iss, `${sub}`]), audiences: [aud ?? client_id ?? azp].flat() };
   } catch {
     return undefined;
   }
+}
+
+/**
+ * Another audience may mean another key, and so another user. But a node refuses a token with the audiences of two keys, so one
+ * that only adds some is the same user's.
+ */
+function isWithin(narrow: User, wide: User): boolean {
+  return narrow.name === wide.name && narrow.audiences.every((each) => wide.audiences.includes(each));
 }
 
 function within<T>(waitMs: number, asked: Promise<T>): Promise<T | Lost> {

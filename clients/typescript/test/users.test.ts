@@ -70,6 +70,17 @@ test("nor for another audience, which may be another key's", async (t) => {
   assert.equal(started.node.seen.length, 2);
 });
 
+test("but a token may add audiences, or drop them again", async (t) => {
+  const audiences = [["shop", "mail"], "shop", ["shop", "shop"], ["reports", "shop"], ["reports"]];
+  const token = (): string => jwt("ann", 0, audiences[started.node.seen.length]);
+  const started = await start(t, token, answer(1, "1"));
+
+  for (let call = 0; call < 4; call++) {
+    assert.equal((await started.client.read("shop", "cart")).result, 1);
+  }
+  await assert.rejects(started.client.read("shop", "cart"), { code: "unauthorized", message: /another user/ });
+});
+
 test("nothing is sent for a user who has signed out, or whose token does not come", async (t) => {
   for (const [userToken, code] of [
     [() => null, "unauthorized"],

@@ -30,7 +30,7 @@ public sealed interface Caller {
             return claims(name).stream().findFirst();
         }
 
-        /** All of a claim's values, or none if the token lacks it. */
+        /** All of a claim's values, or none if the token lacks it, or has it as null, an empty list or an empty object. */
         public List<String> claims(String name) {
             return claims.getOrDefault(name, List.of());
         }

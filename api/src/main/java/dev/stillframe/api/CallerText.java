@@ -23,6 +23,9 @@ final class CallerText {
         escape(user.key(), text);
         escape(user.subject(), text.append('?'));
         new TreeMap<>(user.claims()).forEach((name, values) -> {
+            if (values.isEmpty()) {
+                escape(name, text.append('&'));
+            }
             for (String value : values) {
                 escape(name, text.append('&'));
                 escape(value, text.append('='));
@@ -40,11 +43,11 @@ final class CallerText {
         var claims = new TreeMap<String, List<String>>();
         for (int i = 1; i < parts.length; i++) {
             int equals = parts[i].indexOf('=');
-            if (equals < 0) {
-                throw malformed();
+            String name = unescape(equals < 0 ? parts[i] : parts[i].substring(0, equals));
+            List<String> values = claims.computeIfAbsent(name, absent -> new ArrayList<>());
+            if (equals >= 0) {
+                values.add(unescape(parts[i].substring(equals + 1)));
             }
-            claims.computeIfAbsent(unescape(parts[i].substring(0, equals)), name -> new ArrayList<>())
-                    .add(unescape(parts[i].substring(equals + 1)));
         }
         claims.replaceAll((name, values) -> List.copyOf(values));
         return Optional.of(new User(

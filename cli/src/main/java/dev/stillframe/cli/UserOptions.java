@@ -24,6 +24,18 @@ final class UserOptions {
     @Nullable
     String audience;
 
+    @Option(
+            names = "--audience-claim",
+            paramLabel = "CLAIM",
+            description = "What names the audience in a token with no aud, such as client_id.")
+    @Nullable
+    String audienceClaim;
+
+    // It lets in tokens that are bound to a key. It is off since a node cannot check the binding, so turn it on only behind a proxy
+    // that does. See journal/end-users.md.
+    @Option(names = "--cnf-checked", description = "A proxy checks the key to which a token's cnf binds it.")
+    boolean cnfChecked;
+
     @Option(names = "--jwks", paramLabel = "FILE|URL", description = "Where each node finds the issuer's public keys.")
     @Nullable
     String jwks;
@@ -60,8 +72,8 @@ final class UserOptions {
 
     boolean areGiven() {
         return testIssuer
-                || newUsers
-                || Stream.of(issuer, audience, jwks, origins, rate, watches).anyMatch(Objects::nonNull);
+                || newUsers || cnfChecked
+                || Stream.of(issuer, audience, audienceClaim, jwks, origins, rate, watches).anyMatch(Objects::nonNull);
     }
 
     /** It reads the issuer's keys, so that a mistake shows now and not at a user's first call. */
@@ -69,8 +81,9 @@ final class UserOptions {
         List<String> pages = requireNonNullElse(origins, List.of());
         int calls = requireNonNullElse(rate, UserTerms.DEFAULT_RATE);
         int open = requireNonNullElse(watches, UserTerms.DEFAULT_WATCHES);
+        String claim = requireNonNullElse(audienceClaim, UserTerms.AUD);
         if (testIssuer && issuer == null && audience == null && jwks == null) {
-            return TestIssuer.create(folder, name).terms(pages, calls, open);
+            return TestIssuer.create(folder, name).terms(pages, calls, open).taking(claim, cnfChecked);
         }
         if (testIssuer || issuer == null || audience == null || jwks == null) {
             throw new ClusterException(
@@ -78,7 +91,7 @@ final class UserOptions {
         }
         String source =
                 jwks.contains("://") ? jwks : Path.of(jwks).toAbsolutePath().toString();
-        var terms = new UserTerms(issuer, audience, source, pages, calls, open);
+        var terms = new UserTerms(issuer, audience, source, pages, calls, open, claim, cnfChecked);
         System.err.println(Jwks.requireUsable(terms) + ".");
         return terms;
     }

@@ -27,6 +27,13 @@ public record ClientKey(
         List<String> services,
         boolean tables,
         @Nullable UserTerms users) {
+    public ClientKey {
+        if (admin && (readsOnly || !services.isEmpty())) {
+            throw new ClusterException("the key '" + name + "' is an admin key, which may do everything, so it cannot be"
+                    + " limited to reads or to services");
+        }
+    }
+
     /** A program's key. */
     public ClientKey(
             String name,
@@ -68,11 +75,11 @@ public record ClientKey(
     }
 
     public boolean mayUpdate() {
-        return admin || !readsOnly;
+        return !readsOnly;
     }
 
     /** Whether it may call the service or the shard of this very name. A listed service also covers its shards. */
     public boolean mayCall(String name) {
-        return admin || services.isEmpty() || services.contains(name);
+        return services.isEmpty() || services.contains(name);
     }
 }

@@ -35,10 +35,6 @@ public final class ClientKeys {
             List<String> services,
             boolean tables,
             Consumer<String> show) {
-        if (admin && (readsOnly || !services.isEmpty())) {
-            throw new ClusterException(
-                    "an admin key may do everything, so it cannot be limited to reads or to services");
-        }
         String secret = Keys.newBearerKey();
         var key = new ClientKey(name, ClientKey.hash(secret), admin, proofs, readsOnly, services, tables);
         add(folder, key, () -> show.accept(secret));

@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param origins the web pages that may call, as browsers name them
  * @param rate each user's calls a second, on each node
  * @param watches each user's open watches, on each node
+ * @param audienceClaim what names the audience in a token that has no {@code aud}
+ * @param cnfChecked the operator's word that a proxy checks the key to which a token's {@code cnf} binds it
  */
-public record UserTerms(String issuer, String audience, String jwks, List<String> origins, int rate, int watches) {
+public record UserTerms(String issuer, String audience, String jwks, List<String> origins, int rate, int watches, String audienceClaim, boolean cnfChecked) {
+    public static final String AUD = "aud";
     public static final int DEFAULT_RATE = 100;
     public static final int DEFAULT_WATCHES = 100;
     private static final int MOST = 1_000_000;
@@ -22,6 +25,7 @@ public record UserTerms(String issuer, String audience, String jwks, List<String
     public UserTerms {
         requirePlain("issuer", issuer);
         requirePlain("audience", audience);
+        requirePlain("audience_claim", audienceClaim);
         requirePlain("jwks", jwks);
         if (!jwks.startsWith("/") && !isSafeAddress(jwks)) {
             throw new ClusterException("jwks must be an absolute path, an https address, or an http address on"
@@ -32,6 +36,16 @@ public record UserTerms(String issuer, String audience, String jwks, List<String
             throw new ClusterException(
                     "a user's rate must be from 1 to " + MOST + ", and their watches from 0 to " + MOST);
         }
+    }
+
+    /** For bearer tokens with an {@code aud}. */
+    public UserTerms(String issuer, String audience, String jwks, List<String> origins, int rate, int watches) {
+        this(issuer, audience, jwks, origins, rate, watches, AUD, false);
+    }
+
+    /** The same, for tokens of another form. */
+    public UserTerms taking(String claim, boolean bound) {
+        return new UserTerms(issuer, audience, jwks, origins, rate, watches, claim, bound);
     }
 
     /** Null if the keys are in a file. */
@@ -51,12 +65,15 @@ public record UserTerms(String issuer, String audience, String jwks, List<String
                 table.text("jwks"),
                 table.texts("origins"),
                 table.has("user_rate") ? (int) table.number("user_rate", 1, MOST) : DEFAULT_RATE,
-                table.has("user_watches") ? (int) table.number("user_watches", 0, MOST) : DEFAULT_WATCHES);
+                table.has("user_watches") ? (int) table.number("user_watches", 0, MOST) : DEFAULT_WATCHES,
+ table.has("audience_claim") ? table.text("audience_claim") : AUD, table.flag("cnf_checked"));
     }
 
     String toToml() {
         return ClusterFileText.quoted("issuer", issuer)
                 + ClusterFileText.quoted("audience", audience)
+                + (audienceClaim.equals(AUD) ? "" : ClusterFileText.quoted("audience_claim", audienceClaim))
+                + (cnfChecked ? "cnf_checked = true # by a proxy\n" : "")
                 + ClusterFileText.quoted("jwks", jwks)
                 + ClusterFileText.listed("origins", origins, "the web pages that may call")
                 + ("user_rate = " + rate + " # each user's calls a second, on each node\n")

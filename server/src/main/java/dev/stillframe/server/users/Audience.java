@@ -1,5 +1,6 @@
 package dev.stillframe.server.users;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JWSHeader;
@@ -26,14 +27,16 @@ import java.util.function.LongSupplier;
 final class Audience {
     private static final int MOST_UNKNOWN_KEYS = 1024;
 
+    /** By how much a token may begin after this node's clock. Its end is exact. */
+    private static final long EARLY_MS = 60_000;
+
     private final ClientKey key;
     private final UserTerms terms;
     private final InstantSource clock;
     private final UserLimits limits;
     private final SigningKeys signingKeys;
-    private final DefaultJWTClaimsVerifier<SecurityContext> claimsVerifier;
 
-    /** For each signing key that tokens have named in vain, the read that will tell whether the issuer has it. */
+    /** For each signature that no key has made, the read that will tell whether the issuer has such a key. */
     private final Cache<ByteBuffer, Long> unknownKeys = Caffeine.newBuilder()
             .maximumSize(MOST_UNKNOWN_KEYS)
             .executor(Runnable::run)
@@ -47,13 +50,6 @@ final class Audience {
         this.clock = clock;
         this.limits = limits;
         this.signingKeys = new SigningKeys(terms, nanos);
-        JWTClaimsSet exact = new JWTClaimsSet.Builder().issuer(terms.issuer()).build();
-        this.claimsVerifier = new DefaultJWTClaimsVerifier<>(terms.audience(), exact, new HashSet<>()) {
-            @Override
-            protected Date currentTime() {
-                return Date.from(clock.instant());
-            }
-        };
     }
 
     ClientKey key() {
@@ -86,50 +82,52 @@ final class Audience {
     }
 
     boolean isNamedBy(JWTClaimsSet claims) {
-        return terms.issuer().equals(claims.getIssuer()) && claims.getAudience().contains(terms.audience());
+        return terms.issuer().equals(claims.getIssuer())
+                && (claims.getAudience().isEmpty()
+                        ? terms.audience().equals(claims.getClaim(terms.audienceClaim()))
+                        : claims.getAudience().contains(terms.audience()));
     }
 
-    /** The library allows clocks to differ by a minute. That stands for a token's start, but {@link UserToken#ended} is exact. */
-    UserToken check(SignedJWT token, JWTClaimsSet claims) {
+    /** Its end is left to {@link UserToken#ended}. */
+    UserToken check(SignedJWT token) {
         SigningKey signer = signerOf(token);
-        try {
-            claimsVerifier.verify(claims, null);
-        } catch (BadJWTException e) {
-            throw UserToken.refused("does not hold now: " + e.getMessage());
-        }
-        // The library counts a claim that is null as present.
-        if (claims.getExpirationTime() == null) {
+        JsonNode payload = Claims.payloadOf(token);
+        if (!payload.path("exp").isNumber()) {
             throw UserToken.refused("needs an exp");
         }
-        User user = Claims.userOf(key.name(), token);
+        if (millisOf(payload.path("nbf")) >= nowMs() + EARLY_MS) {
+            throw UserToken.refused("does not hold yet, by its nbf");
+        }
+        if (payload.hasNonNull("cnf") && !terms.cnfChecked()) {
+            throw UserToken.refused("is bound to a key by its cnf, which a node cannot check. Send a bearer token, or have a"
+                    + " proxy check the binding, and set cnf_checked for the client key '" + key.name() + "'");
+        }
+        User user = Claims.userOf(key.name(), token.getHeader().getType(), payload);
         return new UserToken(
-                this,
-                signer,
-                claims.getExpirationTime().toInstant().toEpochMilli(),
-                Caller.of(user).key());
+                this, signer, millisOf(payload.path("exp")), Caller.of(user).key());
+    }
+
+    /** It stops at the ends of a long, where the library's dates overflow. */
+    private static long millisOf(JsonNode seconds) {
+        return (long) (seconds.doubleValue() * 1000);
     }
 
     private SigningKey signerOf(SignedJWT token) {
         JWSHeader header = token.getHeader();
         SigningKeys.Found found = signingKeys.found();
-        List<SigningKey> fitting =
-                found.keys().stream().filter(each -> each.fits(header)).toList();
-        for (SigningKey candidate : fitting) {
-            if (candidate.hasSigned(token)) {
+        for (SigningKey candidate : found.keys()) {
+            if (candidate.fits(header) && candidate.hasSigned(token)) {
                 return candidate;
             }
         }
         signingKeys.readSoon();
-        if (fitting.isEmpty() || header.getKeyID() == null) {
-            // To refuse a token of the issuer's newest key would sign its user out. So only a read that began later may
-            // say no. Each token that names no key may be of another.
-            Object signer = header.getKeyID() == null ? token.getSignature() : header.getKeyID();
-            ByteBuffer name = ByteBuffer.wrap(ClientKey.hash(header.getAlgorithm() + " " + signer));
-            if (found.read() < unknownKeys.get(name, _ -> signingKeys.nextRead())) {
-                throw new Refusal(
-                        Code.UNAVAILABLE,
-                        "this node has yet to get the key that signed the user's token from its issuer: try again");
-            }
+        // To refuse a token of the issuer's newest key would sign its user out, and that key may have any name, even an old one.
+        // So only a read that began after the token came may say no.
+        ByteBuffer name = ByteBuffer.wrap(ClientKey.hash(token.getSignature().toString()));
+        if (found.read() < unknownKeys.get(name, _ -> signingKeys.nextRead())) {
+            throw new Refusal(
+                    Code.UNAVAILABLE,
+                    "this node has yet to get the key that signed the user's token from its issuer: try again");
         }
         throw UserToken.refused("was not signed by any of its issuer's keys");
     }

@@ -29,6 +29,12 @@ record ClaimName(String text, String stem) {
         return new ClaimName(name, name);
     }
 
+    /** No member's name has a digit after its backslash. */
+    ClaimName element(int place) {
+        String name = stem + ".\\" + place;
+        return new ClaimName(name, name);
+    }
+
     /** The claim and the members that a name leads through. */
     static List<String> pathOf(String name) {
         var path = new ArrayList<String>();

@@ -53,9 +53,8 @@ final class Claims {
     private Claims() {}
 
     /** Without the claims about the token itself, so that a renewed token mostly gives the same caller. */
-    static User userOf(String key, SignedJWT token) {
-        JsonNode payload = payloadOf(token);
-        requireSignIn(token.getHeader().getType(), payload);
+    static User userOf(String key, @Nullable JOSEObjectType type, JsonNode payload) {
+        requireSignIn(type, payload);
         JsonNode sub = payload.path("sub");
         String subject = sub.isTextual() || sub.isIntegralNumber() ? sub.asText() : "";
         if (subject.isEmpty() || subject.length() > MOST_SUBJECT_CHARS) {
@@ -72,7 +71,7 @@ final class Claims {
         return new User(key, subject, flat);
     }
 
-    private static JsonNode payloadOf(SignedJWT token) {
+    static JsonNode payloadOf(SignedJWT token) {
         try {
             return JSON.readTree(UTF_8.newDecoder()
                     .decode(ByteBuffer.wrap(token.getPayload().toBytes()))
@@ -95,38 +94,50 @@ final class Claims {
 
     private Map<String, List<String>> flatten(ClaimName name, JsonNode value) {
         var flat = new HashMap<String, List<String>>();
-        if (value.isObject()) {
+        if (value.isObject() && !value.isEmpty()) {
             value.forEachEntry((member, inner) -> addDistinct(flat, flatten(name.member(member), inner)));
-        } else if (value.isArray()) {
+        } else if (value.isArray() && !value.isEmpty()) {
             return flattenList(name, value);
-        } else if (!value.isNull()) {
+        } else {
+            List<String> values = isPlain(value) ? List.of(value.asText()) : List.of();
             chars += (names.add(name) ? name.text().length() : 1)
-                    + value.asText().length();
+                    + (values.isEmpty() ? 0 : values.getFirst().length());
             repeatedChars += name.text().length();
             if (chars > MOST_CHARS || repeatedChars > MOST_REPEATED_CHARS) {
                 throw UserToken.refused("has claims of over " + MOST_CHARS + " characters, or names of over "
                         + MOST_REPEATED_CHARS + " when each counts once for each of its values");
             }
-            flat.put(name.text(), List.of(value.asText()));
+            flat.put(name.text(), values);
         }
         return flat;
     }
 
-    /** Only its place says which of several objects a value is from. So a member counts only if each has one value for it. */
+    /**
+     * Only its place says which of several objects a value is from. So a member is listed only if each has one value for it. Where
+     * the lists would then lose anything, each element is also given under its place.
+     */
     private Map<String, List<String>> flattenList(ClaimName name, JsonNode list) {
         List<Map<String, List<String>>> elements =
                 list.valueStream().map(element -> flatten(name, element)).toList();
         var flat = new HashMap<String, List<String>>();
         elements.forEach(element -> element.forEach((member, values) ->
                 flat.computeIfAbsent(member, _ -> new ArrayList<>()).addAll(values)));
-        if (elements.size() > 1) {
-            flat.keySet()
-                    .removeIf(member -> !member.equals(name.text())
-                            && elements.stream()
-                                    .anyMatch(each ->
-                                            each.getOrDefault(member, List.of()).size() != 1));
+        if (elements.size() == 1) {
+            return flat;
+        }
+        List<String> uneven = flat.keySet().stream()
+                .filter(member -> elements.stream()
+                        .anyMatch(each -> each.getOrDefault(member, List.of()).size() != 1))
+                .toList();
+        uneven.stream().filter(member -> !member.equals(name.text())).forEach(flat::remove);
+        for (int place = 0; place < list.size() && !uneven.isEmpty(); place++) {
+            addDistinct(flat, flatten(name.element(place), list.get(place)));
         }
         return flat;
+    }
+
+    private static boolean isPlain(JsonNode value) {
+        return value.isValueNode() && !value.isNull();
     }
 
     private static void addDistinct(Map<String, List<String>> flat, Map<String, List<String>> more) {

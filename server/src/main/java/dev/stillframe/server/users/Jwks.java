@@ -46,7 +46,7 @@ public final class Jwks {
             return keys.size() + " of the " + listed + " keys in " + terms.jwks() + " can check tokens"
                     + (keys.size() == listed
                             ? ""
-                            : ". A key must be " + SigningKey.KINDS + ", and its use, if it has one, \"sig\"");
+                            : ". A key must be " + SigningKey.KINDS + ". Any use must be \"sig\", and any key_ops must have \"verify\"");
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.stillframe.server.users;
 
+import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -39,7 +40,8 @@ record SigningKey(JWK jwk, JWSVerifier verifier) {
 
     /** Empty for a key of another kind or use, which an issuer may list beside these. */
     static Optional<SigningKey> of(JWK jwk) {
-        if (jwk.getKeyUse() != null && !jwk.getKeyUse().equals(KeyUse.SIGNATURE)) {
+        if ((jwk.getKeyUse() != null && !jwk.getKeyUse().equals(KeyUse.SIGNATURE))
+ || (jwk.getKeyOperations() != null && !jwk.getKeyOperations().contains(KeyOperation.VERIFY))) {
             return Optional.empty();
         }
         try {

@@ -147,7 +147,7 @@ public final class Users {
                 .toList();
         return switch (named.size()) {
             case 0 -> throw UserToken.refused("has an iss and an aud that no client key names");
-            case 1 -> named.getFirst().check(token, claims);
+            case 1 -> named.getFirst().check(token);
             default ->
                 throw UserToken.refused("has the audiences of several client keys, "
                         + named.stream()

@@ -1,5 +1,7 @@
 package dev.stillframe.server.users;
 
+import com.nimbusds.jose.jwk.KeyOperation;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,7 +78,7 @@ class UsersTest {
                 .contains(new User(
                         "web",
                         "ann",
-                        Map.of("age", List.of("30"), "ok", List.of("true"), "realm.roles", List.of("b", "a"))));
+                        Map.of("age", List.of("30"), "ok", List.of("true"), "no", List.of(), "realm.roles", List.of("b", "a"))));
         assertThat(identify(token)).isSameAs(identify(token));
         assertThat(identify(sign(ANN.replace("'shop'", "['other','shop']") + ",'nbf':1030"))
                         .caller())
@@ -93,8 +95,8 @@ class UsersTest {
         assertRefused(sign(ANN.replace("2000", "null")), "the user's token");
         assertRefused(sign(ANN.replace("2000", "'2000'")), "no signed JWT");
         assertRefused(sign(ANN.replace("2000", "1000")), "has expired");
-        assertRefused(sign(ANN.replace("2000", "1")), "Expired");
-        assertRefused(sign(ANN + ",'nbf':1100"), "before use time");
+        assertRefused(sign(ANN.replace("2000", "1")), "has expired");
+        assertRefused(sign(ANN + ",'nbf':1100"), "does not hold yet");
         assertRefused(sign(ANN.replace("'sub'", "'x'")), "a sub of");
         assertRefused(sign(ANN.replace("ann", "")), "a sub of");
         assertRefused(sign(ANN.replace("ann", "a".repeat(256))), "a sub of");
@@ -149,7 +151,78 @@ class UsersTest {
     void aListsObjectsGiveOnlyValuesThatLineUp() {
         String orgs = ",'orgs':[{'id':'A','role':'admin','tags':['x','y']},{'id':'B','tags':[]}]";
         assertThat(userOf(sign(ANN + orgs + ",'teams':[{'tags':['x','y']}]")).claims())
-                .isEqualTo(Map.of("orgs.id", List.of("A", "B"), "teams.tags", List.of("x", "y")));
+                .isEqualTo(Map.of(
+                        "orgs.id", List.of("A", "B"),
+                        "orgs.\\0.id", List.of("A"),
+                        "orgs.\\0.role", List.of("admin"),
+                        "orgs.\\0.tags", List.of("x", "y"),
+                        "orgs.\\1.id", List.of("B"),
+                        "orgs.\\1.tags", List.of(),
+                        "teams.tags", List.of("x", "y")));
+    }
+
+    @Test
+    void noNameOrValueOfAClaimVanishes() {
+        assertThat(userOf(sign(ANN + ",'org':{'north':{}}")).claims()).isEqualTo(Map.of("org.north", List.of()));
+        assertThat(Stream.of(
+                                "{}",
+                                "{'north':[]}",
+                                "{'south':null}",
+                                "{'north':{'roles':[]}}",
+                                "[{'north':{}},{'south':{}}]",
+                                "[{'south':{}},{'north':{}}]",
+                                "[{'id':1,'role':'a'},{'id':2}]",
+                                "[{'id':1},{'id':2,'role':'a'}]",
+                                "{'\\\\0':{'id':1},'\\\\1':{'id':2,'role':'a'},'id':[1,2]}",
+                                "[[1,2],[3]]",
+                                "[[1],[2,3]]",
+                                "[1,2,3]",
+                                "[1,null]",
+                                "[null,1]")
+                        .map(value -> userOf(sign(ANN + ",'org':" + value)).claims()))
+                .doesNotHaveDuplicates();
+        assertRefused(sign(ANN + ",'deep':" + "[0,".repeat(40) + "[0,0]" + "]".repeat(40)), "claims of over");
+    }
+
+    @Test
+    void noTimeOverflows() {
+        for (String far : List.of("10000000000000000", "9223372036854775807", "1e30")) {
+            assertRefused(sign(ANN + ",'nbf':" + far), "does not hold yet");
+            assertRefused(sign(ANN.replace("2000", "-" + far)), "has expired");
+            assertThat(identify(sign(ANN.replace("2000", far) + ",'nbf':-" + far)).ended())
+                    .isNull();
+        }
+    }
+
+    @Test
+    void aBoundTokenIsTakenOnlyBehindAProxyThatChecksIt() throws IOException {
+        String bound = sign(ANN + ",'cnf':{'jkt':'x'}");
+        assertRefused(bound, "cnf_checked");
+        take(terms(1).taking(UserTerms.AUD, true));
+        assertThat(userOf(bound).claim("cnf.jkt")).contains("x");
+    }
+
+    @Test
+    void anotherClaimMayNameTheAudienceOfATokenWithNoAud() throws IOException {
+        String access = sign(ANN.replace("'aud'", "'client_id'"));
+        assertRefused(access, "no client key names");
+        take(terms(1).taking("client_id", false));
+        assertThat(userOf(access).subject()).isEqualTo("ann");
+        assertThat(userOf(sign(ANN)).subject()).isEqualTo("ann");
+        assertRefused(sign(ANN.replace("'shop'", "'bank','client_id':'shop'")), "no client key names");
+        assertRefused(sign(ANN.replace("'aud':'shop'", "'client_id':'bank'")), "no client key names");
+    }
+
+    @Test
+    void aNewKeyUnderAnOldNameSignsNobodyOut() throws Exception {
+        for (String name : List.of("rsa", "next")) {
+            assertForged(sign(header(name).build(), ANN, new RSASSASigner(make(new RSAKeyGenerator(2048)))));
+            RSAKey next = make(new RSAKeyGenerator(2048).keyID(name));
+            String token = sign(header(name).build(), ANN, new RSASSASigner(next));
+            assertRefused(token, "has yet to get");
+            publish(next);
+            assertThat(identify(token).ended()).isNull();
+        }
     }
 
     @Test
@@ -235,7 +308,7 @@ class UsersTest {
     @Test
     void wrongSignaturesAreRefused() throws JOSEException {
         List<String> parts = List.of(sign(ANN).split("\\.", -1));
-        assertRefused(parts.get(0) + "." + encode(ANN.replace("ann", "bob")) + "." + parts.get(2), "not signed by");
+        assertForged(parts.get(0) + "." + encode(ANN.replace("ann", "bob")) + "." + parts.get(2));
         assertRefused(encode("'alg':'none'") + "." + parts.get(1) + ".", "no signed JWT");
         assertRefused(Base64URL.encode("null") + "." + parts.get(1) + "." + parts.get(2), "no signed JWT");
         assertRefused(
@@ -249,10 +322,10 @@ class UsersTest {
                 "must be signed with");
 
         RSAKey own = make(new RSAKeyGenerator(2048).keyID("rsa"));
-        assertRefused(sign(header("rsa").jwk(own.toPublicJWK()).build(), ANN, new RSASSASigner(own)), "not signed by");
+        assertForged(sign(header("rsa").jwk(own.toPublicJWK()).build(), ANN, new RSASSASigner(own)));
         JWSHeader critical =
                 header("rsa").criticalParams(Set.of("x")).customParam("x", 1).build();
-        assertRefused(sign(critical, ANN, new RSASSASigner(RSA)), "not signed by");
+        assertForged(sign(critical, ANN, new RSASSASigner(RSA)));
     }
 
     @Test
@@ -283,7 +356,7 @@ class UsersTest {
         publish(RSA, EC);
         assertThat(identify(early).ended()).isNull();
         assertRefused(stray, "not signed by");
-        assertRefused(early.substring(0, early.lastIndexOf('.') + 1) + Base64URL.encode(new byte[64]), "not signed by");
+        assertForged(early.substring(0, early.lastIndexOf('.') + 1) + Base64URL.encode(new byte[64]));
     }
 
     @Test
@@ -328,7 +401,8 @@ class UsersTest {
     void weakKeysAndThoseForEncryptionDoNotCount() throws IOException {
         publish(
                 make(new RSAKeyGenerator(1024, true)),
-                new RSAKey.Builder(RSA).keyUse(KeyUse.ENCRYPTION).build());
+                new RSAKey.Builder(RSA).keyUse(KeyUse.ENCRYPTION).build(),
+ new RSAKey.Builder(RSA).keyOperations(Set.of(KeyOperation.ENCRYPT)).build());
         assertThatThrownBy(() -> Jwks.requireUsable(terms(1))).hasMessageContaining("has no key for signatures");
         write(new JWKSet(List.of(RSA, EC)).toString().replace("RSA", "rsa"));
         assertThat(Jwks.requireUsable(terms(1))).contains("1 of the 2 keys");
@@ -392,8 +466,8 @@ class UsersTest {
         String early = sign(ANN + ",'nbf':1100");
         nanosPerLook = 1_000_000;
         for (int i = 0; i < 3000; i++) {
-            assertRefused(expired, "Expired");
-            assertRefused(early, "before use time");
+            assertRefused(expired, "has expired");
+            assertRefused(early, "does not hold yet");
         }
 
         assertThat(identify(sign(ANN)).ended()).isNull();
@@ -411,6 +485,17 @@ class UsersTest {
 
     private static String signAs(String type) throws JOSEException {
         return sign(header("rsa").type(new JOSEObjectType(type)).build(), ANN, new RSASSASigner(RSA));
+    }
+
+    private void assertForged(String token) {
+        assertRefused(token, "has yet to get");
+        issuers.forEach(SigningKeys::read);
+        assertRefused(token, "not signed by");
+    }
+
+    private void take(UserTerms terms) throws IOException {
+        users.replaceKeys(List.of(ClientKey.forUsers("web", false, List.of(), terms)));
+        publish(RSA);
     }
 
     private void assertRefused(String token, String words) {
