@@ -359,7 +359,13 @@ public final class StillframeClient implements AutoCloseable {
 
         /** A client key, such as the text of the cluster folder's {@code client.key}. */
         public Builder key(String key) {
-            this.key = key.strip();
+            String bare = key.replaceAll("^[\\s\\p{Z}\\uFEFF]+|[\\s\\p{Z}]+$", "");
+            // The JDK would refuse it later, in words that quote it.
+            if (!bare.matches("[!-~]*")) {
+                throw new IllegalArgumentException(
+                        "the key has spaces, several lines or characters outside ASCII. Give the key and nothing else");
+            }
+            this.key = bare;
             return this;
         }
 

@@ -385,7 +385,7 @@ class StillframeClientTest {
         HttpsServer server = HttpsServer.create();
         server.setHttpsConfigurator(new HttpsConfigurator(selfSigned(folder)));
         MockNode node = keep(new MockNode(server, answer(1, "7")));
-        StillframeClient.Builder builder = StillframeClient.builder(node.url()).key("secret\n");
+        StillframeClient.Builder builder = StillframeClient.builder(node.url()).key("\uFEFFsecret\r\n");
 
         assertThat(failedUpdate(keep(builder.build()), BRIEF).code()).isIn(Code.UNAVAILABLE, Code.DEADLINE);
         assertThat(node.seen).isEmpty();

@@ -36,6 +36,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Administers a cluster over HTTP, with the admin key from its folder. Thread-safe. */
 public final class AdminClient implements AutoCloseable {
@@ -53,16 +54,27 @@ public final class AdminClient implements AutoCloseable {
 
     private final ClusterConfig config;
     private final String key;
+    private final String operatorProof;
     private final HttpClient http;
 
     public AdminClient(ClusterFolder folder) {
-        this(folder, folder.adminKey());
+        this(folder, folder.adminKey(), OperatorProof.of(folder, folder.adminKey()));
     }
 
     /** With a lesser key it can still find a ready node, and send it calls. */
     public AdminClient(ClusterFolder folder, String key) {
+        this(folder, key, "");
+    }
+
+    private AdminClient(ClusterFolder folder, String key, String operatorProof) {
+        if (!key.matches("[!-~]+")) {
+            throw new ClusterException(
+                    "the key's file must hold one key and nothing else, but it is empty, or has spaces,"
+                            + " several lines or characters outside ASCII");
+        }
         this.config = folder.config();
         this.key = key;
+        this.operatorProof = operatorProof;
         HttpClient.Builder builder = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
@@ -71,7 +83,8 @@ public final class AdminClient implements AutoCloseable {
         http = (config.tls() ? builder.sslContext(folder.sslContext()) : builder).build();
     }
 
-    private AdminClient(ClusterConfig config, String key, HttpClient http) {
+    private AdminClient(ClusterConfig config, String key, String operatorProof, HttpClient http) {
+        this.operatorProof = operatorProof;
         this.config = config;
         this.key = key;
         this.http = http;
@@ -79,7 +92,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** The same connections, for a cluster that has changed. Closing either closes both. */
     public AdminClient with(ClusterConfig changed) {
-        return new AdminClient(changed, key, http);
+        return new AdminClient(changed, key, operatorProof, http);
     }
 
     /** The same connections, with a slot's address as another account has it. */
@@ -204,24 +217,27 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    /** The first of these nodes that is ready. */
+    /** The first of these nodes that is ready. It needs no right. */
     public Member anyReady(List<Member> members) {
-        return anyReadyOr(members, _ -> false);
+        return anyReadyOr(members, null);
     }
 
     /** A node that runs may be unready for a moment, as during an election. */
-    private Member anyReadyOr(List<Member> members, Predicate<NodeStatus> willDo) {
+    private Member anyReadyOr(List<Member> members, @Nullable Predicate<NodeStatus> willDo) {
         for (int look = 0; look < READY_LOOKS; look++) {
             Optional<Member> ready = firstReady(members);
             if (ready.isPresent()) {
                 return ready.get();
             }
             List<NodeStatus> nodes = survey(members);
-            Optional<NodeStatus> other = nodes.stream().filter(willDo).findFirst();
-            if (other.isPresent()) {
-                return other.get().member();
+            if (willDo != null) {
+                Optional<NodeStatus> other = nodes.stream().filter(willDo).findFirst();
+                if (other.isPresent()) {
+                    return other.get().member();
+                }
+                nodes.forEach(NodeStatus::requireKnown);
             }
-            if (nodes.stream().map(NodeStatus::requireKnown).allMatch(NodeStatus::isDown)) {
+            if (nodes.stream().allMatch(node -> node.isDown())) {
                 break;
             }
             LockSupport.parkNanos(READY_PAUSE.toNanos());
@@ -419,8 +435,10 @@ public final class AdminClient implements AutoCloseable {
         Member member = config.member(node);
         boolean held =
                 config.topology().isHeld(node) && OF_A_REPLICA.matcher(path).matches();
-        return HttpRequest.newBuilder(config.url(member).resolve(held ? "/replicas/" + member.id() + path : path))
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        config.url(member).resolve(held ? "/replicas/" + member.id() + path : path))
                 .header("Authorization", "Bearer " + key);
+        return operatorProof.isEmpty() ? request : request.header(OperatorProof.HEADER, operatorProof);
     }
 
     /** Returns the node's response, whatever its status. The timeout covers the body too. */

@@ -7,6 +7,7 @@ import dev.stillframe.core.base.wire.Sha256;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -107,6 +108,14 @@ public final class ClusterFile {
             table.require("reads_only", "services");
             keys.addAll(table.has("issuer") ? List.of(keyOfUsers(name, table, keys)) : secrets(name, table));
             table.done();
+        }
+        var secrets = new HashMap<Long, String>();
+        for (ClientKey key : keys) {
+            String other = secrets.put(key.mark(), key.name());
+            if (other != null && !other.equals(key.name())) {
+                throw new ClusterException("the keys '" + other + "' and '" + key.name()
+                        + "' have the same sha256, so only one's rights could count");
+            }
         }
         return List.copyOf(keys);
     }

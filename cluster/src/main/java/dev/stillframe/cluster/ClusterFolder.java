@@ -116,7 +116,8 @@ public record ClusterFolder(Path path, ClusterConfig config) {
      */
     void requireVouchedKeys(List<NodeStatus> nodes, boolean byOperatorsWord) {
         requireLatestKeys(nodes);
-        if (!byOperatorsWord && nodes.stream().allMatch(node -> node.isDown() || node.isUnknown())) {
+        if (!byOperatorsWord
+                && nodes.stream().allMatch(node -> node.isDown() || node.isUnknown() || Preparation.isWaiting(node))) {
             nodes.forEach(NodeStatus::requireKnown);
             throw new ClusterException(
                     "nothing was changed: no node confirms that this copy of the cluster's folder has the latest"

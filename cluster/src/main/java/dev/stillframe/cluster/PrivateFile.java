@@ -1,8 +1,11 @@
 package dev.stillframe.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -45,12 +48,22 @@ public final class PrivateFile {
 
     public static String read(Path file) {
         try {
-            return TextFile.read(file)
-                    .replace("\uFEFF", "")
-                    .replace("\r\n", "\n")
-                    .strip();
+            return textOf(file).replace("\uFEFF", "").replace("\r\n", "\n").strip();
         } catch (IOException e) {
             throw ClusterException.of("cannot read " + file.getFileName(), e);
+        }
+    }
+
+    /** Windows PowerShell saves a command's output as UTF-16, with a byte order mark. */
+    private static String textOf(Path file) throws IOException {
+        try {
+            return TextFile.read(file);
+        } catch (CharacterCodingException e) {
+            byte[] bytes = Files.readAllBytes(file);
+            if (!new String(bytes, ISO_8859_1).matches("(?s)(\\xFF\\xFE|\\xFE\\xFF).*")) {
+                throw e;
+            }
+            return new String(bytes, UTF_16);
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.stillframe.server.http;
 
+import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import java.util.Map;
@@ -11,7 +12,7 @@ public final class Refusal extends RuntimeException {
     private final transient Reply reply;
 
     public Refusal(int status, Code code, String message) {
-        this(message, Reply.failure(status, code, message));
+        this(ClusterException.withoutKeys(message), Reply.failure(status, code, ClusterException.withoutKeys(message)));
     }
 
     private Refusal(String message, Reply reply) {

@@ -4,11 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
-import com.nimbusds.jwt.proc.BadJWTException;
-import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import dev.stillframe.api.Caller;
 import dev.stillframe.api.Caller.User;
 import dev.stillframe.cluster.ClientKey;
@@ -17,9 +14,6 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Refusal;
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
-import java.util.Date;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 
@@ -99,8 +93,9 @@ final class Audience {
             throw UserToken.refused("does not hold yet, by its nbf");
         }
         if (payload.hasNonNull("cnf") && !terms.cnfChecked()) {
-            throw UserToken.refused("is bound to a key by its cnf, which a node cannot check. Send a bearer token, or have a"
-                    + " proxy check the binding, and set cnf_checked for the client key '" + key.name() + "'");
+            throw UserToken.refused(
+                    "is bound to a key by its cnf, which a node cannot check. Send a bearer token, or have a"
+                            + " proxy check the binding, and set cnf_checked for the client key '" + key.name() + "'");
         }
         User user = Claims.userOf(key.name(), token.getHeader().getType(), payload);
         return new UserToken(
@@ -121,7 +116,8 @@ final class Audience {
             }
         }
         signingKeys.readSoon();
-        // To refuse a token of the issuer's newest key would sign its user out, and that key may have any name, even an old one.
+        // To refuse a token of the issuer's newest key would sign its user out, and that key may have any name, even an
+        // old one.
         // So only a read that began after the token came may say no.
         ByteBuffer name = ByteBuffer.wrap(ClientKey.hash(token.getSignature().toString()));
         if (found.read() < unknownKeys.get(name, _ -> signingKeys.nextRead())) {

@@ -46,7 +46,8 @@ public final class Jwks {
             return keys.size() + " of the " + listed + " keys in " + terms.jwks() + " can check tokens"
                     + (keys.size() == listed
                             ? ""
-                            : ". A key must be " + SigningKey.KINDS + ". Any use must be \"sig\", and any key_ops must have \"verify\"");
+                            : ". A key must be " + SigningKey.KINDS
+                                    + ". Any use must be \"sig\", and any key_ops must have \"verify\"");
         }
     }
 

@@ -1,7 +1,5 @@
 package dev.stillframe.server.users;
 
-import com.nimbusds.jose.jwk.KeyOperation;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +17,7 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
@@ -44,6 +43,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,7 +78,15 @@ class UsersTest {
                 .contains(new User(
                         "web",
                         "ann",
-                        Map.of("age", List.of("30"), "ok", List.of("true"), "no", List.of(), "realm.roles", List.of("b", "a"))));
+                        Map.of(
+                                "age",
+                                List.of("30"),
+                                "ok",
+                                List.of("true"),
+                                "no",
+                                List.of(),
+                                "realm.roles",
+                                List.of("b", "a"))));
         assertThat(identify(token)).isSameAs(identify(token));
         assertThat(identify(sign(ANN.replace("'shop'", "['other','shop']") + ",'nbf':1030"))
                         .caller())
@@ -189,7 +197,8 @@ class UsersTest {
         for (String far : List.of("10000000000000000", "9223372036854775807", "1e30")) {
             assertRefused(sign(ANN + ",'nbf':" + far), "does not hold yet");
             assertRefused(sign(ANN.replace("2000", "-" + far)), "has expired");
-            assertThat(identify(sign(ANN.replace("2000", far) + ",'nbf':-" + far)).ended())
+            assertThat(identify(sign(ANN.replace("2000", far) + ",'nbf':-" + far))
+                            .ended())
                     .isNull();
         }
     }
@@ -402,7 +411,9 @@ class UsersTest {
         publish(
                 make(new RSAKeyGenerator(1024, true)),
                 new RSAKey.Builder(RSA).keyUse(KeyUse.ENCRYPTION).build(),
- new RSAKey.Builder(RSA).keyOperations(Set.of(KeyOperation.ENCRYPT)).build());
+                new RSAKey.Builder(RSA)
+                        .keyOperations(Set.of(KeyOperation.ENCRYPT))
+                        .build());
         assertThatThrownBy(() -> Jwks.requireUsable(terms(1))).hasMessageContaining("has no key for signatures");
         write(new JWKSet(List.of(RSA, EC)).toString().replace("RSA", "rsa"));
         assertThat(Jwks.requireUsable(terms(1))).contains("1 of the 2 keys");
