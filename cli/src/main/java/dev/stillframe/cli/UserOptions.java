@@ -31,7 +31,8 @@ final class UserOptions {
     @Nullable
     String audienceClaim;
 
-    // It lets in tokens that are bound to a key. It is off since a node cannot check the binding, so turn it on only behind a proxy
+    // It lets in tokens that are bound to a key. It is off since a node cannot check the binding, so turn it on only
+    // behind a proxy
     // that does. See journal/end-users.md.
     @Option(names = "--cnf-checked", description = "A proxy checks the key to which a token's cnf binds it.")
     boolean cnfChecked;
@@ -72,8 +73,10 @@ final class UserOptions {
 
     boolean areGiven() {
         return testIssuer
-                || newUsers || cnfChecked
-                || Stream.of(issuer, audience, audienceClaim, jwks, origins, rate, watches).anyMatch(Objects::nonNull);
+                || newUsers
+                || cnfChecked
+                || Stream.of(issuer, audience, audienceClaim, jwks, origins, rate, watches)
+                        .anyMatch(Objects::nonNull);
     }
 
     /** It reads the issuer's keys, so that a mistake shows now and not at a user's first call. */

@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.core.base.wire.Sha256;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,9 @@ public record ClientKey(
         @Nullable UserTerms users) {
     public ClientKey {
         if (admin && (readsOnly || !services.isEmpty())) {
-            throw new ClusterException("the key '" + name + "' is an admin key, which may do everything, so it cannot be"
-                    + " limited to reads or to services");
+            throw new ClusterException(
+                    "the key '" + name + "' is an admin key, which may do everything, so it cannot be"
+                            + " limited to reads or to services");
         }
     }
 
@@ -64,6 +66,12 @@ public record ClientKey(
 
     public static byte[] hash(String key) {
         return Sha256.of(key.getBytes(UTF_8));
+    }
+
+    /** Names its secret, or its users' issuer and audience, to other nodes and in {@link Revocations}. */
+    public long mark() {
+        return ByteBuffer.wrap(users == null ? sha256 : hash(users.issuer() + "\n" + users.audience()))
+                .getLong();
     }
 
     public boolean mayAskForProofs() {

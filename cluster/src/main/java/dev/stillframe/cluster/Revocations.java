@@ -3,7 +3,6 @@ package dev.stillframe.cluster;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -72,6 +71,15 @@ public record Revocations(boolean keysRequired, List<String> keys) {
                         entry.startsWith(name + mark) || !(ofFile.keys.contains(entry) || entry.endsWith("_" + mark)));
     }
 
+    /** The {@link ClientKey#mark} of each revoked key. */
+    public List<Long> marks() {
+        return keys.stream()
+                .map(entry -> entry.substring(entry.indexOf(':') + 1).split("_", -1)[0])
+                .filter(mark -> mark.length() == 2 * MARK_BYTES)
+                .map(HexFormat::fromHexDigitsToLong)
+                .toList();
+    }
+
     /** The names of the revoked keys that took the same tokens as this key for users. */
     List<String> formerNamesOf(ClientKey key) {
         String mark = ":" + markOfTokens(key) + "_";
@@ -103,8 +111,7 @@ public record Revocations(boolean keysRequired, List<String> keys) {
     }
 
     private static String markOfTokens(ClientKey key) {
-        UserTerms users = Objects.requireNonNull(key.users());
-        return markOf(ClientKey.hash(users.issuer() + "\n" + users.audience()));
+        return HexFormat.of().toHexDigits(key.mark());
     }
 
     private static String markOf(byte[] hash) {

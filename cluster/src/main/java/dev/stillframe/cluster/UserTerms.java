@@ -16,7 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param audienceClaim what names the audience in a token that has no {@code aud}
  * @param cnfChecked the operator's word that a proxy checks the key to which a token's {@code cnf} binds it
  */
-public record UserTerms(String issuer, String audience, String jwks, List<String> origins, int rate, int watches, String audienceClaim, boolean cnfChecked) {
+public record UserTerms(
+        String issuer,
+        String audience,
+        String jwks,
+        List<String> origins,
+        int rate,
+        int watches,
+        String audienceClaim,
+        boolean cnfChecked) {
     public static final String AUD = "aud";
     public static final int DEFAULT_RATE = 100;
     public static final int DEFAULT_WATCHES = 100;
@@ -66,7 +74,8 @@ public record UserTerms(String issuer, String audience, String jwks, List<String
                 table.texts("origins"),
                 table.has("user_rate") ? (int) table.number("user_rate", 1, MOST) : DEFAULT_RATE,
                 table.has("user_watches") ? (int) table.number("user_watches", 0, MOST) : DEFAULT_WATCHES,
- table.has("audience_claim") ? table.text("audience_claim") : AUD, table.flag("cnf_checked"));
+                table.has("audience_claim") ? table.text("audience_claim") : AUD,
+                table.flag("cnf_checked"));
     }
 
     String toToml() {

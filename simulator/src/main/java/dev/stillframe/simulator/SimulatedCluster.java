@@ -16,6 +16,7 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.updates.submit.Command;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,6 +60,7 @@ public final class SimulatedCluster {
 
     private static final int KEY_BYTES = 32;
 
+    private final Set<Long> revokedKeys = new HashSet<>();
     private final long heapBytes;
     private final SplittableRandom random;
     private final byte[] tokenSecret;
@@ -305,6 +308,15 @@ public final class SimulatedCluster {
 
     public void administer(int node, int group, Command command, Consumer<Response> done) {
         connect(node, (replica, reply) -> replica.administer(group, command, reply), done);
+    }
+
+    /** Every node refuses the client key with this mark from now on. */
+    public void revoke(long keyMark) {
+        revokedKeys.add(keyMark);
+    }
+
+    KeyRights keyRights() {
+        return (mark, _) -> !revokedKeys.contains(mark);
     }
 
     /** Runs until every running node can serve calls by itself. */

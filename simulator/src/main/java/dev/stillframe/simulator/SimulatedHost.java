@@ -5,6 +5,7 @@ import dev.stillframe.core.app.Program;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.host.StepCost;
@@ -75,6 +76,11 @@ final class SimulatedHost implements Host {
     @Override
     public long monotonicMicros() {
         return machine.clocks().monotonicMicros();
+    }
+
+    @Override
+    public KeyRights keyRights() {
+        return cluster.keyRights();
     }
 
     @Override

@@ -37,6 +37,7 @@ import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.DiskFile;
 import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.metrics.Counters;
@@ -213,7 +214,7 @@ public final class Replica {
 
     /** Takes a client's call. {@code done} is called exactly once, by the deadline. */
     public void submit(Request request, Consumer<Response> done) {
-        submit(request, null, done);
+        submit(request, null, KeyRights.NO_MARK, done);
     }
 
     /** Takes a client's watches, on a replica that has opened no lanes. Returns null if the watcher has heard a refusal already. */
@@ -231,14 +232,22 @@ public final class Replica {
         }
     }
 
-    /** The same as the first, for an update that a lane has parsed if {@code parsed} is not null. */
     public void submit(Request request, @Nullable Parsed parsed, Consumer<Response> done) {
+        submit(request, parsed, KeyRights.NO_MARK, done);
+    }
+
+    public void deploy(byte[] jar, int spread, Consent consent, boolean keepCallers, Consumer<Response> done) {
+        deploy(jar, spread, consent, keepCallers, KeyRights.NO_MARK, done);
+    }
+
+    /** The same as the first, for an update that a lane has parsed if {@code parsed} is not null. See {@link KeyRights} for the mark. */
+    public void submit(Request request, @Nullable Parsed parsed, long keyMark, Consumer<Response> done) {
         node.timers().refresh();
         if (!request.update()) {
             protocols.reads.submit(request, done);
             return;
         }
-        protocols.updates.submit(request, parsed, response -> {
+        protocols.updates.submit(request, parsed, keyMark, response -> {
             switch (response) {
                 case Failure failure -> node.counters().failed(failure);
                 case Answer _ -> node.counters().increment(Counter.UPDATES);
@@ -262,14 +271,16 @@ public final class Replica {
 
     /** The same, which may destroy what the operator has named. */
     public void deploy(byte[] jar, int spread, Consent consent, Consumer<Response> done) {
-        deploy(jar, spread, consent, false, done);
+        deploy(jar, spread, consent, false, KeyRights.NO_MARK, done);
     }
 
     /** {@code keepCallers} refuses a jar that could fail the running version's clients. */
-    public void deploy(byte[] jar, int spread, Consent consent, boolean keepCallers, Consumer<Response> done) {
+    public void deploy(
+            byte[] jar, int spread, Consent consent, boolean keepCallers, long keyMark, Consumer<Response> done) {
         List<String> past = voter == null ? List.of() : PastReleases.all(voter.ledger.newestState());
         new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, deploying)
                 .keepingCallers(keepCallers)
+                .forKey(keyMark)
                 .deploy(jar, spread, consent, protocols.catalogs, past, done);
     }
 
@@ -286,18 +297,30 @@ public final class Replica {
 
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */
     public void drop(String name, Consumer<Response> done) {
+        drop(name, KeyRights.NO_MARK, done);
+    }
+
+    /** The same, for a client key. */
+    public void drop(String name, long keyMark, Consumer<Response> done) {
         node.timers().refresh();
-        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, deploying).drop(name, done);
+        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, deploying)
+                .forKey(keyMark)
+                .drop(name, done);
     }
 
     /** Passes an operator's command to the leader of a group, and gives its reply. */
     public void administer(int group, Command command, Consumer<Response> done) {
+        administer(group, command, KeyRights.NO_MARK, done);
+    }
+
+    /** The same, for a client key. */
+    public void administer(int group, Command command, long keyMark, Consumer<Response> done) {
         node.timers().refresh();
         if (!node.topology().hasGroup(group)) {
             done.accept(new Failure(Code.BAD_REQUEST, "there is no group " + Topology.groupName(group)));
         } else {
             protocols.submissions.submit(
-                    group, command, 0, node.now() + ADMIN_MICROS, (response, _) -> done.accept(response));
+                    group, command, keyMark, 0, node.now() + ADMIN_MICROS, (response, _) -> done.accept(response));
         }
     }
 

@@ -10,6 +10,7 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.DiskLease;
 import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.host.StepCost;
@@ -106,6 +107,11 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
     @Override
     public long wallMicros() {
         return node.host.wallMicros();
+    }
+
+    @Override
+    public KeyRights keyRights() {
+        return node.host.keyRights();
     }
 
     @Override

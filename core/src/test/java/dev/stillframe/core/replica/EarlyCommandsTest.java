@@ -53,6 +53,6 @@ class EarlyCommandsTest {
                 false,
                 Request.ANONYMOUS,
                 false);
-        return new Forward(new Identity.Attempt(1, 1), 1, false, 0, 1_000_000, 1, new Command.Call(request));
+        return new Forward(new Identity.Attempt(1, 1), 1, false, 0, 1_000_000, 1, 0, new Command.Call(request));
     }
 }

@@ -18,6 +18,10 @@ public interface Host {
         return "";
     }
 
+    default KeyRights keyRights() {
+        return KeyRights.ALL;
+    }
+
     /** For a host that has no threads for lanes: what a step of this read takes there. */
     default StepCost costOfStep(Request call) {
         return StepCost.FREE;

@@ -13,6 +13,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Parsed;
@@ -133,6 +134,7 @@ public final class Rerouting {
         cut.afterRun(() -> new Recall(
                         submissions,
                         command,
+                        KeyRights.NO_MARK,
                         ticket.forward().after(),
                         ticket.deadlineAt(),
                         NOT_FOUND,

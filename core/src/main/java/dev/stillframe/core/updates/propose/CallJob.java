@@ -14,6 +14,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Bar;
 import dev.stillframe.core.updates.block.Identity;
@@ -240,6 +241,7 @@ final class CallJob implements Job {
                 return true;
             }
         }
+        requireRight(cut);
         if (request.settles()) {
             return bar(cut, makerOf(call));
         }
@@ -269,6 +271,25 @@ final class CallJob implements Job {
         userKeys.add(receipt, node.now());
         cut.replay(ticket, receipt);
         return true;
+    }
+
+    /** A settlement is refused in other words, since a client takes an update's own refusal, given again, to hold for every try. */
+    private void requireRight(BlockBuilder cut) throws Refusal {
+        if (!hasRight(node, ticket.forward().keyMark(), request, cut)) {
+            throw new Refusal(
+                    Code.UNAUTHORIZED,
+                    request.settles()
+                            ? "the leader does not let that key settle this call"
+                            : "the key of this update has been revoked or changed");
+        }
+    }
+
+    static boolean hasRight(Node node, long keyMark, Request request, BlockBuilder cut) {
+        KeyRights rights = node.host().keyRights();
+        return request.admin()
+                ? rights.allow(keyMark, null)
+                : rights.allow(keyMark, request.service())
+                        || rights.allow(keyMark, cut.run().catalog().serviceNameOf(request.service()));
     }
 
     private void refuseIfStopped(BlockBuilder cut) throws Refusal {

@@ -3,31 +3,39 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.host.KeyRights;
+import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.deploy.RepeatedDeployment;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
 import dev.stillframe.core.updates.lead.Ticket;
 import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.core.updates.submit.Forward;
 import org.jspecify.annotations.Nullable;
 
-/** Work on messages or timers, or an operator's change, that must end at the {@link FinalStop}, which a backup may follow. */
+/**
+ * Work on messages or timers, or an operator's change, that must end at the {@link FinalStop}, which a backup may follow. A client's
+ * command also ends with its key.
+ */
 final class UntilStopped implements Job {
     private final Job job;
     private final @Nullable Ticket ticket;
-    private final int group;
+    private final Node node;
+    private final boolean endsAtStop;
     private boolean mayHaveBegun;
 
-    private UntilStopped(Job job, @Nullable Ticket ticket, int group, boolean mayHaveBegun) {
+    private UntilStopped(Job job, @Nullable Ticket ticket, Node node, boolean endsAtStop, boolean mayHaveBegun) {
         this.job = job;
         this.ticket = ticket;
-        this.group = group;
+        this.node = node;
+        this.endsAtStop = endsAtStop;
         this.mayHaveBegun = mayHaveBegun;
     }
 
     /** Its messages and timers stay in the state, for the restored cluster. */
     static Job ofMail(LeaderContext leading, Job job) {
-        return new UntilStopped(job, null, leading.node().group(), false);
+        return new UntilStopped(job, null, leading.node(), true, false);
     }
 
     /**
@@ -46,10 +54,18 @@ final class UntilStopped implements Job {
             case Command.Messages messages -> !messages.triage().onlyLists();
             default -> false;
         };
-        return changes
+        return changes || endsWithKey(ticket)
                 ? new UntilStopped(
-                        job, ticket, leading.node().group(), leading.replies().mayHaveRun(ticket))
+                        job, ticket, leading.node(), changes, leading.replies().mayHaveRun(ticket))
                 : job;
+    }
+
+    /** What only clears up after a deployment that has failed goes on. */
+    private static boolean endsWithKey(Ticket ticket) {
+        return switch (ticket.forward().command()) {
+            case Command.Call _, Command.Abandon _, Command.Unreserve _, Command.Withdraw _ -> false;
+            default -> ticket.forward().keyMark() != KeyRights.NO_MARK;
+        };
     }
 
     static Job unwrapped(Job job) {
@@ -58,19 +74,34 @@ final class UntilStopped implements Job {
 
     @Override
     public boolean attempt(BlockBuilder cut) {
-        if (!FinalStop.isIn(cut.run().state()) || repeatsDeployment(cut)) {
+        Failure end = endIn(cut);
+        if (end == null) {
             mayHaveBegun = true;
             return job.attempt(cut);
         }
         if (ticket != null) {
-            Failure stopped = FinalStop.refusalOf(group);
             cut.refuse(
                     ticket,
                     mayHaveBegun
-                            ? new Failure(Code.OUTCOME_UNKNOWN, "this may have begun, and then " + stopped.message())
-                            : stopped);
+                            ? new Failure(Code.OUTCOME_UNKNOWN, "this may have begun, and then " + end.message())
+                            : end);
         }
         return true;
+    }
+
+    private @Nullable Failure endIn(BlockBuilder cut) {
+        if (ticket != null && endsWithKey(ticket) && !hasRight(ticket.forward(), cut)) {
+            return new Failure(Code.UNAUTHORIZED, "the key of this command has been revoked or changed");
+        }
+        return endsAtStop && FinalStop.isIn(cut.run().state()) && !repeatsDeployment(cut)
+                ? FinalStop.refusalOf(node.group())
+                : null;
+    }
+
+    private boolean hasRight(Forward forward, BlockBuilder cut) {
+        return forward.command() instanceof Command.Recall recall
+                ? CallJob.hasRight(node, forward.keyMark(), recall.request(), cut)
+                : node.host().keyRights().allow(forward.keyMark(), null);
     }
 
     /** That changes nothing here, and another group that has lost the deployment needs it before it can be backed up. */

@@ -22,6 +22,7 @@ import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Tokens;
+import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.survey.CodeRoom;
 import dev.stillframe.core.runtime.survey.Survey;
@@ -61,6 +62,7 @@ public final class Deployer {
     private final Set<String> breaks = new LinkedHashSet<>();
 
     private boolean keepsCallers;
+    private long keyMark = KeyRights.NO_MARK;
 
     /** A node's deployers share {@code underWay}, the jars that they are deploying. */
     public Deployer(Node node, Submissions submissions, Tokens tokens, Survey survey, List<CodeGrowth.Jar> underWay) {
@@ -74,6 +76,12 @@ public final class Deployer {
     /** Sets whether it refuses a jar that could fail the running version's clients. Otherwise its answer lists how. */
     public Deployer keepingCallers(boolean keep) {
         keepsCallers = keep;
+        return this;
+    }
+
+    /** Sets the client key that has asked for its command. */
+    public Deployer forKey(long mark) {
+        keyMark = mark;
         return this;
     }
 
@@ -433,7 +441,7 @@ public final class Deployer {
             }
         };
         for (int group : groups) {
-            submissions.submit(group, command, after, node.now() + allowedMicros, (response, stamp) -> {
+            submissions.submit(group, command, keyMark, after, node.now() + allowedMicros, (response, stamp) -> {
                 stamps.add(stamp);
                 replies.put(group, response);
                 String holder = holderIn(command);

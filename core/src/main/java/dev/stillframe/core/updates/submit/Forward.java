@@ -15,6 +15,7 @@ import dev.stillframe.core.updates.block.Identity;
  * @param inDoubt whether a copy sent in an earlier term may be in the log
  * @param after the frame of the caller's token, which the block's stamp must exceed
  * @param detour the node through which the reply should come, or the sender itself
+ * @param keyMark that of the client key which asked for it, as {@link dev.stillframe.core.runtime.host.KeyRights} takes it
  */
 public record Forward(
         Identity.Attempt attempt,
@@ -23,6 +24,7 @@ public record Forward(
         long after,
         long allowedMicros,
         int detour,
+        long keyMark,
         Command command)
         implements LinkMessage {
     public static Forward read(Decoder in, Topology topology) {
@@ -33,6 +35,7 @@ public record Forward(
                 in.i64(),
                 in.varint(),
                 in.below(topology.nodes()),
+                in.i64(),
                 Command.read(in));
     }
 
@@ -57,6 +60,7 @@ public record Forward(
                 .bool(inDoubt)
                 .i64(after)
                 .varint(allowedMicros)
-                .varint(detour));
+                .varint(detour)
+                .i64(keyMark));
     }
 }

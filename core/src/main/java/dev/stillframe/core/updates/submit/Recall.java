@@ -24,6 +24,7 @@ public final class Recall {
 
     private final Submissions submissions;
     private final Command.Recall command;
+    private final long keyMark;
     private final long after;
     private final long deadlineAt;
     private final Consumer<Response> done;
@@ -36,12 +37,14 @@ public final class Recall {
     public Recall(
             Submissions submissions,
             Command.Recall command,
+            long keyMark,
             long after,
             long deadlineAt,
             Failure refusal,
             Consumer<Response> done) {
         this.submissions = submissions;
         this.command = command;
+        this.keyMark = keyMark;
         this.after = after;
         this.deadlineAt = deadlineAt;
         this.refusal = refusal;
@@ -84,7 +87,7 @@ public final class Recall {
     }
 
     private void askNext() {
-        submissions.submit(unasked.remove(), command, after, deadlineAt, this::hear);
+        submissions.submit(unasked.remove(), command, keyMark, after, deadlineAt, this::hear);
     }
 
     private void hear(Response response, long stamp) {

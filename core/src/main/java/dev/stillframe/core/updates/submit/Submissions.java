@@ -10,6 +10,7 @@ import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.frame.Horizon;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.frame.Tokens;
+import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.link.Route;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.time.Ration;
@@ -54,6 +55,7 @@ public final class Submissions {
         final long number;
         final int group;
         final Command command;
+        final long keyMark;
         final long after;
         final long deadlineAt;
         final Done done;
@@ -77,10 +79,11 @@ public final class Submissions {
         @Nullable
         Settled earlierAnswer;
 
-        Submission(long number, int group, Command command, long after, long deadlineAt, Done done) {
+        Submission(long number, int group, Command command, long keyMark, long after, long deadlineAt, Done done) {
             this.number = number;
             this.group = group;
             this.command = command;
+            this.keyMark = keyMark;
             this.after = after;
             this.deadlineAt = deadlineAt;
             this.done = done;
@@ -157,6 +160,11 @@ public final class Submissions {
 
     /** {@code done} is called once, by the deadline. */
     public void submit(int group, Command command, long after, long deadlineAt, Done done) {
+        submit(group, command, KeyRights.NO_MARK, after, deadlineAt, done);
+    }
+
+    /** The same for a client, whose key the leader judges again. */
+    public void submit(int group, Command command, long keyMark, long after, long deadlineAt, Done done) {
         // Only a call or a barrier can rightly name a group that this node has yet to hear of.
         if (!(command instanceof Command.Call || command instanceof Command.Barrier)
                 && !node.topology().hasGroup(group)) {
@@ -165,7 +173,7 @@ public final class Submissions {
         }
         hold(command.bytes());
         restUntil = Math.min(restUntil, deadlineAt);
-        var submission = new Submission(nextNumber++, group, command, after, deadlineAt, done);
+        var submission = new Submission(nextNumber++, group, command, keyMark, after, deadlineAt, done);
         open.put(submission.number, submission);
         countIn(group);
 
@@ -238,7 +246,7 @@ public final class Submissions {
      * there. Those of idempotency keys went with the shard, so only the new group can tell.
      */
     private void sendOn(long number, Submission old, int group) {
-        var next = new Submission(nextNumber++, group, old.command, old.after, old.deadlineAt, old.done);
+        var next = new Submission(nextNumber++, group, old.command, old.keyMark, old.after, old.deadlineAt, old.done);
         next.earlierInDoubt =
                 old.command instanceof Command.Call call && call.request().idempotencyKey() != null;
         open.remove(number);
@@ -406,6 +414,7 @@ public final class Submissions {
                                 submission.after,
                                 allowed,
                                 wayBack(route),
+                                submission.keyMark,
                                 submission.command));
         submission.sentAt = node.now();
         submission.retryAt =
@@ -421,7 +430,11 @@ public final class Submissions {
             int target = node.topology().node(group, replica);
             // In a group of one, no other replica can say who leads.
             Route route = node.topology().voting() == 1 ? node.outbox().routes().to(target) : routeTo(target);
-            node.outbox().send(route, new Forward(attempt, 0, false, 0, 0, wayBack(route), new Command.Barrier()));
+            node.outbox()
+                    .send(
+                            route,
+                            new Forward(
+                                    attempt, 0, false, 0, 0, wayBack(route), KeyRights.NO_MARK, new Command.Barrier()));
         }
     }
 

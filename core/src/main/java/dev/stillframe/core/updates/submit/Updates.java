@@ -42,7 +42,8 @@ public final class Updates {
     private static final int MOST_KEY_CHARS = 255;
     private static final long CATCH_UP_MICROS = 500_000;
 
-    private record Open(Request request, long after, long arrivedAt, long deadlineAt, Consumer<Response> done) {}
+    private record Open(
+            Request request, long keyMark, long after, long arrivedAt, long deadlineAt, Consumer<Response> done) {}
 
     /** An update that some code refused, perhaps because this node has yet to hear of a deployment. */
     private record Unplaced(Open update, Catalog catalog, Failure failure) {}
@@ -78,7 +79,7 @@ public final class Updates {
     }
 
     /** {@code parsed} is null unless a lane has parsed the update already. */
-    public void submit(Request request, @Nullable Parsed parsed, Consumer<Response> done) {
+    public void submit(Request request, @Nullable Parsed parsed, long keyMark, Consumer<Response> done) {
         try {
             String key = request.idempotencyKey();
             if (key != null && (key.isEmpty() || key.length() > MOST_KEY_CHARS)) {
@@ -98,8 +99,8 @@ public final class Updates {
             long after = tokens.frameOf(request.token());
             node.clock().hearToken(after);
             Consumer<Response> reply = request.settles() ? response -> done.accept(Settlement.replyTo(response)) : done;
-            Open update =
-                    new Open(request, after, node.now(), node.now() + request.allowedMicros(node.limits()), reply);
+            Open update = new Open(
+                    request, keyMark, after, node.now(), node.now() + request.allowedMicros(node.limits()), reply);
             if (request.settles() && request.argument().length == 0) {
                 // Its argument may have been too large to send, so nothing says which shard it was for.
                 recall(update, catalogs.newest(), Settlement.BARRED_EVERYWHERE);
@@ -169,6 +170,7 @@ public final class Updates {
         submissions.submit(
                 parsed.group(),
                 call,
+                update.keyMark(),
                 update.after(),
                 update.deadlineAt(),
                 (response, _) -> update.done().accept(response));
@@ -240,7 +242,8 @@ public final class Updates {
         String layout =
                 request.settles() ? Recall.layoutOf(node, catalog, catalog.serviceMeantBy(request.service())) : null;
         var command = new Command.Recall(request.to(request.service()), layout);
-        new Recall(submissions, command, update.after(), update.deadlineAt(), failure, update.done()).ask(groups);
+        new Recall(submissions, command, update.keyMark(), update.after(), update.deadlineAt(), failure, update.done())
+                .ask(groups);
     }
 
     private void refuseUnlessRoom(int group, Request request) throws Refusal {

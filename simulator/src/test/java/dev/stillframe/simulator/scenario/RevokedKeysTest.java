@@ -1,0 +1,106 @@
+package dev.stillframe.simulator.scenario;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.replica.Replica;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.LinkFault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A leader judges a call's key before each try, whatever has become of the node that took the call. */
+class RevokedKeysTest {
+    private static final long KEY = 42;
+    private static final int SENDER = 3;
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "tally", services = Tally.class) class App {}
+            @Service(name = "tally") class Tally {
+                static final Table<Integer, Integer> RUNS = Table.of("runs", Integer.class, Integer.class);
+                @Exposed public static void add(Update cx, int key) { cx.put(RUNS, key, cx.get(RUNS, key).orElse(0) + 1); }
+                @Exposed public static int get(Read cx, int key) { return cx.get(RUNS, key).orElse(0); }
+            }
+            """);
+
+    private final Stage stage = new Stage(JAR, 2);
+    private final List<Response> replies = new ArrayList<>();
+
+    @BeforeEach
+    void putTheServiceBehindASlowLink() {
+        stage.administer(0, 1, new Command.MoveShard("tally", 0));
+        stage.runFor(3000);
+        stage.cluster.network().add(LinkFault.lag(Set.of(SENDER), Set.of(0, 1, 2), 400_000));
+    }
+
+    @Test
+    void anUpdateThatIsOnItsWayDoesNotRunButAnotherKeysDoes() {
+        add(KEY, null);
+        add(KEY, "once");
+        add(KEY + 1, null);
+        revoke();
+
+        assertThat(replies).filteredOn(Answer.class::isInstance).hasSize(1);
+        assertThat(replies)
+                .filteredOn(reply -> reply instanceof Failure failure && failure.code() == Code.UNAUTHORIZED)
+                .hasSize(2);
+        assertThat(count().result().asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void oneThatHasRunIsNotDenied() {
+        add(KEY, "once");
+        stage.runFor(3000);
+        add(KEY, "once");
+        revoke();
+
+        assertThat(replies).hasSize(2).allMatch(Answer.class::isInstance);
+    }
+
+    @Test
+    void aCommandDoesNotRunThoughItsNodeIsGone() {
+        sender().administer(0, new Command.MoveShard("tally", 1), KEY, replies::add);
+        stage.runFor(300);
+        stage.cluster.machine(SENDER).kill();
+        revoke();
+
+        assertThat(count().body().get("heights").has("g0")).isTrue();
+    }
+
+    @Test
+    void theSameCommandOfAnotherKeyDoes() {
+        sender().administer(0, new Command.MoveShard("tally", 1), KEY + 1, replies::add);
+        stage.runFor(300);
+        stage.cluster.machine(SENDER).kill();
+        revoke();
+
+        assertThat(count().body().get("heights").has("g1")).isTrue();
+    }
+
+    private void add(long mark, String idempotencyKey) {
+        sender().submit(Request.update("tally", "add", "1".getBytes(UTF_8), idempotencyKey), null, mark, replies::add);
+        stage.runFor(50);
+    }
+
+    private void revoke() {
+        stage.cluster.revoke(KEY);
+        stage.runFor(6000);
+    }
+
+    private Stage.Reply count() {
+        return stage.read(0, "tally.get", 1, Consistency.FRESH, false);
+    }
+
+    private Replica sender() {
+        return stage.cluster.machine(SENDER).replica();
+    }
+}
