@@ -3,6 +3,7 @@ package dev.stillframe.server.routes;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.KeyReport;
+import dev.stillframe.cluster.OperatorProof;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.call.Code;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Access {
     private static final String BEARER = "Bearer ";
     static final AsciiString CLUSTER = AsciiString.cached("Stillframe-Cluster");
+    static final AsciiString OPERATOR = AsciiString.cached(OperatorProof.HEADER);
 
     /** Whoever can reach a keyless cluster may call what its services expose, and sees no more than they answer. */
     private static final ClientKey ANONYMOUS =

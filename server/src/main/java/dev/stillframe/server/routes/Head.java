@@ -47,7 +47,7 @@ final class Head {
     static Route route(HttpRequest request, Function<Head, Route> router) {
         var head = new Head(request);
         // The connection and Access obey these on every path, and look only at the first of each.
-        for (AsciiString name : List.of(HttpHeaderNames.HOST, Tickets.HEADER, Access.CLUSTER)) {
+        for (AsciiString name : List.of(HttpHeaderNames.HOST, Tickets.HEADER, Access.CLUSTER, Access.OPERATOR)) {
             head.header(name);
         }
         Route route = router.apply(head);
