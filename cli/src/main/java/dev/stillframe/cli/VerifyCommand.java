@@ -33,13 +33,21 @@ final class VerifyCommand implements Callable<Integer> {
             description = "A jar, or an example, as for deploy. Repeat it for a read that met two releases.")
     List<String> applications = List.of();
 
+    // It lets some true proofs of 0.4.0 and earlier verify. It is off since their results may mislead, so turn it on
+    // only for a
+    // proof that is refused in those words. See journal/bugs/bug-2171-edited-shard-result-verifies.md.
+    @Option(
+            names = "--allow-incomplete",
+            description = "Take a proof of 0.4.0 or earlier whose result may lack rows, or be another shard's.")
+    boolean allowIncomplete;
+
     @Override
     public Integer call() throws IOException {
         Verifier verifier = Verifier.of(
                 cluster.open().path().resolve(ClusterFile.NAME),
                 applications.stream().map(Installation.current()::application).toList());
         try {
-            print(verifier.verify(read()));
+            print((allowIncomplete ? verifier.allowingIncomplete() : verifier).verify(read()));
             return ExitCode.OK;
         } catch (InvalidProof e) {
             System.err.println("stillframe: not verified: " + e.getMessage());
@@ -63,6 +71,9 @@ final class VerifyCommand implements Callable<Integer> {
         System.out.println("  frame      " + verified.frame());
         System.out.println("  heights    " + verified.heights());
         System.out.println("  sub-reads  " + verified.subReads());
+        if (verified.doubt() != null) {
+            System.out.println("  result     IN DOUBT: " + verified.doubt());
+        }
         if (verified.hasUncheckedTrace()) {
             System.out.println("  trace      NOT VERIFIED: no proof from before cluster version 3 covers it");
         }

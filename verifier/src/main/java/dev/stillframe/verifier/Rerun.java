@@ -71,11 +71,9 @@ final class Rerun implements Source {
     /** Returns the result, if any way in which the node may have begun the read leads to its answer. */
     JsonValue reproduce(SavedAnswer answer, List<Integer> firstGroups) throws InvalidProof {
         Proof.Call call = answer.proof().call();
-        Request request =
-                Request.read(call.service(), call.method(), call.argument().getBytes(UTF_8), null);
         InvalidProof first = null;
         String firstDifference = null;
-        for (Chain.Opening bind : openingsOf(request, firstGroups)) {
+        for (Chain.Opening bind : openingsOf(call, firstGroups)) {
             // Any release that knows the method will find its group, whose own release then takes over.
             // But around a move some name a group that the read did not use.
             for (Catalog catalog : catalogs.values()) {
@@ -102,6 +100,22 @@ final class Rerun implements Source {
                 : refused("no release that the proof names takes this call of " + call.service() + "." + call.method());
     }
 
+    /** Whether another of those ways leads to another answer. Either could then be an edit of the other. */
+    boolean mayGiveAnother(SavedAnswer answer, List<Integer> firstGroups) {
+        return openingsOf(answer.proof().call(), firstGroups).stream()
+                .anyMatch(bind -> catalogs.values().stream()
+                        .anyMatch(catalog -> binds(bind, catalog) && differs(answer, catalog, bind)));
+    }
+
+    private boolean differs(SavedAnswer answer, Catalog catalog, Chain.Opening bind) {
+        try {
+            Chain chain = runFrom(catalog, bind, answer.proof().call(), answer.frame());
+            return difference(answer, resultOf(chain), chain) != null;
+        } catch (InvalidProof _) {
+            return false; // The proof has every row of the way that the node took.
+        }
+    }
+
     private static @Nullable String difference(SavedAnswer answer, JsonValue result, Chain chain) {
         if (!result.sameAs(answer.result())) {
             return "the result is not what the code computes from the proven rows";
@@ -119,7 +133,9 @@ final class Rerun implements Source {
         }
     }
 
-    private List<Chain.Opening> openingsOf(Request request, List<Integer> firstGroups) {
+    private List<Chain.Opening> openingsOf(Proof.Call call, List<Integer> firstGroups) {
+        Request request =
+                Request.read(call.service(), call.method(), call.argument().getBytes(UTF_8), null);
         return firstGroups.stream()
                 .map(first -> settings.hasGroup() ? settings.group() : first)
                 .<Chain.Opening>map(near -> catalog -> Arguments.bindPast(request, catalog, settings.limits(), near))

@@ -38,15 +38,21 @@ public final class Verifier {
     private final PublicKeys keys;
     private final Limits limits;
     private final Releases releases;
+    private final boolean allowsIncomplete;
 
     /**
      * @param limits bound the work that a proof can cause, and must be no lower than those that the read ran under
      * @param jars every release that a read may have run. One in the middle of an upgrade can need two
      */
     public Verifier(PublicKeys keys, Limits limits, List<byte[]> jars) {
+        this(keys, limits, new Releases(keys.topology().foundingGroups(), jars), false);
+    }
+
+    private Verifier(PublicKeys keys, Limits limits, Releases releases, boolean allowsIncomplete) {
         this.keys = keys;
         this.limits = limits;
-        this.releases = new Releases(keys.topology().foundingGroups(), jars);
+        this.releases = releases;
+        this.allowsIncomplete = allowsIncomplete;
     }
 
     /** Takes the keys and limits from a cluster file, which holds no secrets. */
@@ -59,8 +65,22 @@ public final class Verifier {
         return new Verifier(PublicKeys.of(cluster), cluster.limits(), contents);
     }
 
+    /**
+     * A verifier that also takes a proof of release 0.4.0 or earlier whose result may lack rows or fields, or be another shard's.
+     * {@link Verified#doubt} then says so. Use it only for saved proofs that this one refuses in those words.
+     */
+    public Verifier allowingIncomplete() {
+        return new Verifier(keys, limits, releases, true);
+    }
+
     /** {@code answer} is the whole body of a read that asked for a proof. */
-    public synchronized Verified verify(byte[] answer) throws InvalidProof {
+    public Verified verify(byte[] answer) throws InvalidProof {
+        synchronized (releases) {
+            return verifyAlone(answer);
+        }
+    }
+
+    private Verified verifyAlone(byte[] answer) throws InvalidProof {
         CompletableFuture<Verified> outcome = new CompletableFuture<>();
         Thread.ofPlatform().name("verifier").stackSize(STACK_BYTES).start(() -> {
             try {
@@ -82,13 +102,29 @@ public final class Verifier {
 
     private Verified checkByItsRules(SavedAnswer answer) throws InvalidProof {
         return switch (answer.proof().format()) {
-            case Proof.FORMAT -> check(answer);
-            case Proof.FORMAT_OF_VERSION_5 -> Version5.rerun(() -> check(answer));
-            default -> Version4.rerun(() -> check(answer));
+            case Proof.FORMAT -> check(answer, true);
+            case Proof.FORMAT_OF_VERSION_5 -> Version5.rerun(() -> check(answer, true));
+            default -> checkOld(answer);
         };
     }
 
-    private Verified check(SavedAnswer answer) throws InvalidProof {
+    /** Its release answered some reads that a node now refuses, so it is beyond doubt only if the later rules give the same. */
+    private Verified checkOld(SavedAnswer answer) throws InvalidProof {
+        Verified verified = Version4.rerun(() -> check(answer, answer.proof().format() >= Proof.FORMAT_WITH_EPOCHS));
+        String doubt = verified.doubt();
+        try {
+            var _ = Version5.rerun(() -> check(answer, true));
+        } catch (InvalidProof e) {
+            doubt = "its release gave this result, but it may be incomplete, since under later rules " + e.getMessage();
+        }
+        if (doubt != null && !allowsIncomplete) {
+            throw new InvalidProof(
+                    doubt + ". To take it all the same, use --allow-incomplete, or allowingIncomplete() in Java");
+        }
+        return verified.withDoubt(doubt);
+    }
+
+    private Verified check(SavedAnswer answer, boolean strict) throws InvalidProof {
         Proof proof = answer.proof();
         Settings node = new Settings(keys.topology(), proof.node(), limits, new byte[0], new byte[0], Long.MAX_VALUE);
         boolean older = proof.format() < Proof.FORMAT_WITH_EPOCHS;
@@ -105,9 +141,8 @@ public final class Verifier {
                         proof.statement(answer.frame(), answer.token(), answer.traceDigest(), first),
                         answer.signature()))
                 .toList();
-        // The releases that wrote older formats answered some reads that a node now refuses.
-        JsonValue result = new Rerun(node, provenGroups(answer), releases, !older)
-                .reproduce(answer, signed.isEmpty() ? firstGroups : signed);
+        var rerun = new Rerun(node, provenGroups(answer), releases, strict);
+        JsonValue result = rerun.reproduce(answer, signed.isEmpty() ? firstGroups : signed);
         // This comes last only because the checks above can say more about what is wrong.
         if (signed.isEmpty()) {
             throw new InvalidProof("the call, the frame, the token, the trace or the proof is not as "
@@ -119,7 +154,10 @@ public final class Verifier {
                 answer.frame(),
                 answer.heights(),
                 answer.subReads(),
-                answer.traceDigest() != null && !proof.coversTrace());
+                answer.traceDigest() != null && !proof.coversTrace(),
+                proof.format() <= Proof.FORMAT_WITH_EPOCHS && rerun.mayGiveAnother(answer, signed)
+                        ? "it does not say on which shard the read ran, and the same rows give another result on another"
+                        : null);
     }
 
     private Map<Integer, ProvenGroup> provenGroups(SavedAnswer answer) throws InvalidProof {

@@ -75,6 +75,7 @@ class RefusedReadsTest {
                 .put("service", "bills")
                 .put("argument", "{\"via\": " + keyOf(0) + ", \"owner\": " + keyOf(1) + "}");
 
+        assertHoldsByConsent(forger.inOlderFormat(answer), "0");
         assertHoldsOnlyInTheOlderFormat(answer, "0", "wrong shard");
     }
 
@@ -85,7 +86,7 @@ class RefusedReadsTest {
                 .put("service", "bills")
                 .put("argument", "{\"via\": " + keyOf(0) + ", \"owner\": " + keyOf(0) + "}");
 
-        assertThat(verifier.verify(forger.inFormat3(answer)).result()).isEqualTo("0");
+        assertHoldsByConsent(forger.inFormat3(answer), "0");
         assertHoldsOnlyInTheOlderFormat(answer, "0", "wrong shard");
     }
 
@@ -100,7 +101,7 @@ class RefusedReadsTest {
                 .add(2);
         String result = answer.get("result").toString();
 
-        assertThat(verifier.verify(forger.inFormat3(answer)).result()).isEqualTo(result);
+        assertHoldsByConsent(forger.inFormat3(answer), result);
         assertHoldsOnlyInTheOlderFormat(answer, result, "takes this call");
     }
 
@@ -125,11 +126,31 @@ class RefusedReadsTest {
 
         answer.withObject("/proof/call").put("argument", "{\"text\": \"a\", \"colour\": \"red\"}");
 
+        assertHoldsByConsent(forger.inOlderFormat(answer), "\"second first\"");
         assertHoldsOnlyInTheOlderFormat(answer, "\"second first\"", "lacks one of its fields");
     }
 
+    @Test
+    void anOldProofOfAReadThatANodeStillAnswersNeedsNoConsent() throws InvalidProof {
+        ObjectNode answer = prove("bills", "get", "{\"via\": 1, \"owner\": 1}");
+
+        assertThat(verifier.verify(forger.inFormat3(answer)).doubt()).isNull();
+        assertThat(verifier.verify(forger.inOlderFormat(answer)).doubt()).isNull();
+    }
+
+    private void assertHoldsByConsent(byte[] answer, String result) throws InvalidProof {
+        assertThatThrownBy(() -> verifier.verify(answer))
+                .hasMessageContainingAll("may be incomplete", "--allow-incomplete");
+        Verified verified = verifier.allowingIncomplete().verify(answer);
+        assertThat(verified.result()).isEqualTo(result);
+        assertThat(verified.doubt()).contains("may be incomplete");
+    }
+
     private void assertHoldsOnlyInTheOlderFormat(ObjectNode answer, String result, String refusal) throws InvalidProof {
-        assertThat(verifier.verify(forger.inOlderFormat(answer)).result()).isEqualTo(result);
+        assertThat(verifier.allowingIncomplete()
+                        .verify(forger.inOlderFormat(answer))
+                        .result())
+                .isEqualTo(result);
         assertThatThrownBy(() -> verifier.verify(forger.signedAfresh(answer)))
                 .isInstanceOf(InvalidProof.class)
                 .hasMessageContaining(refusal);
