@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 
 /** How long a command waits for the nodes to take a change of client keys. */
 final class KeyWait {
-    /** Enough for a node to read its file, and for an update that began just before to end in doubt. */
+    /** Enough for a node to read its file and record it, and for a command that began just before to end. */
     static final int DEFAULT_SECONDS = 15;
 
     @Option(

@@ -26,6 +26,14 @@ final class NodeCommand implements Callable<Integer> {
             description = "Exit when standard input closes, so as not to outlive a parent.")
     boolean exitWithInput;
 
+    // It lets a node serve that reaches no peer. It is off since an old disk and file would bring revoked keys back, so
+    // it is for one
+    // start after a disaster. See journal/keys-are-confirmed.md.
+    @Option(
+            names = "--trust-own-keys",
+            description = "Take the keys of cluster.toml though no other node can say which have been revoked.")
+    boolean trustOwnKeys;
+
     @Override
     public Integer call() throws InterruptedException {
         if (exitWithInput) {
@@ -33,7 +41,11 @@ final class NodeCommand implements Callable<Integer> {
         }
         NodeMain.run(
                 folder,
-                new NodeOptions(tuning.allowFaults, (long) tuning.storeMegabytes() << 20, tuning.linkDelayMicros()));
+                new NodeOptions(
+                        tuning.allowFaults,
+                        (long) tuning.storeMegabytes() << 20,
+                        tuning.linkDelayMicros(),
+                        trustOwnKeys));
         return 0;
     }
 }

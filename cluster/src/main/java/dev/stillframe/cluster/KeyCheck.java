@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stillframe.core.updates.block.Identity.Attempt;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpResponse;
@@ -17,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -62,7 +60,7 @@ public final class KeyCheck {
      * Waits until every node accepts exactly the client keys of the folder's cluster file, and says so in a sentence.
      * A cluster that is not running at all has nothing to wait for.
      *
-     * @param revokes whether a key must also run nothing more once this returns
+     * @param revokes whether the file has revoked a key
      * @param neverStarted the operator's word that no node has started. No revocation may rest on the folder's showing no sign of that
      * @throws ClusterException that names each node which has not, and why
      */
@@ -82,9 +80,6 @@ public final class KeyCheck {
                 return all;
             });
             if (left.isEmpty()) {
-                if (revokes) {
-                    outlastUpdates(folder, watch);
-                }
                 // An issuer that is out of reach must not fail the change of another key.
                 return "Every node has taken the keys of cluster.toml."
                         + (troubled.isEmpty() ? "" : " These have warnings:" + describe(troubled));
@@ -102,23 +97,6 @@ public final class KeyCheck {
             throw new ClusterException("these nodes have not taken the keys of cluster.toml:" + describe(left)
                     + "\nCopy the file to their hosts, let their user read it, and start those that are down."
                     + " Then run `stillframe key check`");
-        }
-    }
-
-    /**
-     * A leader does not know whose update it holds, and the node that took it may have restarted, or given it up before the leader
-     * read it. So only time shows that none is left.
-     */
-    private static void outlastUpdates(ClusterFolder folder, Watch watch) {
-        long micros = Attempt.longestMicros(folder.config().limits());
-        watch.progress()
-                .accept("waiting " + Math.ceilDiv(micros, 1_000_000)
-                        + " s for any update of a revoked key to end. Every node already refuses new calls");
-        try {
-            TimeUnit.MICROSECONDS.sleep(micros);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new ClusterException("an update of a revoked key may still run. Run `stillframe key check`", e);
         }
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint of all the keys, with their rights and in any order
  * @param needsKeys whether it refuses a call that bears none. Null from an earlier release, which does not say
  * @param unrecorded whether it enforces a revocation that is not on its disk yet
- * @param draining whether an update or a command of a revoked key may yet take effect
+ * @param draining whether a command of a revoked key may yet take effect
  * @param keys each one's name and fingerprint. Only an admin key is told
  * @param problems why it has not taken what its files hold. Only an admin key is told
  */
@@ -62,7 +62,7 @@ public record KeyReport(
                 return List.of("it has not yet recorded a revocation on its disk");
             }
             if (draining) {
-                return List.of("an update or a command of a revoked key is still under way");
+                return List.of("a command of a revoked key is still under way");
             }
             return Boolean.TRUE.equals(wanted.needsKeys) && Boolean.FALSE.equals(needsKeys)
                     ? List.of("it still takes calls with no key")

@@ -37,6 +37,7 @@ import dev.stillframe.server.net.Transport;
 import dev.stillframe.server.routes.Access;
 import dev.stillframe.server.routes.AdminRoutes;
 import dev.stillframe.server.routes.Health;
+import dev.stillframe.server.routes.KnownKeys;
 import dev.stillframe.server.routes.NodeControls;
 import dev.stillframe.server.routes.ReplicaGuard;
 import dev.stillframe.server.routes.ReplicaRoutes;
@@ -79,6 +80,7 @@ final class NodeLoop {
     private final Standby standby = new Standby(this::takeTurns);
     private final InlineWorker log = new InlineWorker(new ThreadWorker("log", loop), loop, standby, this::isAtEase);
     private final CountDownLatch stopped = new CountDownLatch(1);
+    private final KnownKeys knownKeys = new KnownKeys();
     private final LargeRuns largeRuns;
     private final RealSeats seats;
     private final RosterFile rosterFile;
@@ -150,6 +152,9 @@ final class NodeLoop {
         settings = seats.settingsOf(self.node(), config.topology());
         settings.rotate(nodeKeys.secrets());
         membership = new Membership(config, this::take);
+        if (options.trustOwnKeys()) {
+            membership.vouch();
+        }
         inbox = new FaultyInbox(membership, options.linkDelayMicros(), loop, new ReplicaInbox());
         links = new Links(
                 membership, self.node(), settings::secrets, heapBytes, transport, tls, threads("resolver", 4), inbox);
@@ -162,8 +167,23 @@ final class NodeLoop {
         links.listen(address(self, self.linkPort()));
 
         Executor aside = threads("reports", 1);
-        var access = new Access(config, Identity.fingerprintOf(folder), replica.counters()::failed);
-        var keys = new KeyWatcher(folder, access::replaceKeys, known -> loop.execute(() -> membership.revoke(known)));
+        var access = new Access(
+                config,
+                Identity.fingerprintOf(folder),
+                replica.counters()::failed,
+                membership::isVouchedFor,
+                settings::secrets);
+        var keys = new KeyWatcher(
+                folder,
+                (accepted, needed) -> {
+                    knownKeys.replace(
+                            accepted, needed); // First, since the node confirms a change once its access has it.
+                    access.replaceKeys(accepted, needed);
+                },
+                known -> {
+                    knownKeys.hear(known);
+                    loop.execute(() -> membership.revoke(known));
+                });
         membership.enforceRevocationsWith(keys::hear);
         keys.run(); // A disk that was just set aside took the record along.
         access.confirmRevocationsWhen(keys::hasRecorded);
@@ -172,11 +192,11 @@ final class NodeLoop {
                 links::announce,
                 options.allowFaults() ? this::inject : null,
                 this::stop,
-                this::hasOnlyItsFile);
+                () -> false);
         Function<HostedReplica, Shared> routesOf = life -> {
             ReplicaGuard guard = use -> Halt.onFailure(() -> life.run(use));
             boolean isOwn = life.seat() == self.node();
-            Predicate<Replica> isReady = isOwn ? _ -> replicas.isReady() : Replica::isReady;
+            Predicate<Replica> isReady = it -> membership.isVouchedFor() && (isOwn ? replicas.isReady() : it.isReady());
             Path path = folder.replica(membership.config(), life.seat()).data();
             var reports = new Reports(
                     membership::config,
@@ -251,7 +271,7 @@ final class NodeLoop {
     }
 
     private RealHost newHost(Path scratchFolder, Disk disk, ServiceRunner service) {
-        return new RealHost(links, inbox, disk, scratchFolder, loop, log, service);
+        return new RealHost(links, inbox, knownKeys, disk, scratchFolder, loop, log, service);
     }
 
     private void started(HostedReplica life) {
@@ -300,6 +320,7 @@ final class NodeLoop {
             replicas.own().run(_ -> {});
         }
         long idleMicros = replicas.round();
+        vouchIfServing();
         listenIfDue();
         sweepIfDue();
         if (log.hasKept()) {
@@ -437,19 +458,22 @@ final class NodeLoop {
         }
     }
 
-    private boolean hasOnlyItsFile() {
-        return membership.mayLackRevocations()
-                && (!settings.hasGroup() || replica.footing().empty())
-                && held.values().stream()
-                        .allMatch(life -> !life.settings().hasGroup()
-                                || life.replica().footing().empty());
+    /** The only voter of a cluster needs no witness, but gives its readers a moment to tell it of revocations. */
+    private void vouchIfServing() {
+        if (!membership.isVouchedFor()
+                && (membership.hasMetAPeer() || turnNanos - startedNanos >= Opening.ALONE_NANOS)
+                && Stream.concat(Stream.of(replicas.own()), held.values().stream())
+                        .anyMatch(life ->
+                                life.settings().hasGroup() && life.replica().isReady())) {
+            membership.noteServing(settings.self());
+        }
     }
 
     private void listenIfDue() {
         if (!listening
                 && Opening.isDue(
                         replicas.isReady(),
-                        membership.mayLackRevocations(),
+                        !membership.isVouchedFor(),
                         replica.clockMicros() > 0,
                         alone,
                         replica.rehearsal().isUnderWay(),

@@ -5,5 +5,6 @@ package dev.stillframe.server;
  *
  * @param storeBytes 0 for what suits the machine
  * @param linkDelayMicros what every arriving batch is held back by
+ * @param trustOwnKeys the operator's word that the node's own disk or file has every revocation
  */
-public record NodeOptions(boolean allowFaults, long storeBytes, long linkDelayMicros) {}
+public record NodeOptions(boolean allowFaults, long storeBytes, long linkDelayMicros, boolean trustOwnKeys) {}

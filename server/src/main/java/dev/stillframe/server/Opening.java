@@ -11,7 +11,7 @@ import java.nio.channels.SocketChannel;
  * connection elsewhere. A node that may not get ready by itself opens soon all the same, for its operator.
  */
 final class Opening {
-    private static final long ALONE_NANOS = 2_000_000_000L;
+    static final long ALONE_NANOS = 2_000_000_000L;
     private static final long LONGEST_NANOS = 6_000_000_000L;
 
     /** Under the half minute after which probes commonly give a container up. */
@@ -29,7 +29,7 @@ final class Opening {
     }
 
     /**
-     * @param mayLackRevocations whether no peer has yet told it which keys are revoked
+     * @param mayLackRevocations whether it has yet to learn which keys are revoked, and so takes none
      * @param inTouch whether it has heard a running peer, and so is catching up
      * @param alone whether it is the only replica of its group, or has failed to reach another
      * @param rehearses whether it is a reader that will be ready once it has its rows and has rehearsed, in a busy cluster

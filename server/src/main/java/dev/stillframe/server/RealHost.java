@@ -2,6 +2,7 @@ package dev.stillframe.server;
 
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.server.link.FaultyInbox;
@@ -25,6 +26,7 @@ final class RealHost implements Host {
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Links links;
     private final FaultyInbox faults;
+    private final KeyRights keyRights;
     private final Disk disk;
     private final Path scratchFolder;
     private final Worker logWorker;
@@ -39,6 +41,7 @@ final class RealHost implements Host {
     RealHost(
             Links links,
             FaultyInbox faults,
+            KeyRights keyRights,
             Disk disk,
             Path scratchFolder,
             Executor loop,
@@ -46,6 +49,7 @@ final class RealHost implements Host {
             ServiceRunner serviceWorker) {
         this.links = links;
         this.faults = faults;
+        this.keyRights = keyRights;
         this.disk = disk;
         this.scratchFolder = scratchFolder;
         this.logWorker = logWorker;
@@ -56,6 +60,11 @@ final class RealHost implements Host {
         this.proofWorker = new ThreadWorker("proof", loop);
         this.hashWorker = new ThreadWorker("hash", loop);
         this.serviceWorker = serviceWorker;
+    }
+
+    @Override
+    public KeyRights keyRights() {
+        return keyRights;
     }
 
     @Override

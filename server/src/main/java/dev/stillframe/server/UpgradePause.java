@@ -5,6 +5,8 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Identity;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Preparation;
+import dev.stillframe.cluster.Revocations;
+import dev.stillframe.cluster.RevocationsFile;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
@@ -75,12 +77,22 @@ final class UpgradePause implements Inbox {
             rosterFile.requireMember(heard);
             return true;
         });
+        Revocations revoked = RevocationsFile.read(folder).and(config.revocations());
+        membership.revoke(revoked);
+        var access = new Access(
+                config,
+                Identity.fingerprintOf(folder),
+                _ -> {},
+                () -> options.trustOwnKeys() || membership.isVouchedFor(),
+                keys::secrets);
+        access.replaceKeys(
+                config.clientKeys().stream()
+                        .filter(key -> !revoked.ends(key, config.revocations()))
+                        .toList(),
+                config.needsKeys() || revoked.keysRequired());
         this.links = new Links(
                 membership, self, keys::secrets, heapBytes, transport, keys.tls(), Thread::startVirtualThread, this);
-        this.routes = new WaitingRoutes(
-                new Access(config, Identity.fingerprintOf(folder)),
-                folder.member().id(),
-                topology.epoch());
+        this.routes = new WaitingRoutes(access, folder.member().id(), topology.epoch());
         var budget =
                 new HttpBudget(HttpBudget.connectionsWithin(heapBytes, Machine.descriptorsForClients()), HTTP_BYTES);
         this.http = new HttpServer(transport, keys.tls(), budget, routes);

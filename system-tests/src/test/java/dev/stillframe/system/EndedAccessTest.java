@@ -20,7 +20,6 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
@@ -63,7 +62,7 @@ class EndedAccessTest {
     }
 
     @Test
-    void aRevocationWaitsForTheUpdatesThatACutLinkHolds() throws InterruptedException {
+    void anUpdateThatACutLinkHoldsDoesNotRunAfterItsKeysRevocation() throws InterruptedException {
         ClusterFolder folder = TestCluster.plan(2, 1).create(dir);
         String[] leaked = {"Authorization", "Bearer " + ClientKeys.add(folder, "leaked", false, false, false, List.of())
         };
@@ -93,17 +92,44 @@ class EndedAccessTest {
         assertThat(codes).doesNotContain("ok");
     }
 
-    /** A leader may hold an update that no node counts, since its sender has restarted or given it up. */
-    @Test
-    void aRevocationOutlastsTheLongestDeadlineOfAnUpdate() {
-        try (TestCluster _ = TestCluster.start(TestCluster.plan(1, 1), dir)) {
-            for (List<String> command : List.of(List.of("revoke", "client"), List.of("check", "--wait-s=0"))) {
-                long beganNanos = System.nanoTime();
-                Cli ran = Cli.run("key", command.getFirst(), command.getLast(), "--cluster", dir);
+    /** Neither node can vouch for the other, though they make a majority. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodesThatReachOnlyEachOtherTakeNoKeyButTheOperators(boolean oldDisk) throws IOException {
+        ClusterFolder folder = TestCluster.plan(1, 3).create(dir);
+        String[] leaked = {"Authorization", "Bearer " + ClientKeys.add(folder, "leaked", true, false, false, List.of())
+        };
+        String old = Files.readString(dir.resolve(ClusterFile.NAME));
+        try (TestCluster cluster = TestCluster.start(folder)) {
+            Cli.run("key", "revoke", "leaked", "--cluster", dir).output();
+            List.of(0, 1, 2).forEach(cluster.nodes::kill);
+            Files.move(folder.node(2).data(), dir.resolve("lost"));
+            if (oldDisk) {
+                Files.delete(folder.node(1).data().resolve(RevocationsFile.NAME));
+            } else {
+                Files.move(folder.node(1).data(), dir.resolve("lost-too"));
+            }
+            Files.writeString(dir.resolve(ClusterFile.NAME), old);
 
-                assertThat(Duration.ofNanos(System.nanoTime() - beganNanos)).isGreaterThan(Duration.ofSeconds(8));
-                assertThat(ran.status()).as(ran.err()).isZero();
-                assertThat(ran.err()).contains("waiting 8 s");
+            List.of(1, 2).forEach(cluster.nodes::start);
+            for (int node : List.of(1, 2)) {
+                eventually(
+                        "it tells its operator",
+                        () -> !cluster.admin().status(node).isDown());
+                assertThat(List.of("/v1/nodes", "/metrics", "/v1/admin/status", "/v1/admin/log"))
+                        .allMatch(path -> cluster.get(node, path, leaked).statusCode() == 503);
+                assertThat(List.of("force-election", "shut-down", "roster"))
+                        .allMatch(command -> cluster.callWithoutKey(node, "admin/" + command, "", leaked)
+                                .code()
+                                .equals("unavailable"));
+            }
+            assertThat(Cli.run("status", "--cluster", dir).out()).contains("which keys are revoked");
+
+            cluster.nodes.start(0);
+            for (int node : List.of(1, 2)) {
+                eventually(
+                        "the key is refused",
+                        () -> cluster.get(node, "/v1/nodes", leaked).statusCode() == 401);
             }
         }
     }

@@ -282,6 +282,7 @@ public final class Links {
         @Override
         public final void established(Link link) {
             transport.loop().execute(() -> link.takeOverTls(buffers));
+            membership.met(link.peer());
             opened(link);
         }
 
@@ -323,7 +324,7 @@ public final class Links {
             if (!membership.topology().hasNode(node)) {
                 throw new MalformedException(membership.member(node).id() + " was removed from the cluster");
             }
-            membership.hear(heard.revocations());
+            membership.hear(heard);
         }
 
         final void lost(Link link, @Nullable Throwable failure) {

@@ -7,6 +7,7 @@ import dev.stillframe.cluster.Revocations;
 import dev.stillframe.cluster.Roster;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -20,19 +21,27 @@ import org.slf4j.LoggerFactory;
 public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
+    /** In a large cluster, a node has links to only a few groups. */
+    private static final int ENOUGH_GROUPS = 4;
+
     private final Predicate<Roster> take;
     private volatile ClusterConfig config;
     private Revocations revocations;
     private Consumer<Revocations> enforce = _ -> {};
     private byte[] notice;
-    private boolean heardPeer;
+
+    /** The peers whose revocations it has taken since its start. */
+    private final BitSet metPeers = new BitSet();
+
+    private volatile boolean vouched;
 
     /** {@code take} makes each change durable before anyone hears of it, and says whether this node goes along. */
     public Membership(ClusterConfig config, Predicate<Roster> take) {
         this.config = config;
         this.take = take;
         this.revocations = config.revocations();
-        this.notice = new Notice(config.roster(), revocations).toBytes();
+        this.vouched = config.topology().processes().size() == 1;
+        this.notice = new Notice(config.roster(), revocations, vouched).toBytes();
     }
 
     /** {@code enforce} is told of all revocations now, and of each further one before the batch that follows it. */
@@ -42,14 +51,55 @@ public final class Membership {
     }
 
     /** Takes the revocations in a peer's notice. */
-    void hear(Revocations ofPeer) {
-        revoke(ofPeer);
-        heardPeer = true;
+    void hear(Notice ofPeer) {
+        revoke(ofPeer.revocations());
+        if (ofPeer.vouched()) {
+            vouch();
+        }
     }
 
-    /** Whether only this node's own disk and file say which keys are revoked, though it has peers that may know of more. */
-    public boolean mayLackRevocations() {
-        return !heardPeer && topology().processes().size() > 1;
+    /** Notes that a link has opened, so that it has taken that peer's notice, or has the same. */
+    void met(int peer) {
+        metPeers.set(peer);
+        if (!vouched
+                && topology().processes().stream()
+                                .filter(node -> !metPeers.get(node))
+                                .count()
+                        <= 1) {
+            vouch();
+        }
+    }
+
+    public boolean hasMetAPeer() {
+        return !metPeers.isEmpty();
+    }
+
+    /**
+     * Whether it knows of every revocation that has succeeded. Its own disk and file cannot show that, since both may be old, and
+     * nor can a peer that is in the same doubt. It takes all peers, one that is vouched for, a group that serves, or an operator's word.
+     */
+    public boolean isVouchedFor() {
+        return vouched;
+    }
+
+    /** Notes that a replica on this node is ready. A group of one has then asked no other disk, so other groups must have been met. */
+    public void noteServing(int self) {
+        Topology topology = topology();
+        long met = topology.groupNumbers().stream()
+                .map(group -> topology.holderOf(topology.node(group, 0)))
+                .filter(node -> node == self || metPeers.get(node))
+                .count();
+        if (topology.voting() > 1
+                || met >= Math.min(ENOUGH_GROUPS, topology.groupNumbers().size() / 2 + 1)) {
+            vouch();
+        }
+    }
+
+    public void vouch() {
+        if (!vouched) {
+            vouched = true;
+            notice = new Notice(config.roster(), revocations, true).toBytes();
+        }
     }
 
     public void revoke(Revocations heard) {
@@ -57,7 +107,7 @@ public final class Membership {
         if (!merged.equals(revocations)) {
             enforce.accept(merged);
             revocations = merged;
-            notice = new Notice(config.roster(), revocations).toBytes();
+            notice = new Notice(config.roster(), revocations, vouched).toBytes();
         }
     }
 
@@ -91,7 +141,7 @@ public final class Membership {
             return List.of();
         }
         config = config.with(merged);
-        notice = new Notice(merged, revocations).toBytes();
+        notice = new Notice(merged, revocations, vouched).toBytes();
         LOG.info("the cluster is now {}", merged.topology());
         ousted.stream()
                 .filter(merged.topology()::hasNode)

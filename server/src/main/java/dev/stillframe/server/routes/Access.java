@@ -4,6 +4,7 @@ import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.KeyReport;
 import dev.stillframe.cluster.OperatorProof;
+import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.call.Code;
@@ -39,6 +40,11 @@ public final class Access {
     private static final ClientKey ANONYMOUS =
             new ClientKey(Request.ANONYMOUS, new byte[0], false, false, false, List.of());
 
+    private static final String UNVOUCHED =
+            "this node has reached too few others since its start to know which keys are"
+                    + " revoked, so it takes none. Start the other nodes, or force an election, or start this one with --trust-own-keys."
+                    + " Until then, commands work only in a folder that has some node's cluster.key";
+
     /** The key with which the node rehearses. It never leaves the process, and is for reads only. */
     private final String ownKey = UUID.randomUUID() + "-" + UUID.randomUUID();
 
@@ -52,19 +58,27 @@ public final class Access {
     private volatile List<String> problems = List.of();
     private volatile BooleanSupplier recorded = () -> true;
 
+    private final BooleanSupplier vouched;
+    private final Supplier<Secrets> secrets;
+
     /** Once it is false, it stays so. */
     private volatile boolean keyless;
 
     /** Null until a key is for users, so that other clusters load none of their libraries. */
     private volatile @Nullable Users users;
 
-    /** For a node that serves no calls. */
-    public Access(ClusterConfig config, String cluster) {
-        this(config, cluster, _ -> {});
-    }
-
-    /** {@code count} hears of each call that a user's limits refuse. */
-    public Access(ClusterConfig config, String cluster, Consumer<Failure> count) {
+    /**
+     * @param count hears of each call that a user's limits refuse
+     * @param vouched whether the node knows which keys are revoked. Once it is true, it must stay so
+     */
+    public Access(
+            ClusterConfig config,
+            String cluster,
+            Consumer<Failure> count,
+            BooleanSupplier vouched,
+            Supplier<Secrets> secrets) {
+        this.vouched = vouched;
+        this.secrets = secrets;
         this.count = count;
         this.cluster = cluster;
         this.tls = config.tls();
@@ -109,6 +123,9 @@ public final class Access {
 
     KeyReport report(ClusterConfig config, String id) {
         var all = new ArrayList<>(problems);
+        if (!vouched.getAsBoolean()) {
+            all.add(UNVOUCHED);
+        }
         if (users != null) {
             all.addAll(users.problems());
         }
@@ -182,6 +199,9 @@ public final class Access {
 
     Principal principal(HttpHeaders headers) {
         String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+        if (!vouched.getAsBoolean() && !isOperatorOrSelf(authorization, headers)) {
+            throw new Refusal(Code.UNAVAILABLE, UNVOUCHED);
+        }
         if (authorization == null) {
             if (isFromListedPage(headers)) {
                 throw unidentified("this page must send its user's token, in the header 'Authorization: Bearer TOKEN'");
@@ -219,6 +239,15 @@ public final class Access {
             throw forbidden("the key '" + user.key().name() + "' does not list this page's origin");
         }
         return new Principal(user.key(), user, _ -> true);
+    }
+
+    private boolean isOperatorOrSelf(@Nullable String authorization, HttpHeaders headers) {
+        if (authorization == null || !authorization.startsWith(BEARER)) {
+            return false;
+        }
+        String secret = authorization.substring(BEARER.length());
+        return MessageDigest.isEqual(ClientKey.hash(secret), own.sha256())
+                || OperatorProof.holds(headers.get(OPERATOR), secret, secrets.get());
     }
 
     void requireAdmin(HttpHeaders headers) {

@@ -12,6 +12,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.call.WrongShard;
+import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.server.http.Particulars;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
@@ -91,6 +92,7 @@ final class CallRoute {
             boolean proof,
             boolean trace,
             Principal who,
+            long keyMark,
             @Nullable TraceContext context) {}
 
     /** {@code target} is the end of the path: the service, a slash and the method. */
@@ -115,7 +117,15 @@ final class CallRoute {
             throw bad(proof ? PROOF : trace ? TRACE : CONSISTENCY, "is for reads only");
         }
         var form = new Form(
-                kind, named.service(), named.method(), consistency, proof, trace, who, context(head.headers(), trace));
+                kind,
+                named.service(),
+                named.method(),
+                consistency,
+                proof,
+                trace,
+                who,
+                update ? who.mark() : KeyRights.NO_MARK,
+                context(head.headers(), trace));
         Route route = route(form, particulars);
         // Each call of a trace has a span of its own.
         return form.context() != null
@@ -157,7 +167,7 @@ final class CallRoute {
                         update ? particulars.callId() : null,
                         form.kind() == Kind.SETTLE,
                         !form.who().key().mayCall(form.service())),
-                waitsForBlock ? access.changes().begin(form.who(), done) : done);
+                done);
         return new Route(maxBodyBytes, bodyLimit, handler, waitsForBlock ? UPDATES_SIDE_BY_SIDE : Route.FEW, !update);
     }
 
@@ -168,9 +178,7 @@ final class CallRoute {
             return;
         }
         ClientKey caller = form.who().key();
-        Runnable allowed = form.kind() == Kind.CHECK
-                ? () -> done.accept(Reply.OK)
-                : () -> submit(request, form.who(), form.context(), done);
+        Runnable allowed = form.kind() == Kind.CHECK ? () -> done.accept(Reply.OK) : () -> submit(request, form, done);
         if (caller.mayCall(form.service())) {
             allowed.run();
         } else {
@@ -195,7 +203,8 @@ final class CallRoute {
         return excess == null ? null : Reply.of(excess);
     }
 
-    private void submit(Request request, Principal who, @Nullable TraceContext context, Consumer<Reply> done) {
+    private void submit(Request request, Form form, Consumer<Reply> done) {
+        Principal who = form.who();
         long arrivedNanos = System.nanoTime();
         Consumer<Response> answered = response -> {
             if (!(response instanceof Failure failure && failure.code() == Code.OVERLOADED)) {
@@ -203,14 +212,13 @@ final class CallRoute {
             }
             // A read may have waited for the very peer that told of its key's end.
             Reply revoked = !request.update() && who.isRevoked() ? who.refusal() : null;
-            done.accept(revoked != null ? revoked : reply(request, who.key(), context, response));
+            done.accept(revoked != null ? revoked : reply(request, who.key(), form.context(), response));
         };
         if (request.update()) {
             lane.parse(
                     request,
                     parsed -> crossing.ask(
-                            answer -> replica.runInTouch(answer, (it, then) -> it.submit(request, parsed, then)),
-                            answered));
+                            answer -> replica.run(it -> it.submit(request, parsed, form.keyMark(), answer)), answered));
         } else {
             lane.read(request, answered);
         }

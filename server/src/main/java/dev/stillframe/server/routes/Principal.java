@@ -24,6 +24,11 @@ public final class Principal {
         return key;
     }
 
+    /** What its updates and commands carry to their leader. */
+    long mark() {
+        return user == null && key.sha256().length == 0 ? KnownKeys.KEYLESS : key.mark();
+    }
+
     public boolean isUser() {
         return user != null;
     }

@@ -3,9 +3,7 @@ package dev.stillframe.server.routes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.ClientKey;
-import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.server.http.Reply;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -13,8 +11,7 @@ import org.junit.jupiter.api.Test;
 class OpenChangesTest {
     private static final ClientKey KEY = new ClientKey("app", new byte[0], false, false, false, List.of());
 
-    private final List<Runnable> later = new ArrayList<>();
-    private final OpenChanges changes = new OpenChanges(later::add);
+    private final OpenChanges changes = new OpenChanges();
     private boolean accepted = true;
     private final Consumer<Reply> answer = changes.begin(new Principal(KEY, null, _ -> accepted), _ -> {});
 
@@ -25,15 +22,6 @@ class OpenChangesTest {
         accepted = false;
         assertThat(changes.includeRevokedKey()).isTrue();
         answer.accept(Reply.OK);
-        assertThat(changes.includeRevokedKey()).isFalse();
-    }
-
-    @Test
-    void oneInDoubtCountsWhileALinkMayHoldIt() {
-        answer.accept(Reply.failure(Code.OUTCOME_UNKNOWN, "no reply"));
-        accepted = false;
-        assertThat(changes.includeRevokedKey()).isTrue();
-        later.forEach(Runnable::run);
         assertThat(changes.includeRevokedKey()).isFalse();
     }
 }

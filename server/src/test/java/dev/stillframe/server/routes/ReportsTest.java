@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterPlan;
+import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.server.http.Reply;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,7 +35,10 @@ class ReportsTest {
                     loop);
             for (int i = 0; i < 100; i++) {
                 reports.consoleFile("index.html", refusals::add);
-                reports.keys(new Access(config, "cluster"), false, refusals::add);
+                reports.keys(
+                        new Access(config, "cluster", _ -> {}, () -> true, () -> Secrets.of(new byte[32])),
+                        false,
+                        refusals::add);
             }
             assertThat(refusals).extracting(Reply::status).containsOnly(429);
 
