@@ -59,6 +59,112 @@ describe("the demo, with hasty users and a bad link", { skip }, () => {
     assert.equal(await order(), last + 2);
   });
 
+  /** @type {(product: number) => Promise<{stock: {available: number}, item: {title: string}}>} */
+  const listing = async (product) => (await call("read/storefront/product", { session: 1, product })).listing;
+
+  /** @type {(path: string, body: object) => Promise<void>} */
+  const trade = async (path, body) => {
+    const reply = await fetch(new URL(`/v1/update/${path}`, shop), { method: "POST", body: JSON.stringify(body) });
+    assert.equal(reply.status, 200, await reply.text());
+  };
+
+  /** @param {number} product */
+  async function sellOut(product) {
+    const buyer = { user: 8, session: 1, product };
+    while ((await listing(product)).stock.available > 0) {
+      for (let unit = Math.min(10, (await listing(product)).stock.available); unit > 0; unit--) {
+        await trade("storefront/add_to_cart", { user: 8, product });
+      }
+      await trade("storefront/checkout", buyer);
+    }
+  }
+
+  for (const [what, change, complaint] of /** @type {const} */ ([
+    ["a line was added", () => call("update/storefront/add_to_cart", { product: 9 }), /cart has changed/],
+    ["a price rose", () => trade("pricing/price", { product: 6, cents: 99_999 }), /price has changed/],
+  ])) {
+    test(`a checkout orders nothing if ${what} since the page was drawn`, async () => {
+      const last = await fillCart(5, 6);
+      await visit("about:blank", async (page) => {
+        await replayFirstAnswer(page);
+        await page.goto(`${shop}#/cart`);
+        await page.locator(".line").first().waitFor();
+        await change();
+        const before = await cart();
+        await page.getByRole("button", { name: "Check out" }).click();
+        assert.match(String(await page.locator("#notice:not(:empty)").textContent()), complaint);
+        assert.deepEqual(await cart(), before);
+
+        await page.unroute(WATCHES);
+        await page.reload();
+        const total = String(await page.locator(".sheet > .between .price").textContent());
+        await page.getByRole("button", { name: "Check out" }).click();
+        const placed = page.locator(".sheet").filter({ hasText: `Order ${last + 1}` });
+        assert.equal(await placed.locator(".price").first().textContent(), total);
+        await placed.getByText((await listing(5)).item.title).waitFor();
+      });
+    });
+  }
+
+  test("what is sold out cannot be picked, and does not cost the rest of the cart", async () => {
+    await fillCart(5, 77);
+    await sellOut(77);
+    await visit(`${shop}#/cart`, async (page) => {
+      await page.locator(".line").last().getByText("Sold out").waitFor();
+      await page.getByRole("button", { name: "Check out" }).click();
+      assert.match(String(await page.locator("#notice:not(:empty)").textContent()), /is sold out/);
+      assert.deepEqual(await cart(), [5, 77]);
+      await page.goto(`${shop}#/product/77`);
+      await page.locator(".details").getByText("Sold out").waitFor();
+      assert.equal(await page.getByRole("button").count(), 0);
+
+      await order();
+      await page.goto(`${shop}#/orders`);
+      await page.getByRole("button", { name: "Put the rest back" }).click();
+      await page.getByText("They are in your").waitFor();
+      assert.deepEqual(await cart(), [5]);
+    });
+  });
+
+  test("a slow checkout leaves the shopper on the page that they went to", async () => {
+    await fillCart(5);
+    await visit(`${shop}#/cart`, async (page) => {
+      await page.route(UPDATES, (route) => page.waitForURL(/product/).then(() => route.continue()));
+      await page.getByRole("button", { name: "Check out" }).click();
+      await page.goto(`${shop}#/product/42`);
+      await page.getByText("has been placed").waitFor();
+      assert.match(page.url(), /product/);
+    });
+  });
+
+  test("the second half of a double click on a card presses no button of the next page", async () => {
+    await fillCart();
+    await visit(shop, async (page) => {
+      await page.locator(".card").first().waitFor();
+      // The next page then comes within the double click, however busy the machine is.
+      await page.clock.install();
+      await page.clock.pauseAt(Date.now() + 1000);
+      await page.locator(".card").first().dispatchEvent("click");
+      const add = page.getByRole("button", { name: "Add to cart" });
+      await add.dispatchEvent("click");
+      await page.clock.resume();
+      await add.click({ trial: true });
+      assert.deepEqual(await cart(), []);
+    });
+  });
+
+  test("on a phone, the page's state stays in view, and no notice covers the menu", async () => {
+    await fillCart();
+    await visit(`${shop}#/product/42`, async (page) => {
+      await page.setViewportSize({ width: 360, height: 640 });
+      await page.getByRole("button", { name: "Add to cart" }).click();
+      const notice = await page.locator("#notice:not(:empty)").boundingBox();
+      await page.evaluate(() => scrollTo(0, 2000));
+      const menu = await page.locator("nav").boundingBox();
+      assert.ok(menu && notice && menu.y >= 0 && menu.y + menu.height <= notice.y);
+    });
+  });
+
   test("a double click makes one change", async () => {
     await fillCart(5, 6, 7, 8, 9);
     await visit(`${shop}#/cart`, async (page) => {
@@ -142,7 +248,10 @@ describe("the demo, with hasty users and a bad link", { skip }, () => {
     await fillCart(1, 2, 3, 4, 5, 6, 7, 8, 5);
     await visit(`${shop}#/product/42`, async (page) => {
       await page.getByRole("button", { name: "Add to cart" }).click();
-      assert.match(String(await page.locator("#notice:not(:empty)").textContent()), /is full/);
+      await page.getByText("is in your").waitFor();
+      await page.getByRole("button", { name: "Add to cart" }).click();
+      await page.getByText("cart is full").waitFor();
+      assert.deepEqual(await cart(), [1, 2, 3, 4, 5, 6, 7, 8, 5, 42]);
       await page.goto(`${shop}#/cart`);
       await page.getByRole("button", { name: "Remove all 2" }).waitFor();
       assert.equal(await page.locator(".line").count(), 9);

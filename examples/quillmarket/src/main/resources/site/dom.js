@@ -8,7 +8,8 @@ const DOUBLE_CLICK_MS = 500;
 /** @type {WeakMap<Node, () => Promise<void>>} */
 const actions = new WeakMap();
 
-let resting = false;
+/** How many actions and links keep the buttons from taking clicks. */
+let rests = 0;
 
 /**
  * Makes an element. Strings become text, and never markup.
@@ -23,8 +24,15 @@ export function el(tag, className, ...children) {
   return element;
 }
 
-/** @type {(href: string, className: string, ...children: Child[]) => HTMLElement} */
-export const link = (href, className, ...children) => Object.assign(el("a", className, ...children), { href });
+/**
+ * Buttons rest after it too, since the next page may have one just where it was.
+ * @type {(href: string, className: string, ...children: Child[]) => HTMLElement}
+ */
+export function link(href, className, ...children) {
+  const element = Object.assign(el("a", className, ...children), { href });
+  element.addEventListener("click", () => restAfter(async () => {}));
+  return element;
+}
 
 /**
  * No button takes a click while an action runs, or just after it. The second half of a double click would be a new call,
@@ -36,24 +44,26 @@ export const link = (href, className, ...children) => Object.assign(el("a", clas
 export function button(label, className, action) {
   const element = el("button", className, label);
   actions.set(element, action);
-  element.ariaDisabled = String(resting);
-  element.addEventListener("click", async () => {
-    if (resting) return;
-    rest(true);
-    try {
-      await actions.get(element)?.();
-    } finally {
-      await pause(DOUBLE_CLICK_MS);
-      rest(false);
-    }
-  });
+  element.ariaDisabled = String(rests > 0);
+  element.addEventListener("click", () => rests === 0 && restAfter(async () => actions.get(element)?.()));
   return element;
 }
 
-/** @param {boolean} rests */
-function rest(rests) {
-  resting = rests;
-  for (const element of document.querySelectorAll("button")) element.ariaDisabled = String(rests);
+/** @param {() => Promise<void>} action */
+async function restAfter(action) {
+  countRests(1);
+  try {
+    await action();
+  } finally {
+    await pause(DOUBLE_CLICK_MS);
+    countRests(-1);
+  }
+}
+
+/** @param {number} more */
+function countRests(more) {
+  rests += more;
+  for (const element of document.querySelectorAll("button")) element.ariaDisabled = String(rests > 0);
 }
 
 /**

@@ -24,7 +24,7 @@ import { listen } from "./watch.js";
  * @property {{listings: Listing[]}} search
  * @property {{shop: {name: string, listings: Listing[]}}} seller
  * @property {{listings: Listing[], total: number}} cart
- * @property {Order[]} newest_orders
+ * @property {{orders: Order[], products: Card[]}} orders_page
  */
 
 /** @typedef {{method: string, argument: string, heights: Record<string, number>, frame: string, sub_reads: number}} Receipt */
@@ -78,7 +78,7 @@ export async function watch(method, fields, signal, show, vouch) {
 
 /**
  * Its tries share one idempotency key, so it happens at most once. It throws unless it is known to have happened.
- * @param {"add_to_cart" | "remove_from_cart" | "checkout"} method
+ * @param {"pick" | "remove_from_cart" | "buy"} method
  * @param {object} fields
  */
 export async function update(method, fields) {

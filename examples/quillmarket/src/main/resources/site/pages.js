@@ -13,10 +13,6 @@ import { notify, report } from "./status.js";
 
 const SESSION = { session: 1 };
 const ITEMS = 18;
-const CART_LINES = 10;
-
-/** `checkout` buys the product that it is given if the cart is empty. With this one, it is rejected instead. */
-const NO_PRODUCT = -1;
 
 /** @type {<M extends keyof Reads>(method: M, fields: object, draw: (result: Reads[M]) => Child[]) => Page} */
 const page = (method, fields, draw) => ({ method, fields, draw });
@@ -42,7 +38,7 @@ export const seller = (id) =>
 
 export const cart = () => page("cart", SESSION, drawCart);
 
-export const orders = () => page("newest_orders", {}, drawOrders);
+export const orders = () => page("orders_page", {}, drawOrders);
 
 /** @param {Listing[]} listings one more than are shown, if there are more */
 function shelf(listings) {
@@ -62,11 +58,7 @@ function drawHome({ featured, recent }) {
 function drawProduct({ listing, related }) {
   const { product, item, quote, rating, stock } = listing;
   const { percent, seller } = quote.discount;
-  /** @param {number[]} lines */
-  const confirm = (lines) => {
-    const full = lines.length < CART_LINES ? "" : ` The cart is full, and keeps only its ${CART_LINES} newest items.`;
-    notify(`${item.title} is in your `, link("#/cart", "trace", "cart"), `.${full}`);
-  };
+  const confirm = () => notify(`${item.title} is in your `, link("#/cart", "trace", "cart"), ".");
   const details = el(
     "div",
     "details",
@@ -88,7 +80,9 @@ function drawProduct({ listing, related }) {
       el("span", "quiet", `${percent}% off, with ${quote.tax / 100}% tax · `),
       el("span", "quiet stock", `${stock.available} in stock`),
     ),
-    button("Add to cart", "", () => update("add_to_cart", { product }).then(confirm, report)),
+    stock.available > 0
+      ? button("Add to cart", "", () => update("pick", { product }).then(confirm, report))
+      : el("span", "status sold_out", "Sold out"),
   );
   return [el("section", "product", art(item.title), details), el("h2", "", "You may also like"), grid(related)];
 }
@@ -97,24 +91,33 @@ function drawProduct({ listing, related }) {
 function drawCart({ listings, total }) {
   const title = el("h1", "", "Your cart");
   if (listings.length === 0) return [title, el("p", "quiet", "It is empty.")];
-  const sum = el("p", "between", el("span", "", "Total ", price(total)), button("Check out", "", checkOut));
+  const buy = button("Check out", "", () => checkOut(listings));
+  const sum = el("p", "between", el("span", "", "Total ", price(total)), buy);
   const lines = [...new Map(listings.map((listing) => [listing.product, listing])).values()].map((listing) =>
     cartLine(listing, listings.filter(({ product }) => product === listing.product).length),
   );
   return [title, el("section", "sheet", ...lines, sum)];
 }
 
-function checkOut() {
-  return update("checkout", { ...SESSION, product: NO_PRODUCT }).then(
-    () => location.assign("#/orders"),
-    (failure) => report(failure.code === "rejected" ? { message: "Your cart has changed. See your orders." } : failure),
-  );
+/**
+ * The order is refused unless it has just these lines, at these prices.
+ * @param {Listing[]} shown
+ */
+function checkOut(shown) {
+  const lines = shown.map(({ product, quote }) => ({ product, price: quote.total }));
+  const from = location.hash;
+  const showOrder = () =>
+    location.hash === from
+      ? location.assign("#/orders")
+      : notify("Your ", link("#/orders", "trace", "order"), " has been placed.");
+  return update("buy", { ...SESSION, lines }).then(showOrder, report);
 }
 
-/** @param {Reads["newest_orders"]} result */
-function drawOrders(result) {
-  const sheets = result.map(orderSheet);
-  if ((result.at(-1)?.number ?? 1) > 1) sheets.push(el("p", "quiet", `Only the newest ${result.length} are shown.`));
+/** @param {Reads["orders_page"]} result */
+function drawOrders({ orders, products }) {
+  const titles = new Map(products.map(({ product, title }) => [product, title]));
+  const sheets = orders.map((order) => orderSheet(order, titles));
+  if ((orders.at(-1)?.number ?? 1) > 1) sheets.push(el("p", "quiet", `Only the newest ${orders.length} are shown.`));
   return [el("h1", "", "Your orders"), ...(sheets.length > 0 ? sheets : [el("p", "quiet", "None yet.")])];
 }
 
@@ -122,25 +125,45 @@ function drawOrders(result) {
  * @param {Listing} listing
  * @param {number} units
  */
-function cartLine({ product, item, quote }, units) {
+function cartLine({ product, item, quote, stock }, units) {
   const label = units > 1 ? `Remove all ${units}` : "Remove";
   const remove = button(label, "plain", () => update("remove_from_cart", { product }).then(() => notify(), report));
   const title = link(`#/product/${product}`, "", el("h3", "", units > 1 ? `${units} × ${item.title}` : item.title));
+  if (stock.available < units) {
+    title.append(el("span", "status sold_out", stock.available > 0 ? `Only ${stock.available} in stock` : "Sold out"));
+  }
   return el("div", "line", art(item.title), title, price(units * quote.total), remove);
 }
 
-/** @param {Order} order */
-function orderSheet({ number, status, total, lines }) {
+/**
+ * @param {Order} order
+ * @param {Map<number, string>} titles
+ */
+function orderSheet({ number, status, total, lines }, titles) {
   const badge = el("span", `status ${status.toLowerCase()}`, words(status));
   const rows = lines.map((line) =>
     el(
       "p",
       "between",
-      el("span", "", link(`#/product/${line.product}`, "link", `No. ${line.product}`), `, ${words(line.state)}`),
+      el(
+        "span",
+        "",
+        link(`#/product/${line.product}`, "link", titles.get(line.product) ?? ""),
+        `, ${words(line.state)}`,
+      ),
       price(line.price),
     ),
   );
+  // The last unit may go between a checkout and its reservation, and the cart is empty by then.
+  const rest = lines.filter((line) => line.state === "RELEASED");
+  if (rest.length > 0) rows.push(button("Put the rest back in the cart", "plain", () => putBack(rest).catch(report)));
   return el("section", "sheet", el("div", "between", el("h3", "", `Order ${number}`), badge, price(total)), ...rows);
+}
+
+/** @param {Order["lines"]} lines */
+async function putBack(lines) {
+  for (const { product } of lines) await update("pick", { product });
+  notify("They are in your ", link("#/cart", "trace", "cart"), ".");
 }
 
 /** @param {string} constant */

@@ -11,6 +11,10 @@ public record Cart(List<Integer> lines, int orders) {
         return new Cart(List.of(), 0);
     }
 
+    boolean isFull() {
+        return lines.size() >= MOST_LINES;
+    }
+
     /** A full cart makes room by dropping its oldest line. */
     Cart with(int product) {
         var longer = new ArrayList<>(lines.size() < MOST_LINES ? lines : lines.subList(1, lines.size()));

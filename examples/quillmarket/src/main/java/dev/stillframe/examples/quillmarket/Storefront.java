@@ -1,5 +1,6 @@
 package dev.stillframe.examples.quillmarket;
 
+import dev.stillframe.api.Rejected;
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Exposed;
 import dev.stillframe.api.Outcome;
@@ -43,6 +44,14 @@ public final class Storefront {
 
     /** {@code product} is bought if the cart is empty. */
     public record Checkout(@ShardKey int user, int session, int product) {}
+
+    /** One line of a cart, as the shopper saw it. */
+    public record Shown(int product, long price) {}
+
+    public record Purchase(@ShardKey int user, int session, List<Shown> lines) {}
+
+    /** The newest orders, and a card for each product in them. */
+    public record OrdersPage(List<Order> orders, List<Catalog.Card> products) {}
 
     public record History(@ShardKey int user, int from) {}
 
@@ -114,6 +123,56 @@ public final class Storefront {
         return cx.scanBackward(ORDERS, from, to, MOST_ORDERS).stream()
                 .map(Row::value)
                 .toList();
+    }
+
+    @Exposed
+    public static OrdersPage ordersPage(Read cx, Shopper shopper) {
+        var orders = newestOrders(cx, shopper);
+        var products = orders.stream()
+                .flatMap(order -> order.lines().stream())
+                .map(Order.Line::product)
+                .distinct()
+                .toList();
+        return new OrdersPage(orders, cx.askEach(Catalog::card, products).get());
+    }
+
+    /** The shop's {@link #addToCart}, which drops no line, and takes nothing that could not be bought. */
+    @Exposed
+    public static List<Integer> pick(Update cx, Choice choice) {
+        if (cartOf(cx, choice.user()).isFull()) {
+            throw new Rejected("cart_full", "Your cart is full. Remove something first.");
+        }
+        var lines = addToCart(cx, choice);
+        requireStock(cx, lines.stream().filter(line -> line == choice.product()).toList());
+        return lines;
+    }
+
+    /** The shop's {@link #checkout}, which orders exactly what the shopper saw. A rejection undoes the order, and keeps the cart. */
+    @Exposed
+    public static Order buy(Update cx, Purchase purchase) {
+        var products = purchase.lines().stream().map(Shown::product).toList();
+        if (products.isEmpty() || !products.equals(cartOf(cx, purchase.user()).lines())) {
+            throw new Rejected("cart_changed", "Your cart has changed, so this click has ordered nothing.");
+        }
+        requireStock(cx, products);
+        var order = checkout(cx, new Checkout(purchase.user(), purchase.session(), products.getFirst()));
+        var charged = order.lines().stream().map(line -> new Shown(line.product(), line.price())).toList();
+        if (!charged.equals(purchase.lines())) {
+            throw new Rejected("price_changed", "A price has changed, so nothing was ordered. Check the new total.");
+        }
+        return order;
+    }
+
+    /** It spares the shopper an order that is sure to fail. Only a reservation makes sure of a unit. */
+    private static void requireStock(Update cx, List<Integer> lines) {
+        var stocks = cx.askEach(Inventory::stock, lines).get();
+        for (int line = 0; line < lines.size(); line++) {
+            long left = stocks.get(line).available();
+            if (left < Collections.frequency(lines, lines.get(line))) {
+                String title = cx.call(Catalog::card, lines.get(line)).title();
+                throw new Rejected("sold_out", title + (left == 0 ? " is sold out." : " has only " + left + " in stock."));
+            }
+        }
     }
 
     @Exposed
