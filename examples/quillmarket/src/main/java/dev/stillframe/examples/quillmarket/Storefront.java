@@ -1,11 +1,11 @@
 package dev.stillframe.examples.quillmarket;
 
-import dev.stillframe.api.Rejected;
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Exposed;
 import dev.stillframe.api.Outcome;
 import dev.stillframe.api.Pending;
 import dev.stillframe.api.Read;
+import dev.stillframe.api.Rejected;
 import dev.stillframe.api.Row;
 import dev.stillframe.api.Service;
 import dev.stillframe.api.ShardKey;
@@ -156,7 +156,9 @@ public final class Storefront {
         }
         requireStock(cx, products);
         var order = checkout(cx, new Checkout(purchase.user(), purchase.session(), products.getFirst()));
-        var charged = order.lines().stream().map(line -> new Shown(line.product(), line.price())).toList();
+        var charged = order.lines().stream()
+                .map(line -> new Shown(line.product(), line.price()))
+                .toList();
         if (!charged.equals(purchase.lines())) {
             throw new Rejected("price_changed", "A price has changed, so nothing was ordered. Check the new total.");
         }
@@ -170,7 +172,8 @@ public final class Storefront {
             long left = stocks.get(line).available();
             if (left < Collections.frequency(lines, lines.get(line))) {
                 String title = cx.call(Catalog::card, lines.get(line)).title();
-                throw new Rejected("sold_out", title + (left == 0 ? " is sold out." : " has only " + left + " in stock."));
+                throw new Rejected(
+                        "sold_out", title + (left == 0 ? " is sold out." : " has only " + left + " in stock."));
             }
         }
     }
