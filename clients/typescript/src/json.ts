@@ -3,6 +3,7 @@
 import { Decimal } from "./decimal.js";
 import { ordered } from "./ordered.js";
 import { base64, randomId } from "./platform.js";
+import { requireSendable, unsendable } from "./sendable.js";
 
 /** Starts the strings that stand in for those, and for keys that would be moved. It never leaves this process, so no data can pass for one. */
 const MARK = randomId();
@@ -19,10 +20,11 @@ const SMALL_E = 0x65;
 const SAFE_DIGITS = 15;
 /** Not every such key is an array index, but marking one too many does no harm. */
 const INDEX_KEY = /^"\d{1,10}"$/;
+const NAMEABLE = ["string", "number", "bigint"];
 const INTEGER = /^-?\d+$/;
 /** A large decimal has no exponent, or one with a sign. */
 const OF_A_DOUBLE = /E\d/;
-/** Up to 15 digits, or one of the eight tiny doubles that Java prints with a digit more than JavaScript does. */
+/** Up to 15 digits, or one of the eight tiny doubles that Java prints with a digit more than JavaScript does. A tiny decimal has a small e. */
 const ALWAYS_FITS = /^-?([\d.]{1,15}|[49]\.9E-324|[4-9]\.9E-323)$/;
 
 export function stringify(value: unknown): string {
@@ -32,7 +34,12 @@ export function stringify(value: unknown): string {
 /** `value` has been through its `toJSON`, which makes an object of a Buffer. */
 function replacer(this: Record<string, unknown>, key: string, value: unknown): unknown {
   const given = this[key];
-  return withoutLoss(given instanceof Uint8Array ? given : value);
+  if ((value ?? null) === null && (given ?? null) !== null) {
+    throw unsendable(key, "it has no value in JSON, as an invalid Date has none");
+  }
+  const sent = withoutLoss(given instanceof Uint8Array || typeof given === "bigint" ? given : value);
+  requireSendable(sent, key);
+  return sent;
 }
 
 /** Left to itself, JSON.stringify writes null for NaN and the infinities, and {} for any Set or Map. */
@@ -74,6 +81,9 @@ function textOf(value: unknown): string {
 function mapOf(entries: readonly (readonly [unknown, unknown])[]): unknown {
   if (entries.some(([key]) => typeof key === "object" || typeof key === "boolean")) {
     return entries.map(([key, value]) => ({ key, value }));
+  }
+  if (entries.some(([key]) => !NAMEABLE.includes(typeof key))) {
+    throw new TypeError("a key of a Map is undefined, a function or a symbol");
   }
   const named = ordered(entries.map(([key, value]) => [textOf(key), value]));
   if (Object.keys(named).length < entries.length) {

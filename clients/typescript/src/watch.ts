@@ -151,7 +151,7 @@ export class Watch {
 }
 
 function isSame(one: Pushed, other: Pushed): boolean {
-  return stringify([one.result, one.error]) === stringify([other.result, other.error]);
+  return stringify(one.error) === stringify(other.error) && stringify(one.result) === stringify(other.result);
 }
 
 function liveOf({ result, error, heights = {} }: Pushed, token: Token, stale: boolean): Live<unknown> {

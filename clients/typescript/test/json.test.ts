@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { runInNewContext } from "node:vm";
 import { Decimal } from "../src/decimal.js";
 import { parse, stringify } from "../src/json.js";
 
@@ -23,8 +24,8 @@ test("a decimal is no operand, and holds nothing but a number", () => {
   assert.throws(() => new Decimal('1,"admin":true'), RangeError);
 });
 
-test("a tiny decimal keeps its digits, unless Java prints a double that way", () => {
-  for (const text of ["1.1E-323", "-2.4E-324", "5.9E-324", "9.8E-323"]) {
+test("a tiny decimal keeps its digits, and is told from a double by its small e", () => {
+  for (const text of ["1.1E-323", "-2.4E-324", "5.9E-324", "9.8E-323", "4.9e-324", "-9.9e-323"]) {
     assert.deepEqual(parse(text), new Decimal(text));
   }
   const doubles = "[4.9E-324,9.9E-324,4.9E-323,5.9E-323,6.9E-323,7.9E-323,8.9E-323,-9.9E-323,1.5E-323,2.0E-323]";
@@ -101,4 +102,67 @@ test("a large whole number is sent with its exact digits, also as a key", () => 
   assert.equal(stringify([-(2 ** 60), new Map([[2 ** 60, 1]])]), '[-1152921504606846976,{"1152921504606846976":1}]');
   assert.equal(stringify(parse("1.23456789E+20")), "123456789000000000000");
   assert.equal(parse("1.23456789E20"), 1.23456789e20);
+});
+
+class Hidden {
+  readonly #seat = "aisle";
+  seat(): string {
+    return this.#seat;
+  }
+}
+
+class HalfHidden {
+  readonly holder = "ann";
+  readonly #seat = "aisle";
+  get seat(): string {
+    return this.#seat;
+  }
+}
+
+test("what JSON would lose is refused, wherever it lies", () => {
+  const lossy = [
+    new Date("31/01/2099"),
+    { toJSON: () => undefined },
+    () => 1,
+    Symbol("a"),
+    new Array(2),
+    [1, undefined],
+    new Set([undefined]),
+    new Map([[undefined, 1]]),
+    new Map([[Symbol("a"), 1]]),
+    new Map([[new Date(Number.NaN), 1]]),
+    runInNewContext("new Map([[1, 2]])"),
+    Promise.resolve(1),
+    new FormData(),
+    new URLSearchParams("a=1"),
+    new ArrayBuffer(1),
+    new Int32Array(1),
+    new Error("a"),
+    /a/,
+    Object(Number.NaN),
+    new Map([[1, 2]]).keys(),
+    Object.create({ seat: "aisle" }),
+    new Hidden(),
+    new HalfHidden(),
+  ];
+  for (const [place, value] of lossy.entries()) {
+    for (const argument of [value, { value }, [value], new Set([value]), new Map([["a", value]])]) {
+      assert.throws(() => stringify(argument), `case ${place}`);
+    }
+  }
+});
+
+test("an object whose state is all to be seen is sent", () => {
+  class Pass {
+    readonly seat = "aisle";
+    readonly until: Date | undefined = undefined;
+    describe(): string {
+      return this.seat;
+    }
+  }
+  const told = Object.assign(new Hidden(), { toJSON: () => ({ seat: "aisle" }) });
+  for (const pass of [new Pass(), told, runInNewContext("({ seat: 'aisle' })"), { __proto__: null, seat: "aisle" }]) {
+    assert.equal(stringify(pass), '{"seat":"aisle"}');
+  }
+  assert.equal(stringify([new (class {})(), new URL("https://a.example/")]), '[{},"https://a.example/"]');
 });

@@ -1,6 +1,7 @@
 package dev.stillframe.client;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -9,10 +10,14 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
@@ -21,10 +26,10 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
-import com.fasterxml.jackson.datatype.jsr310.deser.YearMonthDeserializer;
 import com.fasterxml.jackson.datatype.jsr310.ser.YearMonthSerializer;
 import java.io.IOException;
 import java.lang.annotation.Annotation;
+import java.math.BigInteger;
 import java.time.YearMonth;
 import java.time.format.DateTimeFormatter;
 import java.util.Collections;
@@ -48,10 +53,9 @@ final class Json {
             .build();
 
     // Jackson would remember thousands of the names that it has parsed, and a map's keys are names.
-    static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+    static final ObjectMapper MAPPER = JsonMapper.builder(ExactNumbers.factory(new JsonFactoryBuilder()
                     .streamReadConstraints(ANY_LENGTH)
-                    .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-                    .build())
+                    .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)))
             .addModules(
                     new Jdk8Module(),
                     new JavaTimeModule(),
@@ -61,6 +65,12 @@ final class Json {
                             .addSerializer(Set.class, new Order.SetWriter())
                             .addAbstractTypeMapping(Set.class, LinkedHashSet.class))
             .annotationIntrospector(new OnOtherTypesOnly())
+            .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+            // Jackson cuts its fraction off without asking the parser.
+            .withCoercionConfig(
+                    BigInteger.class, whole -> whole.setCoercion(CoercionInputShape.Float, CoercionAction.Fail))
             // A newer version of the application may have added fields.
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .disable(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
@@ -79,7 +89,6 @@ final class Json {
         DateTimeFormatter month = DateTimeFormatter.ofPattern("uuuu-MM");
         return new SimpleModule("months")
                 .addSerializer(YearMonth.class, new YearMonthSerializer(month))
-                .addDeserializer(YearMonth.class, new YearMonthDeserializer(month))
                 .addKeySerializer(YearMonth.class, new JsonSerializer<YearMonth>() {
                     @Override
                     public void serialize(YearMonth key, JsonGenerator out, SerializerProvider provider)
@@ -172,7 +181,7 @@ final class Json {
         module.setSerializers(new OwnTypeWriters());
         module.setDeserializers(new OwnTypeReaders());
         module.setKeyDeserializers(new OwnTypeReaders.Keys());
-        return module;
+        return module.setDeserializerModifier(new ExactTexts());
     }
 
     /** A node reads no annotations, so on the types that it knows they must mean nothing here either. */

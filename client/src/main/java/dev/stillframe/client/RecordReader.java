@@ -101,7 +101,7 @@ final class RecordReader extends JsonDeserializer<Object> {
         }
         JavaType lacking = types.get(place);
         JsonDeserializer<Object> reader = readerOf(place, context);
-        return lacking.isCollectionLikeType() || lacking.isMapLikeType()
+        return lacking.isPrimitive() || lacking.isCollectionLikeType() || lacking.isMapLikeType()
                 ? reader.getEmptyValue(context)
                 : reader.getNullValue(context);
     }
