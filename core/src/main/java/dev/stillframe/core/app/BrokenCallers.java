@@ -31,7 +31,16 @@ public final class BrokenCallers {
         if (old.kind() != next.kind()) {
             return List.of(next.kind() == ServiceMethod.Kind.READ ? "is now a read" : "is now an update");
         }
+        if (next.backfilled() != null) {
+            return List.of("is now a backfill");
+        }
         List<String> changes = new ArrayList<>();
+        if (old.service().isSharded() && !shardKeyOf(old).equals(shardKeyOf(next))) {
+            changes.add("had " + shardKeyOf(old) + ", and now has " + shardKeyOf(next));
+        }
+        if (old.rowList() != null && next.rowList() == null) {
+            changes.add("no longer takes a bulk load");
+        }
         if (next.adminOnly() && !old.adminOnly()) {
             changes.add("now needs the admin key");
         }
@@ -41,5 +50,15 @@ public final class BrokenCallers {
         changes.addAll(JsonComparison.ofArgument(old.argument(), next.argument()));
         changes.addAll(JsonComparison.ofResult(old.result(), next.result()));
         return changes;
+    }
+
+    /** With none, callers must name a shard. With another, the shard that they name may be wrong, or the key missing. */
+    private static String shardKeyOf(ServiceMethod method) {
+        if (!method.hasShardKey()) {
+            return "no shard key";
+        }
+        return method.key().isWhole()
+                ? "its argument as its shard key"
+                : "the shard key " + method.key().component();
     }
 }

@@ -14,16 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds what a new version of a type does to clients that were written for the old one. They know only its JSON. */
 public final class JsonComparison {
-    /** Each takes the JSON of those before it, but for the names of numbers that are not finite. */
-    private static final List<Class<?>> NUMBERS = List.of(
-            Byte.class,
-            Short.class,
-            Integer.class,
-            Long.class,
-            BigInteger.class,
-            Float.class,
-            Double.class,
-            BigDecimal.class);
+    /** Each holds every value of those before it. */
+    private static final List<List<Class<?>>> WIDENINGS = List.of(
+            List.of(Byte.class, Short.class, Integer.class, Long.class, BigInteger.class, BigDecimal.class),
+            List.of(Byte.class, Short.class, Float.class, Double.class),
+            List.of(Integer.class, Double.class));
 
     private final boolean argument;
     private final List<String> breaks = new ArrayList<>();
@@ -33,10 +28,13 @@ public final class JsonComparison {
         this.argument = argument;
     }
 
-    /** Why an argument that the old type takes could be refused. */
+    /** Why an argument that the old type takes could be refused, or become another value. */
     public static List<String> ofArgument(Codec old, Codec next) {
         var comparison = new JsonComparison(true);
         comparison.compare(old, next, "argument");
+        if (comparison.breaks.isEmpty() && old.holdsNothing() && !next.holdsNothing()) {
+            comparison.note("argument", "is no longer empty, and old callers may send none");
+        }
         return comparison.breaks;
     }
 
@@ -67,11 +65,20 @@ public final class JsonComparison {
         Codec nextItem = itemOf(next);
         if (oldItem != null && nextItem != null) {
             noteIf(argument && old instanceof ListCodec && next instanceof SetCodec, path, "is now a set");
+            noteIf(!argument && old instanceof SetCodec && next instanceof ListCodec, path, "may now have duplicates");
+            if (old instanceof SetCodec && next instanceof SetCodec) {
+                compareKeys(oldItem, nextItem, path + "[]");
+            }
             compare(oldItem, nextItem, path + "[]");
         } else if (old instanceof MapCodec was && next instanceof MapCodec now) {
+            compareKeys(was.key, now.key, path + "'s key");
             compare(was.key, now.key, path + "'s key");
             compare(was.value, now.value, path + "[]");
         } else if (old instanceof RecordCodec was && next instanceof RecordCodec now) {
+            noteIf(
+                    argument ? losesItsName(was, now) : gainsFieldForItsName(was, now),
+                    path,
+                    "is no longer the subtype " + was.type.getSimpleName() + ", which the Java client names in \"type\"");
             compareFields(was, now, path);
         } else if (old instanceof SealedCodec && next instanceof SealedCodec) {
             compareSubtypes(subtypesOf(old), subtypesOf(next), path);
@@ -85,6 +92,35 @@ public final class JsonComparison {
         }
     }
 
+    private static boolean losesItsName(RecordCodec old, RecordCodec next) {
+        return old.isNamedInJson()
+                && !(next.isNamedInJson() && next.type.getSimpleName().equals(old.type.getSimpleName()));
+    }
+
+    private static boolean gainsFieldForItsName(RecordCodec old, RecordCodec next) {
+        return old.isNamedInJson() && next.fieldNames().contains(SealedCodec.DISCRIMINATOR);
+    }
+
+    /** No part of a key may be null, and keys that differ for their sender must differ for their receiver. */
+    private void compareKeys(Codec old, Codec next, String path) {
+        if (!(old instanceof RecordCodec was && next instanceof RecordCodec now)) {
+            return;
+        }
+        noteIf(argument && !was.hasOwnEquals && now.hasOwnEquals, path, "has a new equals, by which two may be one");
+        noteIf(!argument && was.hasOwnEquals && !now.hasOwnEquals, path, "has lost its equals, by which two may be one");
+        for (Component field : now.fields()) {
+            int place = was.fieldNames().indexOf(field.name());
+            String name = path + "." + field.name();
+            if (place >= 0) {
+                compareKeys(was.parts().get(place), field.codec(), name);
+            } else if (argument) {
+                noteIf(!field.codec().isPrimitive(), name, "is new, and no part of a key may be left out");
+            } else {
+                note(name, "is new, and old callers cannot tell keys apart by it");
+            }
+        }
+    }
+
     private static @Nullable Codec itemOf(Codec codec) {
         return switch (codec) {
             case ListCodec list -> list.item;
@@ -95,7 +131,9 @@ public final class JsonComparison {
 
     private static boolean takes(Codec reader, Codec writer) {
         return reader.type == writer.type
-                || (NUMBERS.contains(writer.type) && NUMBERS.indexOf(reader.type) > NUMBERS.indexOf(writer.type))
+                || WIDENINGS.stream()
+                        .anyMatch(types ->
+                                types.contains(writer.type) && types.indexOf(reader.type) > types.indexOf(writer.type))
                 || (reader instanceof StringCodec && (writer instanceof EnumCodec || writer instanceof TupleCodec));
     }
 

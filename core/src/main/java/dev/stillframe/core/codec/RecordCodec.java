@@ -27,7 +27,7 @@ final class RecordCodec extends Codec {
     private final boolean hasOwnConstructor;
 
     /** If so, each recipient gets a copy. The JDK would skip that code, and its steps, for a record that two of them share. */
-    private final boolean hasOwnEquals;
+    final boolean hasOwnEquals;
 
     // Set by define, because a field's type may contain this record.
     private Component[] fields = {};
@@ -85,6 +85,11 @@ final class RecordCodec extends Codec {
                                         .mapToInt(field -> field.codec().span)
                                         .sum());
         shape = ShapeGenerator.generate(this, Walk.LENGTH_BYTES + fixedWeight);
+    }
+
+    /** Whether a {@code type} in its JSON is its name. */
+    boolean isNamedInJson() {
+        return variant && !byName.containsKey(SealedCodec.DISCRIMINATOR);
     }
 
     boolean isDefined() {

@@ -38,6 +38,32 @@ class BrokenCallersTest {
             int M(Read cx)                     | @WasInt long M(Read cx)            | result changed from int to long
             One M(Read cx)                     | Two M(Read cx)                     | result may now be Y
             Any M(Read cx)                     | Few M(Read cx)                     |
+            void M(Update cx, Card a)          | void M(Update cx, Empty a)         | argument is no longer the subtype Card, which the Java client names in "type"
+            void M(Update cx, List<Card> a)    | void M(Update cx, List<Cash> a)    | argument[] is no longer the subtype Card, which the Java client names in "type"
+            Card M(Read cx)                    | Typed M(Read cx)                   | result is no longer the subtype Card, which the Java client names in "type"
+            void M(Update cx, Empty a)         | void M(Update cx, Card a)          |
+            Card M(Read cx)                    | Empty M(Read cx)                   |
+            void M(Update cx, Empty a)         | void M(Update cx, Typed a)         | argument is no longer empty, and old callers may send none
+            void M(Update cx, Empty a)         | void M(Update cx, Optional<Empty> a) | argument is no longer empty, and old callers may send none
+            void M(Update cx, List<Empty> a)   | void M(Update cx, List<Typed> a)   |
+            void M(Update cx, long a)          | void M(Update cx, double a)        | argument changed from long to double
+            void M(Update cx, int a)           | void M(Update cx, float a)         | argument changed from int to float
+            void M(Update cx, BigInteger a)    | void M(Update cx, Double a)        | argument changed from BigInteger to double
+            void M(Update cx, double a)        | void M(Update cx, BigDecimal a)    | argument changed from double to BigDecimal
+            void M(Update cx, int a)           | void M(Update cx, double a)        |
+            void M(Update cx, float a)         | void M(Update cx, double a)        |
+            void M(Update cx, long a)          | void M(Update cx, BigDecimal a)    |
+            double M(Read cx)                  | long M(Read cx)                    | result changed from double to long
+            BigDecimal M(Read cx)              | double M(Read cx)                  | result changed from BigDecimal to double
+            Set<String> M(Read cx)             | List<String> M(Read cx)            | result may now have duplicates
+            List<String> M(Read cx)            | Set<String> M(Read cx)             |
+            Set<A> M(Read cx)                  | Set<Required> M(Read cx)           | result[].more is new, and old callers cannot tell keys apart by it
+            void M(Update cx, Map<A, A> a)     | void M(Update cx, Map<Boxed, A> a) | argument's key.more is new, and no part of a key may be left out
+            void M(Update cx, Set<A> a)        | void M(Update cx, Set<Marked> a)   |
+            void M(Update cx, Set<A> a)        | void M(Update cx, Set<Alike> a)    | argument[] has a new equals, by which two may be one
+            void M(Update cx, @ShardKey int a) | void M(Update cx, int a)           | had its argument as its shard key, and now has no shard key
+            void M(Update cx, A a)             | void M(Update cx, Keyed a)         | had no shard key, and now has the shard key id
+            void M(Update cx, List<Keyed> a)   | void M(Update cx, List<A> a)       | no longer takes a bulk load
             """;
 
     @Test
@@ -106,10 +132,14 @@ class BrokenCallersTest {
                 record Required(int id, int more) {}
                 record Marked(int id, @Added int more) {}
                 record Boxed(int id, Integer more) {}
+                record Empty() {}
+                record Typed(@Added String type) {}
+                record Keyed(@ShardKey int id) {}
+                record Alike(int id) { public boolean equals(Object other) { return true; } public int hashCode() { return 0; } }
                 record Tree(List<Tree> children) {}
                 enum One { X } enum Two { X, Y }
                 sealed interface Any {} sealed interface Few {} record Cash() implements Any, Few {} record Card() implements Any {}
-                @Service(name = "shop") class Shop { %s }
+                @Service(name = "shop", shards = 2) class Shop { %s }
                 """.formatted(methods)), 1);
     }
 }
