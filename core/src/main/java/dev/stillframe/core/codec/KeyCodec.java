@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,6 +106,16 @@ public abstract class KeyCodec {
      */
     public OptionalLong shardHashFixedBy(Object[] leading, String field) {
         return OptionalLong.empty();
+    }
+
+    /** Whether it holds a UUID or a text, which other systems sort otherwise. */
+    boolean hasRivalOrder() {
+        return value.type == UUID.class || value.type == String.class;
+    }
+
+    /** The values in a key that are no records, in their order. */
+    List<Object> leavesOf(@Nullable Object key) {
+        return List.of(checked(key));
     }
 
     /** What a key sorts by. */

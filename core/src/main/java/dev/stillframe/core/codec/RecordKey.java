@@ -19,6 +19,7 @@ final class RecordKey extends KeyCodec {
     private final List<String> names;
     private final KeyCodec[] components;
     private final KeyShape shape;
+    private final boolean hasRivalOrder;
 
     RecordKey(RecordCodec value, List<KeyCodec> components) {
         super(value);
@@ -26,6 +27,7 @@ final class RecordKey extends KeyCodec {
         this.shape = KeyGenerator.generate(value.type, components);
         this.names = value.fields().stream().map(Component::name).toList();
         this.components = components.toArray(new KeyCodec[0]);
+        this.hasRivalOrder = components.stream().anyMatch(KeyCodec::hasRivalOrder);
     }
 
     @Override
@@ -70,6 +72,20 @@ final class RecordKey extends KeyCodec {
         var whole = new Encoder();
         writePrefix(leading, whole);
         return OptionalLong.of(fnv1a(whole.toBytes()));
+    }
+
+    @Override
+    boolean hasRivalOrder() {
+        return hasRivalOrder;
+    }
+
+    @Override
+    List<Object> leavesOf(@Nullable Object key) {
+        List<Object> leaves = new ArrayList<>(components.length);
+        for (int i = 0; i < components.length; i++) {
+            leaves.addAll(components[i].leavesOf(access.get(checked(key), i)));
+        }
+        return leaves;
     }
 
     @Override

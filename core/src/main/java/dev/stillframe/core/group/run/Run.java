@@ -8,18 +8,24 @@ import dev.stillframe.api.Row;
 import dev.stillframe.api.ServiceError;
 import dev.stillframe.api.Table;
 import dev.stillframe.core.app.GapRead;
+import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.codec.KeyCodec;
+import dev.stillframe.core.codec.KeyRanges;
 import dev.stillframe.core.codec.Version4;
+import dev.stillframe.core.codec.Version5;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.MisleadingRange;
 import dev.stillframe.core.runtime.call.WrongShard;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -148,7 +154,14 @@ public abstract class Run implements GapRead.Scanner {
     }
 
     public final <K, V> IndexPage<K, V> scan(IndexRange<K, V> range, int limit) {
-        return cast(new IndexScan(this, range).page(limit));
+        var scan = new IndexScan(this, range);
+        if (range.keys() instanceof IndexRange.Between(var from, var to)) {
+            IndexType index = Objects.requireNonNull(shard.service().index(range.index()));
+            if (refusesAsMisleading(index, index.key(), from, to)) {
+                return halt();
+            }
+        }
+        return cast(scan.page(limit));
     }
 
     @Override
@@ -232,6 +245,9 @@ public abstract class Run implements GapRead.Scanner {
     private List<?> scanBetween(
             TableType table, @Nullable Object from, @Nullable Object to, int limit, boolean backward) {
         Range range = Tables.range(shard, table, from, to, limit, backward);
+        if (refusesAsMisleading(table, table.key(), from, to)) {
+            return halt();
+        }
         List<? extends Row<?, ?>> rows = scan(table, range);
         if (!isHeldToItsShard(rows) || Version4.rulesApply()) {
             return rows;
@@ -242,6 +258,15 @@ public abstract class Run implements GapRead.Scanner {
                 table,
                 reason != null ? reason : RowPlaces.whyNotWhole(this, table, range, from, to, rows),
                 rows);
+    }
+
+    private boolean refusesAsMisleading(Object scanned, KeyCodec key, @Nullable Object from, @Nullable Object to) {
+        String advice = KeyRanges.whyMisleading(key, from, to);
+        if (advice == null || Version5.rulesApply()) {
+            return false;
+        }
+        refuse(MisleadingRange.of(shard.service().name() + "." + method.name(), scanned.toString(), advice));
+        return true;
     }
 
     /** A scan that has halted gives null. */

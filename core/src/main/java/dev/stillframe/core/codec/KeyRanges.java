@@ -1,0 +1,94 @@
+package dev.stillframe.core.codec;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the ranges that were plainly written for another order than that of the stored keys. Those are sorted as Java sorts them:
+ * a UUID as two signed numbers, and a text by its chars. Most other systems sort a UUID as its text, and a text by its code points.
+ *
+ * <p>A range that only goes on from some row's key means the same to its author in either order, and passes.
+ */
+public final class KeyRanges {
+    private static final String OF_UUIDS = "Keys sort as UUID.compareTo does: first those that begin with 8 to f, and then 0 to 7. For"
+            + " all UUIDs, leave the bounds null, scan a prefix, or begin at new UUID(Long.MIN_VALUE, Long.MIN_VALUE)";
+
+    private static final String OF_TEXTS = "Keys sort as String.compareTo does, with the characters beyond U+FFFF before U+E000."
+            + " For the texts that begin with a prefix, end at prefix + \"\\uFFFF\"";
+
+    private static final String LAST_CODE_POINT = Character.toString(Character.MAX_CODE_POINT);
+
+    private KeyRanges() {}
+
+    /** Advice that quotes no key, or null if the range holds what it seems to. A null bound is open. */
+    public static @Nullable String whyMisleading(KeyCodec codec, @Nullable Object from, @Nullable Object to) {
+        if (!codec.hasRivalOrder()) {
+            return null;
+        }
+        List<Object> low = from == null ? List.of() : codec.leavesOf(from);
+        List<Object> high = to == null ? List.of() : codec.leavesOf(to);
+        int shared = 0;
+        while (shared < Math.min(low.size(), high.size()) && low.get(shared).equals(high.get(shared))) {
+            shared++;
+        }
+        if (from == null || to == null) {
+            return hasEdge(low, 0) || hasEdge(high, 0) ? OF_UUIDS : null;
+        }
+        if (shared == low.size()) {
+            return null;
+        }
+        if (hasEdge(low, shared + 1) || hasEdge(high, shared + 1)) {
+            return OF_UUIDS;
+        }
+        return switch (low.get(shared)) {
+            case UUID first -> misleads(first, (UUID) high.get(shared)) ? OF_UUIDS : null;
+            case String first -> misleads(first, (String) high.get(shared)) ? OF_TEXTS : null;
+            default -> null;
+        };
+    }
+
+    private static boolean misleads(UUID from, UUID to) {
+        int byText = Arrays.compareUnsigned(halvesOf(from), halvesOf(to));
+        return byText < 0 && from.compareTo(to) > 0;
+    }
+
+    private static boolean misleads(String from, String to) {
+        return (to.endsWith(LAST_CODE_POINT) && to.equals(from + LAST_CODE_POINT))
+                || (from.compareTo(to) > 0
+                        && Arrays.compare(from.codePoints().toArray(), to.codePoints().toArray()) < 0);
+    }
+
+    private static long[] halvesOf(UUID id) {
+        return new long[] {id.getMostSignificantBits(), id.getLeastSignificantBits()};
+    }
+
+    /**
+     * Whether a bound has, from some place on, a UUID that was made up as an edge in the order of texts: at most four digits, and
+     * then only zeros or only f's. Rows may have the nil UUID for "none", so a first edge counts only if a start follows it.
+     */
+    private static boolean hasEdge(List<Object> bound, int start) {
+        for (int place = start; place < bound.size(); place++) {
+            if (bound.get(place) instanceof UUID id
+                    && (isFilledWith(-1, id)
+                            || (isFilledWith(0, id) && bound.stream().skip(place + 1).allMatch(KeyRanges::isStart)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isFilledWith(long bits, UUID id) {
+        return id.getLeastSignificantBits() == bits && (id.getMostSignificantBits() ^ bits) << Short.SIZE == 0;
+    }
+
+    private static boolean isStart(Object leaf) {
+        return switch (leaf) {
+            case String text -> text.isEmpty();
+            case Number number -> number.longValue() <= 0;
+            case UUID id -> isFilledWith(0, id);
+            default -> true;
+        };
+    }
+}
