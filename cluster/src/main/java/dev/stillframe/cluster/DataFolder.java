@@ -106,7 +106,7 @@ public final class DataFolder implements Disk, Closeable {
     }
 
     /** Makes a folder and any missing parents, so that they outlast a loss of power. */
-    static Path createDurably(Path folder) throws IOException {
+    public static Path createDurably(Path folder) throws IOException {
         Path parent = folder.toAbsolutePath().getParent();
         if (parent != null && !Files.isDirectory(folder)) {
             createDurably(parent);
@@ -116,7 +116,7 @@ public final class DataFolder implements Disk, Closeable {
         return folder;
     }
 
-    static void sync(Path fileOrFolder) throws IOException {
+    public static void sync(Path fileOrFolder) throws IOException {
         try (FileChannel channel = FileChannel.open(fileOrFolder, READ)) {
             channel.force(true);
         }

@@ -22,6 +22,9 @@ final class Csv {
 
     private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
 
+    /** Without it, Excel reads a file in the system's code page. A database would take it for a part of the first column's name. */
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
+
     private final Writer out;
     private final boolean guarded;
     private final List<String> keyFields;
@@ -32,14 +35,14 @@ final class Csv {
      * Writes the header.
      *
      * @param columns such as {@code key} and {@code value.title}
-     * @param guarded whether to put an apostrophe before a text that a spreadsheet might run
+     * @param guarded whether it is for a spreadsheet, and so has an apostrophe before a text that such a program might run
      */
     Csv(Writer out, List<String> columns, boolean guarded) throws IOException {
         this.out = out;
         this.guarded = guarded;
         this.keyFields = under("key.", columns);
         this.valueFields = under("value.", columns);
-        out.write("shard," + String.join(",", columns) + "\r\n");
+        out.write((guarded ? BYTE_ORDER_MARK : "") + "shard," + String.join(",", columns) + "\r\n");
     }
 
     void write(String json) throws IOException {

@@ -1,8 +1,8 @@
 package dev.stillframe.cluster.export;
 
 import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.DataFolder;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -26,7 +26,7 @@ final class Staging implements AutoCloseable {
             throw new ClusterException(target + " already exists. Name a new folder");
         }
         Path parent = Objects.requireNonNull(this.target.getParent());
-        this.folder = Files.createTempDirectory(Files.createDirectories(parent), target.getFileName() + ".unfinished-");
+        this.folder = Files.createTempDirectory(DataFolder.createDurably(parent), target.getFileName() + ".unfinished-");
         Runtime.getRuntime().addShutdownHook(onExit);
     }
 
@@ -37,15 +37,15 @@ final class Staging implements AutoCloseable {
     /** @param names the final name of each file */
     synchronized void publish(Map<Path, String> names) throws IOException {
         for (Path file : names.keySet()) {
-            sync(file);
+            DataFolder.sync(file);
         }
         for (Map.Entry<Path, String> file : names.entrySet()) {
             Files.move(file.getKey(), folder.resolve(file.getValue()));
         }
-        sync(folder);
+        DataFolder.sync(folder);
         Files.move(folder, target);
         ended = true;
-        sync(Objects.requireNonNull(target.getParent()));
+        DataFolder.sync(Objects.requireNonNull(target.getParent()));
     }
 
     @Override
@@ -70,12 +70,6 @@ final class Staging implements AutoCloseable {
             ended = true;
         } catch (IOException _) {
             // Its name says what it is, and the failure that led here matters more.
-        }
-    }
-
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
         }
     }
 }
