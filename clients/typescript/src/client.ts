@@ -9,9 +9,10 @@ import { BulkLoad } from "./load.js";
 import { Nodes } from "./nodes.js";
 import { Pace } from "./pace.js";
 import { forHeader, randomId, utf8Length } from "./platform.js";
+import { checkRead, checkTable, checkUpdate } from "./reply-checks.js";
 import { SeenTokens, type Span } from "./seen-tokens.js";
 import { Settlement } from "./settlement.js";
-import { type Answered, OVERDUE, OVERDUE_MS, type Token, type Transport } from "./transport.js";
+import { type Answered, type Attempt, OVERDUE, OVERDUE_MS, type Token, type Transport } from "./transport.js";
 import type { Methods, TypedClient } from "./typed.js";
 import { type Live, Watch, type Watched, type WatchOptions } from "./watch.js";
 import { MOST_READS, WatchConnection } from "./watch-connection.js";
@@ -20,6 +21,7 @@ import { MOST_READS, WatchConnection } from "./watch-connection.js";
 const ALTERED_IN_A_HEADER = /^ +| +$|[^ -~]+|%(?=[0-9A-F]{2})/g;
 /** Under such a key, a shard refuses rows that are not its own. */
 const LOAD_KEY_PREFIX = "stillframe-load-";
+const UPDATES = "/v1/update/";
 const TABLES = "/v1/tables/";
 const OF_JSON = { "Content-Type": "application/json" };
 const HALF_A_PAIR = /\p{Surrogate}/u;
@@ -300,6 +302,12 @@ export class Client {
 
   /** `sent` has the tokens that are among the headers. */
   #sender(pace: Pace, path: string, headers: Record<string, string>, text?: string, sent?: Span): Sender {
+    const checked = (reply: Attempt) => {
+      if (sent === undefined) {
+        return path.startsWith(TABLES) ? checkTable(path, reply) : reply;
+      }
+      return (path.startsWith(UPDATES) ? checkUpdate : checkRead)(sent.newest, reply);
+    };
     return {
       nodes: this.#nodes,
       pace,
@@ -311,7 +319,9 @@ export class Client {
           }
           const leftMs = Math.max(1, Math.floor(mostMs - spentMs));
           const all = this.#aimed(url, { ...headers, ...credential });
-          return this.#transport.attempt(url + path, all, text, Math.min(waitMs, leftMs), leftMs, abandon);
+          return this.#transport
+            .attempt(url + path, all, text, Math.min(waitMs, leftMs), leftMs, abandon)
+            .then(checked);
         }),
       heard: (url, token) => {
         if (path.startsWith(TABLES)) {

@@ -1,3 +1,4 @@
+import { frameIn } from "./reply-checks.js";
 import type { Token } from "./transport.js";
 
 /** A token that descends from one of a lost history ends with that one's frame. */
@@ -82,10 +83,7 @@ export class SeenTokens {
     const [, newest = text, oldest] = BOTH_ENDS.exec(text) ?? [];
     this.observe({ frame, text: newest });
     if (oldest !== undefined) {
-      // A token begins with its version and its frame.
-      const start = atob(oldest.slice(0, 12).replaceAll("-", "+").replaceAll("_", "/"));
-      const bytes = Uint8Array.from(start, (each) => each.charCodeAt(0));
-      this.observe({ frame: `${new DataView(bytes.buffer).getBigInt64(1)}`, text: oldest });
+      this.observe({ frame: `${frameIn(oldest)}`, text: oldest });
     }
   }
 

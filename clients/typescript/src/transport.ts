@@ -23,6 +23,7 @@ export interface AnswerBody {
   rows?: unknown[];
   next?: string | null;
   changes?: unknown[];
+  since?: string;
   more?: boolean;
 }
 

@@ -39,9 +39,13 @@ test("a read sends its options and gives a typed answer", async (t) => {
 
 test("keeps the token of the newest frame, to the last digit", async (t) => {
   const big = 2n ** 60n;
-  const node = await mockNode(t, [answer(9, "1"), answer(big, "1"), answer(big + 1n, "1"), answer(8, "1")]);
+  const frames = [9, big, big + 1n, big, big + 1n];
+  const node = await mockNode(
+    t,
+    frames.map((frame) => answer(frame, "1")),
+  );
   const client = clientOf(node);
-  for (let i = 0; i < 5; i++) {
+  for (let i = 0; i < 4; i++) {
     await client.read("cell-0", "get");
   }
   client.forgetToken();

@@ -15,6 +15,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.codec.JsonText;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.frame.Tokens;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
@@ -115,7 +116,8 @@ final class CallCommand implements Callable<Integer> {
             Member target = node != null
                     ? folder.config().member(node)
                     : client.anyReady(folder.config().members());
-            HttpResponse<byte[]> response = send(client, target, request(client, target, tokenFile), timeout);
+            String sent = tokenFile.read();
+            HttpResponse<byte[]> response = send(client, target, request(client, target, sent), timeout);
             if (response.statusCode() != 200
                     && response.headers().firstValue("Stillframe-Verdict").isEmpty()) {
                 throw inDoubt(
@@ -123,6 +125,7 @@ final class CallCommand implements Callable<Integer> {
             }
             JsonNode answer = parse(response.body());
             if (answer.has("token")) {
+                requireNoOlder(answer.path("token").asText(), sent);
                 tokenFile.keep(answer.path("token").asText());
             }
             if (response.statusCode() != 200) {
@@ -155,6 +158,13 @@ final class CallCommand implements Callable<Integer> {
         }
     }
 
+    /** Something on the way may drop the token. A retried update gets the frame of its first reply, but no older token. */
+    private void requireNoOlder(String token, @Nullable String sent) {
+        if (sent != null && Tokens.claimedFrameOf(token) < Tokens.claimedFrameOf(sent)) {
+            throw inDoubt(new ClusterException("the reply ignores the token that was sent, and is of an older frame"));
+        }
+    }
+
     private ClusterException inDoubt(ClusterException lost) {
         return kind == Kind.READ
                 ? lost
@@ -173,7 +183,7 @@ final class CallCommand implements Callable<Integer> {
         }
     }
 
-    private HttpRequest.Builder request(AdminClient client, Member target, TokenFile tokenFile) throws IOException {
+    private HttpRequest.Builder request(AdminClient client, Member target, @Nullable String token) throws IOException {
         String path = String.join(
                 "/",
                 "/v1",
@@ -193,7 +203,6 @@ final class CallCommand implements Callable<Integer> {
             if (deadlineMs != null) {
                 request.header("Stillframe-Deadline-Ms", deadlineMs.toString());
             }
-            String token = tokenFile.read();
             return token == null ? request : request.header("Stillframe-Token", token);
         } catch (IllegalArgumentException e) {
             throw new ClusterException("the key and the token must each be one line of ASCII", e);

@@ -5,6 +5,11 @@ import org.jspecify.annotations.Nullable;
 
 /** How one request to one node ended. */
 sealed interface Attempt {
+    /** That of the state which an answer or a service's refusal came from. */
+    default @Nullable Token token() {
+        return null;
+    }
+
     /** @param tree all but the application's data */
     record Answered(Token token, JsonNode tree, String json) implements Attempt {}
 

@@ -40,6 +40,11 @@ final class Call {
 
         int requestBytes();
 
+        /** The reply, unless it does not fit the token that was sent. */
+        default Attempt checked(Attempt reply) {
+            return reply;
+        }
+
         /** Hears an answer or a service's refusal. */
         void heard(Address node, Token token);
 
@@ -252,7 +257,7 @@ final class Call {
 
     /** A table's answer cannot end inside a block, so it may take however long the link needs. */
     private Attempt await(Flight flight) {
-        return flight.await(patient ? Long.MAX_VALUE : remainingMs());
+        return sender.checked(flight.await(patient ? Long.MAX_VALUE : remainingMs()));
     }
 
     long remainingMs() {

@@ -1,7 +1,5 @@
 package dev.stillframe.client;
 
-import java.nio.ByteBuffer;
-import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -106,10 +104,8 @@ final class SeenTokens {
             observe(token);
             return;
         }
-        // A token begins with its version and its frame.
-        byte[] start = Base64.getUrlDecoder().decode(ends.group(2).substring(0, 12));
         observe(new Token(token.frame(), ends.group(1)));
-        observe(new Token(ByteBuffer.wrap(start).getLong(1), ends.group(2)));
+        observe(new Token(ReplyChecks.frameIn(ends.group(2)).orElseThrow(), ends.group(2)));
     }
 
     /** The first frame that a token stands for. */

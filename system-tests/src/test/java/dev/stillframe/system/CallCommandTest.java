@@ -1,11 +1,15 @@
 package dev.stillframe.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.PrivateFile;
 import dev.stillframe.core.app.TestJars;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
@@ -86,6 +90,29 @@ class CallCommandTest {
                         .get("result")
                         .asInt())
                 .isOne();
+    }
+
+    @Test
+    void aReplyFromBeforeTheTokenIsNotPrinted(@TempDir Path other) throws IOException {
+        byte[] old =
+                cluster.succeed(0, "update/shop/add", "5").body().toString().getBytes(UTF_8);
+        String later =
+                cluster.succeed(0, "update/shop/add", "5").body().get("token").asText();
+        Member node = TestCluster.plan(1, 1).create(other).config().members().getFirst();
+        PrivateFile.write(other.resolve("client.token"), later);
+        HttpServer cache = HttpServer.create(new InetSocketAddress(node.host(), node.httpPort()), 0, "/", exchange -> {
+            exchange.sendResponseHeaders(200, old.length);
+            exchange.getResponseBody().write(old);
+            exchange.close();
+        });
+        cache.start();
+        try {
+            assertThat(Cli.run("call", "update", "shop", "add", 5, "--node", node.id(), "--cluster", other)
+                            .complaint())
+                    .contains("outcome_unknown", "ignores the token");
+        } finally {
+            cache.stop(0);
+        }
     }
 
     @Test

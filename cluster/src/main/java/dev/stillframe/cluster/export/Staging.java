@@ -26,7 +26,8 @@ final class Staging implements AutoCloseable {
             throw new ClusterException(target + " already exists. Name a new folder");
         }
         Path parent = Objects.requireNonNull(this.target.getParent());
-        this.folder = Files.createTempDirectory(DataFolder.createDurably(parent), target.getFileName() + ".unfinished-");
+        this.folder =
+                Files.createTempDirectory(DataFolder.createDurably(parent), target.getFileName() + ".unfinished-");
         Runtime.getRuntime().addShutdownHook(onExit);
     }
 

@@ -1,5 +1,6 @@
 package dev.stillframe.cluster.export;
 
+import dev.stillframe.cluster.ClusterException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -64,13 +65,17 @@ final class TableCopy {
 
     void readPage() throws IOException, TableSource.BadToken {
         lastPage = Objects.requireNonNull(nextPage);
-        keepPage(page(lastPage));
+        Map<String, String> page = page(lastPage);
+        requireHeeded(frameOf(page) == frame);
+        keepPage(page);
     }
 
     /** Reads the changes that are at hand, but stops once it has those up to a frame. */
     void catchUp(long enoughFrame) throws IOException, TableSource.BadToken {
         for (boolean more = true; more && frame < enoughFrame; ) {
             Map<String, String> answer = source.get(table, "changes?token=" + token);
+            String since = answer.get("since");
+            requireHeeded(frameOf(answer) >= frame && (since == null || Long.parseLong(RawJson.text(since)) == frame));
             List<String> changes = RawJson.parts(RawJson.required(answer, "changes"));
             if (nextPage == null && lastPage == null) {
                 requireFirstShard(changes);
@@ -115,6 +120,14 @@ final class TableCopy {
         pageFrame = frame;
         String next = RawJson.required(page, "next");
         nextPage = next.equals("null") ? null : RawJson.text(next);
+    }
+
+    /** Something on the way may drop a request's query, or answer from a cache. */
+    private void requireHeeded(boolean heeded) {
+        if (!heeded) {
+            throw new ClusterException(
+                    "an answer about " + table + " ignores the token that was sent, of the frame " + frame);
+        }
     }
 
     private void reach(Map<String, String> answer) {

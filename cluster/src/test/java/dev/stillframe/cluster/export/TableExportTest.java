@@ -77,6 +77,7 @@ class TableExportTest {
                 answer.put("columns", "[\"key\",\"value\"]");
             } else {
                 List<String> changes = new ArrayList<>();
+                answer.put("since", "\"" + frame + "\"");
                 for (int end = Math.min(history.size(), frame + 20); frame < end; frame++) {
                     if (history.get(frame).table().equals(table)) {
                         changes.add("{\"stamp\":\"" + (frame + 1) + "\","
@@ -135,6 +136,22 @@ class TableExportTest {
     }
 
     @Test
+    void answersThatIgnoreTheirTokenEndTheExport(@TempDir Path folder) {
+        for (String kind : List.of("changes", "rows")) {
+            var source = new ChangingTables(1) {
+                @Override
+                public Map<String, String> get(String table, String request) throws BadToken {
+                    return super.get(table, request.startsWith(kind + "?token=") ? kind : request);
+                }
+            };
+            var export = new TableExport(source, 1000, _ -> {});
+
+            assertThatThrownBy(() -> export.write(TABLES, TableExport.Format.JSONL, folder.resolve("export")))
+                    .hasMessageContaining("ignores the token");
+        }
+    }
+
+    @Test
     void aCsvHasTheFieldsThatOnlyAnotherGroupsVersionHas(@TempDir Path folder) throws IOException {
         TableSource halfDeployed = (_, request) -> {
             boolean newer = request.contains("page=");
@@ -159,7 +176,7 @@ class TableExportTest {
         new TableExport(halfDeployed, 1000, _ -> {})
                 .write(List.of("shop.users"), TableExport.Format.CSV, folder.resolve("export"));
         assertThat(Files.readAllLines(folder.resolve("export/shop.users.csv")))
-                .containsExactly("shard,key,value.age,value.credit", "\"shop-0\",1,30,", "\"shop-1\",2,40,7");
+                .containsExactly("\uFEFFshard,key,value.age,value.credit", "\"shop-0\",1,30,", "\"shop-1\",2,40,7");
     }
 
     @Test
@@ -184,7 +201,7 @@ class TableExportTest {
         var out = new StringWriter();
         new Csv(out, List.of("key", "value.note"), guarded)
                 .write("{\"shard\":\"s\",\"key\":1,\"value\":{\"note\":" + json + "}}");
-        String start = "shard,key,value.note\r\n\"s\",1,";
+        String start = (guarded ? "\uFEFF" : "") + "shard,key,value.note\r\n\"s\",1,";
         assertThat(out.toString()).startsWith(start).endsWith("\r\n");
         return out.toString().substring(start.length(), out.toString().length() - 2);
     }

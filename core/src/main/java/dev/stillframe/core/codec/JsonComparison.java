@@ -78,7 +78,8 @@ public final class JsonComparison {
             noteIf(
                     argument ? losesItsName(was, now) : gainsFieldForItsName(was, now),
                     path,
-                    "is no longer the subtype " + was.type.getSimpleName() + ", which the Java client names in \"type\"");
+                    "is no longer the subtype " + was.type.getSimpleName()
+                            + ", which the Java client names in \"type\"");
             compareFields(was, now, path);
         } else if (old instanceof SealedCodec && next instanceof SealedCodec) {
             compareSubtypes(subtypesOf(old), subtypesOf(next), path);
@@ -107,7 +108,10 @@ public final class JsonComparison {
             return;
         }
         noteIf(argument && !was.hasOwnEquals && now.hasOwnEquals, path, "has a new equals, by which two may be one");
-        noteIf(!argument && was.hasOwnEquals && !now.hasOwnEquals, path, "has lost its equals, by which two may be one");
+        noteIf(
+                !argument && was.hasOwnEquals && !now.hasOwnEquals,
+                path,
+                "has lost its equals, by which two may be one");
         for (Component field : now.fields()) {
             int place = was.fieldNames().indexOf(field.name());
             String name = path + "." + field.name();

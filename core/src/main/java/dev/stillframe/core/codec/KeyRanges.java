@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A range that only goes on from some row's key means the same to its author in either order, and passes.
  */
 public final class KeyRanges {
-    private static final String OF_UUIDS = "Keys sort as UUID.compareTo does: first those that begin with 8 to f, and then 0 to 7. For"
-            + " all UUIDs, leave the bounds null, scan a prefix, or begin at new UUID(Long.MIN_VALUE, Long.MIN_VALUE)";
+    private static final String OF_UUIDS =
+            "Keys sort as UUID.compareTo does: first those that begin with 8 to f, and then 0 to 7. For"
+                    + " all UUIDs, leave the bounds null, scan a prefix, or begin at new UUID(Long.MIN_VALUE, Long.MIN_VALUE)";
 
-    private static final String OF_TEXTS = "Keys sort as String.compareTo does, with the characters beyond U+FFFF before U+E000."
-            + " For the texts that begin with a prefix, end at prefix + \"\\uFFFF\"";
+    private static final String OF_TEXTS =
+            "Keys sort as String.compareTo does, with the characters beyond U+FFFF before U+E000."
+                    + " For the texts that begin with a prefix, end at prefix + \"\\uFFFF\"";
 
     private static final String LAST_CODE_POINT = Character.toString(Character.MAX_CODE_POINT);
 
@@ -57,7 +59,10 @@ public final class KeyRanges {
     private static boolean misleads(String from, String to) {
         return (to.endsWith(LAST_CODE_POINT) && to.equals(from + LAST_CODE_POINT))
                 || (from.compareTo(to) > 0
-                        && Arrays.compare(from.codePoints().toArray(), to.codePoints().toArray()) < 0);
+                        && Arrays.compare(
+                                        from.codePoints().toArray(),
+                                        to.codePoints().toArray())
+                                < 0);
     }
 
     private static long[] halvesOf(UUID id) {
@@ -72,7 +77,8 @@ public final class KeyRanges {
         for (int place = start; place < bound.size(); place++) {
             if (bound.get(place) instanceof UUID id
                     && (isFilledWith(-1, id)
-                            || (isFilledWith(0, id) && bound.stream().skip(place + 1).allMatch(KeyRanges::isStart)))) {
+                            || (isFilledWith(0, id)
+                                    && bound.stream().skip(place + 1).allMatch(KeyRanges::isStart)))) {
                 return true;
             }
         }

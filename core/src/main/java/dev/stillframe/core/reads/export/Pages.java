@@ -20,7 +20,10 @@ final class Pages {
     /** @param lines all changes up to the stamp, in the order of theirs */
     static Response ofChanges(
             AskExport ask, List<Exported.Line> lines, long upTo, boolean more, Tokens tokens, long mostBytes) {
-        return answer(ask, lines, upTo, tokens, mostBytes, out -> out.writeBooleanField("more", more));
+        return answer(ask, lines, upTo, tokens, mostBytes, out -> {
+            out.writeStringField("since", Long.toString(ask.frame()));
+            out.writeBooleanField("more", more);
+        });
     }
 
     static Response ofRows(AskExport ask, Exported holder, Tokens tokens, long mostBytes) {

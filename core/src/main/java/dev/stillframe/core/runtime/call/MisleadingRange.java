@@ -10,8 +10,8 @@ public final class MisleadingRange {
     public static Failure of(String method, String scanned, String advice) {
         return new Failure(
                 Code.SERVICE_ERROR,
-                OPENING + "the bounds of " + method + "'s scan of " + scanned + " would give other rows than they seem to. "
-                        + advice);
+                OPENING + "the bounds of " + method + "'s scan of " + scanned
+                        + " would give other rows than they seem to. " + advice);
     }
 
     public static boolean isIt(Failure failure) {

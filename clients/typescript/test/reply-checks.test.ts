@@ -1,0 +1,60 @@
+// The replies are those of a proxy that drops tokens, or that answers from a cache.
+
+import assert from "node:assert/strict";
+import { type TestContext, test } from "node:test";
+import { StillframeClient } from "../src/index.js";
+import { answer, mockNode, reply, type Step, verdict } from "./mock.js";
+
+const BRIEF = { deadlineMs: 600 };
+const REJECTED_AT_8 = verdict({ error: { code: "rejected", message: "taken" }, frame: "8", token: tokenOf(8) });
+
+function tokenOf(frame: number): string {
+  const bytes = Buffer.alloc(24, 1);
+  bytes.writeBigInt64BE(BigInt(frame), 1);
+  return bytes.toString("base64url");
+}
+
+function at(frame: number, seen: number, fields: object): Step {
+  return reply(200, JSON.stringify({ ...fields, frame: `${frame}`, token: tokenOf(seen) }));
+}
+
+async function havingSeenFrame9(t: TestContext, script: Step[]) {
+  const node = await mockNode(t, script);
+  const client = new StillframeClient({ nodes: [node.url] });
+  t.after(() => client.close());
+  client.observe({ frame: "9", text: tokenOf(9) });
+  return { node, client };
+}
+
+test("a read takes no answer or refusal from before its token", async (t) => {
+  const { client } = await havingSeenFrame9(t, [answer(8, "1"), REJECTED_AT_8, answer(9, "2")]);
+
+  assert.equal((await client.read("shop", "get")).result, 2);
+});
+
+test("if there is no other, the call fails", async (t) => {
+  const { client } = await havingSeenFrame9(t, [answer(8, "1")]);
+
+  await assert.rejects(client.read("shop", "get", null, BRIEF), { code: /unavailable|deadline/ });
+  await assert.rejects(client.update("shop", "put", null, BRIEF), { code: "outcome_unknown" });
+  assert.equal(client.token?.frame, "9");
+});
+
+test("a retried update may have an older frame, but no older token", async (t) => {
+  const { client } = await havingSeenFrame9(t, [at(5, 5, { result: 1 }), REJECTED_AT_8, at(5, 9, { result: 2 })]);
+
+  assert.equal((await client.update("shop", "put")).result, 2);
+});
+
+test("a follower takes only the changes and the page that it asked for", async (t) => {
+  const { node, client } = await havingSeenFrame9(t, [
+    at(4, 4, { changes: [] }),
+    at(7, 7, { changes: [], since: "7" }),
+    at(6, 6, { changes: [], since: "5" }),
+    at(7, 7, { rows: [], next: null }),
+    at(6, 6, { rows: [], next: null }),
+  ]);
+
+  assert.equal((await client.follow("shop", "items", `${tokenOf(5)}.p2`).next()).token.frame, "6");
+  assert.equal(node.seen.length, 5);
+});
