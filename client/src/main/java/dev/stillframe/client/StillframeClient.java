@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StillframeClient implements AutoCloseable {
     private static final String CALL = "Stillframe-Call";
+    private static final String UPDATES = "/v1/update/";
     private static final String TABLES = "/v1/tables/";
 
     /** What a header would alter, and what looks like the escape of that. Either would make different keys one. */
@@ -217,7 +218,7 @@ public final class StillframeClient implements AutoCloseable {
                 .header(CALL, names.next());
         HttpRequest.Builder head = withOptions(named.copy(), sent, options);
         var wasDatedAhead = new AtomicBoolean();
-        Call.Sender tries = sender(head, "/v1/update/" + target, body, sent, refusal -> {
+        Call.Sender tries = sender(head, UPDATES + target, body, sent, refusal -> {
             if (names.isOutdatedBy(refusal)) {
                 wasDatedAhead.compareAndSet(false, CallNames.mayYetBeTaken(refusal));
                 String name = names.next();
@@ -264,6 +265,16 @@ public final class StillframeClient implements AutoCloseable {
             @Override
             public int requestBytes() {
                 return body == null ? 0 : body.length;
+            }
+
+            @Override
+            public Attempt checked(Attempt reply) {
+                if (sent == null) {
+                    return path.startsWith(TABLES) ? ReplyChecks.ofTable(path, reply) : reply;
+                }
+                return path.startsWith(UPDATES)
+                        ? ReplyChecks.ofUpdate(sent.newest(), reply)
+                        : ReplyChecks.ofRead(sent.newest(), reply);
             }
 
             @Override

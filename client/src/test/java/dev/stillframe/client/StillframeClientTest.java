@@ -114,9 +114,10 @@ class StillframeClientTest {
 
     @Test
     void keepsTheTokenOfTheNewestFrame() throws IOException {
-        MockNode node = node(answer(9, "1"), answer(10, "1"), answer(8, "1"));
+        MockNode node =
+                node(answer(9, "1"), answer(10, "1"), answer(8, "1"), answer(10, "1"), answer(8, "1"), answer(11, "1"));
         StillframeClient client = client(node.url());
-        IntStream.range(0, 4).forEach(i -> read(client));
+        IntStream.range(0, 3).forEach(i -> read(client));
         client.forgetToken();
         read(client);
         client.observe(new Token(11, "theirs"));

@@ -54,11 +54,10 @@ public final class BrokenCallers {
 
     /** With none, callers must name a shard. With another, the shard that they name may be wrong, or the key missing. */
     private static String shardKeyOf(ServiceMethod method) {
-        if (!method.hasShardKey()) {
+        ServiceMethod.Key key = method.key();
+        if (key == null) {
             return "no shard key";
         }
-        return method.key().isWhole()
-                ? "its argument as its shard key"
-                : "the shard key " + method.key().component();
+        return key.isWhole() ? "its argument as its shard key" : "the shard key " + key.component();
     }
 }
