@@ -143,9 +143,9 @@ final class AtomicBugs {
                     "aRowThatIsStillWithItsBorrowerIsChecked"),
             scripted(
                     "a borrower ignores its lender's fence",
-                    "updates/loan/RowLoans",
-                    "!block.fences().containsAll(holding.grant.conditions().fences())",
-                    "false",
+                    "updates/loan/Borrower",
+                    "fences.containsAll(holding.grant.conditions().fences())",
+                    "true",
                     "AtomicFenceTest",
                     "aBorrowerThatHasNoFenceYetCannotWriteBehindItsLenders"),
             scripted(

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import java.util.ArrayList;
@@ -144,6 +146,34 @@ class AtomicFenceTest {
             slow.runFor(100);
         }
         assertThat(deployed.getFirst().toString()).contains("too cheap");
+    }
+
+    /** As after a deployer's death, only the lender has the fence, and keeps it for a minute. */
+    @Test
+    void anUpdateThatWaitsForALendersFenceHoldsUpNoOther() {
+        String source = SOURCE.replace("class Front {", """
+                        class Front {
+                            static final Table<Integer, Price> OWN = Table.of("own", Integer.class, Price.class);
+                            public static void keep(Update cx, int cents) { cx.put(OWN, 0, new Price(cents)); }
+                            @Exposed @Atomic public static void both(Update cx, int cents) { keep(cx, cents); set(cx, cents); }
+                        """)
+                .replace("class Back {", """
+                        class Back {
+                            @Exposed @Atomic public static void tell(Update cx, int cents) { cx.update(Front::keep, cents); }
+                        """);
+        var shop = new Stage(TestJars.compile(source.replace("LEAST", "1")), 2);
+        byte[] strict = TestJars.compile(source.replace("LEAST", "100"));
+        var install = new Command.Install(new Release("shop", Release.versionOf(strict), 1), strict);
+        assertThat(shop.administer(0, 1, install).code()).isEqualTo("ok");
+
+        Stage.Reply waiting = shop.startUpdateWithin(5_000, 0, "front.both", 200);
+        shop.runFor(100);
+
+        assertThat(shop.await(shop.startUpdateWithin(1_000, 3, "back.tell", 300)).code())
+                .isEqualTo("ok");
+        assertThat(waiting.hasCome()).isFalse();
+        shop.cluster.deploy(strict, 1);
+        assertThat(shop.await(waiting).code()).isEqualTo("ok");
     }
 
     @Test

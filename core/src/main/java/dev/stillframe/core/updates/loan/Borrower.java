@@ -17,6 +17,9 @@ final class Borrower {
     /** One update asks one group for so many loans at a time, by their heap, since each request is repeated until it is granted. */
     private static final long MOST_ASKED_BYTES = 4 << 20;
 
+    /** A request counts as stuck for this long after its lender's last refusal. */
+    private static final long STUCK_MICROS = 3 * Correspondence.REPEAT_MICROS;
+
     private record Asker(Age age, int lender) {}
 
     private final Node node;
@@ -26,6 +29,9 @@ final class Borrower {
     private final Spans<Holding> spans = new Spans<>();
     /** By table, about what its grants have lately brought. A request counts as much, so that no more is asked for than can be kept. */
     private final Map<Long, Long> usualBytes = new HashMap<>();
+
+    /** By table, until when its lender is taken to have a fence that this group lacks. */
+    private final Map<Long, Long> fencedUntil = new HashMap<>();
 
     private long lastNumber;
 
@@ -63,8 +69,23 @@ final class Borrower {
         Holding holding = need.holding;
         return holding != null
                 && holding.grant == null
-                && !holding.ended
-                && (holding.stuckUntil > node.now() || notes.isSilent(holding.lender()));
+                && (fencedUntil.getOrDefault(holding.table(), Long.MIN_VALUE) > node.now()
+                        || (!holding.ended && (holding.stuckUntil > node.now() || notes.isSilent(holding.lender()))));
+    }
+
+    /** Gives back the loans that were granted behind other fences than these. That may last a minute, so their updates are stuck. */
+    void requireFences(List<String> fences) {
+        letGoOf(holding -> {
+            if (holding.grant == null) {
+                return false;
+            }
+            if (fences.containsAll(holding.grant.conditions().fences())) {
+                fencedUntil.remove(holding.table());
+                return false;
+            }
+            fencedUntil.put(holding.table(), node.now() + STUCK_MICROS);
+            return true;
+        });
     }
 
     /** Keeps what meets a need past this block, or asks for it. Returns the bytes that only this keeps. */
@@ -108,7 +129,7 @@ final class Borrower {
     void receive(LoanNote.Stuck stuck) {
         Holding holding = holdings.get(stuck.number());
         if (holding != null) {
-            holding.stuckUntil = node.now() + 3 * Correspondence.REPEAT_MICROS;
+            holding.stuckUntil = node.now() + STUCK_MICROS;
         }
     }
 

@@ -188,8 +188,7 @@ public final class RowLoans {
                 arrivals.add(next);
             }
         }
-        borrower.letGoOf(holding -> holding.grant != null
-                && !block.fences().containsAll(holding.grant.conditions().fences()));
+        borrower.requireFences(block.fences());
     }
 
     /** Hears of each atomic update whose writes are in the block. */
@@ -334,7 +333,7 @@ public final class RowLoans {
     }
 
     /**
-     * An update that waits for a silent group or a frozen shard asks only for that. It holds nothing else, so that it keeps no other
+     * An update that waits for a silent group, a frozen shard or a lender's fence asks only for that. It holds nothing else, so that it keeps no other
      * update waiting. Returns the bytes of the rows that are kept for it.
      */
     private long standInLine(Waiter waiter, boolean mayBorrow) {

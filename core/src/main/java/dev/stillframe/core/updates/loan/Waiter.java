@@ -35,7 +35,7 @@ public final class Waiter {
     /** Whether all its rows are being sought, or kept for it. */
     boolean hasTurn;
 
-    /** Whether it cannot go on without a group that is silent, or a shard that is frozen. It then holds no other row. */
+    /** Whether it cannot go on without a group that is silent, a shard that is frozen, or a lender's fence. It then holds no other row. */
     boolean stuck;
 
     /** Since when older updates have taken all the room for borrowed rows. */
