@@ -1,6 +1,7 @@
 package dev.stillframe.core.updates.submit;
 
 import dev.stillframe.core.base.cluster.HeapShare;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -259,10 +260,12 @@ public final class Updates {
         }
     }
 
+    /** A node that has been cut off may be prompt again before its stable frame has moved. */
     private boolean isCurrent(Open update, Catalog code) {
+        long oldest = node.clock().now() - node.limits().micros(Limit.STALENESS_MS);
         return !code.mayAwaitEquipment(node.topology(), node.group())
                 && frames.isPrompt()
-                && knowsCodeAt.test(Math.max(frames.stable(), update.after()));
+                && knowsCodeAt.test(Math.max(Math.max(frames.stable(), oldest), update.after()));
     }
 
     private long mostBytes() {
