@@ -19,6 +19,8 @@ final class Questions {
 
     private static final int BURST = 32;
     private static final long ROUND_GAP_MICROS = 2_000;
+    /** While rounds are slow, about so many are under way at once. A read then waits for at most this part of one more. */
+    private static final int ROUNDS_AT_ONCE = 8;
     /** After this long with another group, a node tries its usual one again. */
     private static final long AWAY_MICROS = 3_000_000;
 
@@ -39,6 +41,10 @@ final class Questions {
     private long budgetSpentUntil = NEVER;
     private long lastAnsweredAt = NEVER;
     private long roundAt = NEVER;
+    /** Every round that is still awaited was asked for at or after this time. */
+    private long roundsOpenSince = NEVER;
+
+    private boolean awaitsRound;
     private long listenAt = NEVER;
     private long listenedAt = NEVER;
     private int listenedTo = Topology.NO_GROUP;
@@ -66,6 +72,8 @@ final class Questions {
 
         if (confirmation.era() != Era.ALONE) {
             horizon.anchors = horizon.anchors.withEra(confirmation.era(), confirmation.stamp(), at);
+            roundsOpenSince = Math.max(roundsOpenSince, at);
+            awaitsRound &= at < roundAt;
         } else {
             answeredAt[group] = Math.max(answeredAt[group], at);
             lastAnsweredAt = Math.max(lastAnsweredAt, at);
@@ -110,14 +118,20 @@ final class Questions {
                 && leader != Topology.NO_NODE
                 && (leader == node.self() || node.outbox().isOpen(leader))) {
             roundAt = node.now();
+            roundsOpenSince = roundAt;
             node.send(leader, new Ask(node.self(), Ask.Kind.DATE, 0, node.now() + nonce));
         }
     }
 
     /** Asks a prompt group for a round from after a time, which dates every group once their next words come. */
     void round(long sinceMicros, long stamp, Heights prompt) {
-        if (node.timers().isDue(roundAt + (roundAt < sinceMicros ? ROUND_GAP_MICROS : UNANSWERED_MICROS))) {
+        long gap = roundAt < sinceMicros
+                ? Math.clamp((roundAt - roundsOpenSince) / ROUNDS_AT_ONCE, ROUND_GAP_MICROS, UNANSWERED_MICROS)
+                : UNANSWERED_MICROS;
+        if (node.timers().isDue(roundAt + gap)) {
             roundAt = node.now();
+            roundsOpenSince = awaitsRound ? roundsOpenSince : roundAt;
+            awaitsRound = true;
             node.timers().wakeIn(UNANSWERED_MICROS);
 
             int home = home();
