@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The groups' logs as one order, and the heights that a frame stands for. */
@@ -44,6 +45,13 @@ final class Logs {
         return cells.allMatch(cell -> holders.at(cell, frame.stamp()).stream().anyMatch(frame.heights()::containsKey))
                 && frame.heights().entrySet().stream()
                         .allMatch(named -> heightAt(named.getKey(), frame.stamp()) == named.getValue());
+    }
+
+    /** Whether each group that a frame names holds one of these cells in it. */
+    boolean namesOnlyHolders(Frame frame, Stream<String> cells) {
+        return cells.flatMap(cell -> holders.at(cell, frame.stamp()).stream())
+                .collect(Collectors.toSet())
+                .containsAll(frame.heights().keySet());
     }
 
     /** A group's height in a frame, or -1 if its log never sealed the frame. */

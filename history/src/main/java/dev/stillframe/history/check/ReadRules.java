@@ -37,7 +37,9 @@ record ReadRules(Setup setup, Logs logs, Cells cells, Tokens tokens, Verdict ver
 
     private void check(Operation read, Step first, Reply.Answered answer) {
         long frame = answer.frame().stamp();
-        if (!logs.bearOut(answer.frame(), first.cells())) {
+        // A proof also shows the row by which a group sent a call on to a shard's new place.
+        if (!logs.bearOut(answer.frame(), first.cells())
+                || !(read.call().proof() || logs.namesOnlyHolders(answer.frame(), first.cells()))) {
             verdict.broke(Rule.HEIGHTS_MATCH_FRAME, read.toString());
         }
         JsonNode expected = cells.walk(first, frame);

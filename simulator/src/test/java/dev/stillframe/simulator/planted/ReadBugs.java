@@ -168,8 +168,8 @@ final class ReadBugs {
             new ScriptedBug(
                     new PlantedBug(
                             "A moved call's groups are left out of the answer",
-                            "reads/chain/Moves.java",
-                            "tree.groups.heights().addAll(conclusion.heights());",
+                            "reads/chain/TouchedGroups.java",
+                            "heights.addAll(elsewhere.heights());",
                             ""),
                     "MovedCallsTest",
                     "aGroupThatOnlyTheMovedCallEntersIsAmongTheHeights"),

@@ -156,8 +156,7 @@ class AtomicFenceTest {
                             static final Table<Integer, Price> OWN = Table.of("own", Integer.class, Price.class);
                             public static void keep(Update cx, int cents) { cx.put(OWN, 0, new Price(cents)); }
                             @Exposed @Atomic public static void both(Update cx, int cents) { keep(cx, cents); set(cx, cents); }
-                        """)
-                .replace("class Back {", """
+                        """).replace("class Back {", """
                         class Back {
                             @Exposed @Atomic public static void tell(Update cx, int cents) { cx.update(Front::keep, cents); }
                         """);
@@ -169,7 +168,8 @@ class AtomicFenceTest {
         Stage.Reply waiting = shop.startUpdateWithin(5_000, 0, "front.both", 200);
         shop.runFor(100);
 
-        assertThat(shop.await(shop.startUpdateWithin(1_000, 3, "back.tell", 300)).code())
+        assertThat(shop.await(shop.startUpdateWithin(1_000, 3, "back.tell", 300))
+                        .code())
                 .isEqualTo("ok");
         assertThat(waiting.hasCome()).isFalse();
         shop.cluster.deploy(strict, 1);

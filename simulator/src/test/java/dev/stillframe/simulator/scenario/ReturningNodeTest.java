@@ -23,7 +23,8 @@ class ReturningNodeTest {
             }
             """;
     private static final byte[] OLD = TestJars.compile(SOURCE.formatted(""));
-    private static final byte[] NEW = TestJars.compile(SOURCE.formatted("@Exposed public static void added(Update cx) {}"));
+    private static final byte[] NEW =
+            TestJars.compile(SOURCE.formatted("@Exposed public static void added(Update cx) {}"));
 
     /** The batches come in that order with about one seed in four. */
     static IntStream seeds() {

@@ -8,9 +8,12 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.scale.Arrivals;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,6 +71,31 @@ class ShardMoveTest {
 
     private Stage stage = filled(LIMITS, 256 << 20, 1);
     private final List<Stage.Reply> ticks = new ArrayList<>();
+
+    /** The caller's group hears late of the move, so for a while it sends calls by way of the shard's old group. */
+    @Test
+    void anAnswerNamesNoGroupThatOnlySentItsCallOn() {
+        stage.cluster
+                .network()
+                .add(LinkFault.lag(
+                        stage.cluster.nodes(node -> node < 6), stage.cluster.nodes(node -> node >= 6), 50_000));
+        List<Stage.Reply> reads = new ArrayList<>();
+        new Arrivals(
+                        stage.cluster.timeline(),
+                        new SplittableRandom(1),
+                        () -> 500,
+                        () -> reads.add(stage.startRead(reads.size() % 9, "front.ticks", "{}")))
+                .start();
+        move(1);
+        stage.runFor(1_000);
+
+        assertThat(List.copyOf(reads).stream()
+                        .map(read -> stage.await(read).body().get("heights").properties().stream()
+                                .map(Map.Entry::getKey)
+                                .toList())
+                        .distinct())
+                .containsExactlyInAnyOrder(List.of("g0", "g2"), List.of("g1", "g2"));
+    }
 
     @Test
     void updatesPauseBrieflyAndNoneFails() {

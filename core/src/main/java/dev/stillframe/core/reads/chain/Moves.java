@@ -57,8 +57,7 @@ final class Moves {
     /** Ends a call as it ended where it went. This decodes its result, so it belongs in a pass. */
     static void adopt(CallTree tree, Call call, Conclusion conclusion) {
         ChainState chain = tree.state;
-        tree.groups.heights().addAll(conclusion.heights());
-        tree.groups.noteLost(conclusion.lost());
+        tree.groups.note(conclusion);
         Failure refusal = conclusion.refusal();
         if (refusal != null) {
             chain.refuse(refusal);

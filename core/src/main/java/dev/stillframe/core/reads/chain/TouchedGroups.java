@@ -12,8 +12,10 @@ import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.call.Refusal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,10 @@ final class TouchedGroups {
     private int enteredCount;
     private Heights heights;
     private final List<Integer> guessed = new ArrayList<>(0);
+
+    /** The groups that have only said where a shard has gone. Its new group's word is enough, so the answer does not name them. */
+    private Set<Integer> passed = Set.of();
+
     private boolean callsAway;
     private List<LostTime> lostElsewhere = List.of();
 
@@ -63,6 +69,9 @@ final class TouchedGroups {
     /** The code that a group runs, or a guess of it. */
     Catalog enter(int group) {
         Catalog known = group < catalogs.length ? catalogs[group] : null;
+        if (!passed.isEmpty()) {
+            passed.remove(group);
+        }
         return known != null ? known : enterFirst(group);
     }
 
@@ -97,19 +106,37 @@ final class TouchedGroups {
     Invocation follow(Invocation guess, Binding binding) throws Refusal {
         Invocation invocation = guess;
         for (int left = MOST_REDIRECTIONS; left > 0; left--) {
-            Catalog catalog = enter(invocation.shard().group());
+            int group = invocation.shard().group();
+            boolean wasUsed = isUsed(group);
+            Catalog catalog = enter(group);
             if (catalog.runs(invocation.shard())) {
                 return invocation;
             }
+            passUnless(wasUsed, group);
             invocation = binding.bind(catalog);
         }
         throw new Refusal(Code.UNAVAILABLE, "no group has " + guess.shard().name() + " in this frame");
     }
 
     private boolean findsRunning(int group, Placement placement) {
+        boolean wasUsed = isUsed(group);
         boolean runs = enter(group).placements().contains(placement);
         running[group] = runs ? placement : null;
+        passUnless(runs || wasUsed, group);
         return runs;
+    }
+
+    private boolean isUsed(int group) {
+        return (heights.has(group) || (group < catalogs.length && catalogs[group] != null))
+                && (passed.isEmpty() || !passed.contains(group));
+    }
+
+    /** A proof needs the row by which a group has sent a call on. */
+    private void passUnless(boolean used, int group) {
+        if (!used && !chain.extras.proving()) {
+            passed = passed.isEmpty() ? new HashSet<>() : passed;
+            passed.add(group);
+        }
     }
 
     private Catalog enterFirst(int group) {
@@ -153,12 +180,22 @@ final class TouchedGroups {
         heights = new Heights(catalogs.length);
         enteredCount = 0;
         guessed.clear();
+        passed = Set.of();
         lostElsewhere = List.of();
     }
 
-    /** Of the groups that are confirmed, and those that moved calls entered. */
+    /** Of the groups that are confirmed, and those that moved calls entered. A refusal may rest on those that were only passed. */
     Heights heights() {
-        return heights;
+        if (passed.isEmpty() || chain.refusal() != null) {
+            return heights;
+        }
+        Heights used = new Heights(catalogs.length);
+        for (int group = heights.next(0); group >= 0; group = heights.next(group + 1)) {
+            if (!passed.contains(group)) {
+                used.add(group, heights.of(group));
+            }
+        }
+        return used;
     }
 
     /** Every group that was entered here, whether or not its height has come. */
@@ -166,9 +203,13 @@ final class TouchedGroups {
         return IntStream.range(0, catalogs.length).filter(group -> catalogs[group] != null);
     }
 
-    /** Notes the lost times of the groups that a moved call entered. */
-    void noteLost(List<LostTime> times) {
-        lostElsewhere = LostTime.union(lostElsewhere, times);
+    /** Notes the groups that a moved call entered, and their lost times. */
+    void note(Conclusion elsewhere) {
+        heights.addAll(elsewhere.heights());
+        if (!passed.isEmpty()) {
+            passed.removeIf(elsewhere.heights()::has);
+        }
+        lostElsewhere = LostTime.union(lostElsewhere, elsewhere.lost());
     }
 
     /** Once all are confirmed: their lost times, and those of the groups that moved calls entered. */
