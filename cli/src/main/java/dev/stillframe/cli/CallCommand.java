@@ -96,8 +96,8 @@ final class CallCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (kind == Kind.UPDATE && (proof || trace || consistency != Consistency.FRAME)) {
-            throw new ClusterException("--proof, --trace and --consistency are for reads only");
+        if (kind == Kind.UPDATE && (proof || trace || consistency == Consistency.REPLICATED)) {
+            throw new ClusterException("--proof, --trace and --consistency replicated are for reads only");
         }
         if (kind == Kind.READ && idempotencyKey != null) {
             throw new ClusterException("--idempotency-key is for updates only");

@@ -113,8 +113,11 @@ final class CallRoute {
             throw Access.forbidden("an end user may not ask for a proof, a trace or a replicated read");
         }
         authorize(who.key(), update, proof, trace);
-        if (update && (proof || trace || consistency != Consistency.FRAME)) {
-            throw bad(proof ? PROOF : trace ? TRACE : CONSISTENCY, "is for reads only");
+        // Every update is fresh, so it may ask for that.
+        if (update && (proof || trace || consistency == Consistency.REPLICATED)) {
+            throw bad(
+                    proof ? PROOF : trace ? TRACE : CONSISTENCY,
+                    (proof || trace ? "" : "replicated ") + "is for reads only");
         }
         var form = new Form(
                 kind,
