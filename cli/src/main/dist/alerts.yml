@@ -85,3 +85,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Groups keep electing leaders. Look for slow disks, lost packets or machines that are short of cores."
+      # Each replica's figure goes on rising once the archive has turned to another, and is 0 after a restart.
+      - alert: StillframeArchiveHasStalled
+        expr: >
+          max_over_time(max(stillframe_archive_lag_ms)[1d:1m]) > 0
+          unless min(stillframe_archive_lag_ms > 0) < 30000
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Nothing since the archive stalled can be restored. Start `stillframe archive`, or read what it prints."

@@ -1,6 +1,7 @@
 package dev.stillframe.cli;
 
 import dev.stillframe.cluster.AdminClient;
+import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.PrivateFile;
 import dev.stillframe.cluster.export.TableExport;
@@ -8,16 +9,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "export",
-        description = "Writes tables as they were at one frame, as JSON lines or CSV, while the cluster runs.",
+        description =
+                "Writes tables as they were at one frame, as JSON lines or CSV, while the cluster runs or from its archive.",
         footer =
-                "It holds every update that was acknowledged before the command began. The folder appears only when all"
+                "Without --from, it holds every update that was acknowledged before the command began. The folder appears only when all"
                         + " of its files are whole.")
 final class ExportCommand implements Runnable {
     @Parameters(arity = "1..*", paramLabel = "SERVICE.TABLE", description = "Such as catalog.items.")
@@ -44,12 +46,28 @@ final class ExportCommand implements Runnable {
     @Nullable
     Path keyFile;
 
-    @Mixin
-    ClusterOption cluster = new ClusterOption();
+    @Option(
+            names = "--cluster",
+            paramLabel = "DIR",
+            defaultValue = "${env:STILLFRAME_CLUSTER}",
+            description = "The cluster's folder. Default: $STILLFRAME_CLUSTER.")
+    @Nullable
+    Path cluster;
+
+    @ArgGroup(exclusive = false, heading = "From an archive:%n")
+    @Nullable
+    PastOptions past;
 
     @Override
     public void run() {
-        ClusterFolder folder = cluster.open();
+        if (past != null) {
+            past.export(tables, format, target);
+            return;
+        }
+        if (cluster == null) {
+            throw new ClusterException("name the cluster's folder with --cluster, or its archive with --from");
+        }
+        ClusterFolder folder = ClusterFolder.open(cluster);
         try (var client = new AdminClient(folder, keyFile == null ? folder.adminKey() : PrivateFile.read(keyFile))) {
             var export = TableExport.through(client, folder.config().processes(), System.err::println);
             long frame = Progress.during("exporting", () -> export.write(tables, format, target));

@@ -47,6 +47,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             KeyCommand.class,
             RotateCommand.class,
             BackupCommand.class,
+            ArchiveCommand.class,
             RestoreCommand.class,
             ExportCommand.class,
             ReaderCommand.class,

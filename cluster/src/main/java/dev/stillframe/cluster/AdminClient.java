@@ -359,6 +359,10 @@ public final class AdminClient implements AutoCloseable {
                 succeed(node, request(node, "/v1/admin/pin?frame=" + frame).POST(BodyPublishers.noBody()), TIMEOUT));
     }
 
+    byte[] bytes(int node, String path, Duration timeout) {
+        return succeed(node, request(node, path), timeout);
+    }
+
     byte[] pinnedPart(int node, long frame, int index) {
         return succeed(node, request(node, "/v1/admin/pinned?frame=" + frame + "&part=" + index), TIMEOUT);
     }

@@ -11,6 +11,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 
 /** The limits that nodes run under. Each read them from its own cluster file as it started, so a command's copy proves nothing. */
 public final class RunningLimits {
@@ -24,13 +26,21 @@ public final class RunningLimits {
      * A share of the heap takes the lowest, so that the shares still fit together.
      */
     static Limits covering(List<NodeStatus> nodes) {
+        if (told(nodes).isEmpty()) {
+            throw new ClusterException("no node says what its limits are. Do they run this command's release?");
+        }
+        return covering(limit -> told(nodes).stream().mapToLong(node -> of(node, limit)));
+    }
+
+    /** The same for the limits that they had at several times. */
+    static Limits coveringAll(List<Limits> some) {
+        return covering(limit -> some.stream().mapToLong(each -> each.get(limit)));
+    }
+
+    private static Limits covering(Function<Limit, LongStream> found) {
         Limits limits = Limits.DEFAULTS;
         for (Limit limit : Limit.values()) {
-            LongSummaryStatistics figures =
-                    told(nodes).stream().mapToLong(node -> of(node, limit)).summaryStatistics();
-            if (figures.getCount() == 0) {
-                throw new ClusterException("no node says what its limits are. Do they run this command's release?");
-            }
+            LongSummaryStatistics figures = found.apply(limit).summaryStatistics();
             limits = limits.with(limit, limit.key().endsWith("_percent") ? figures.getMin() : figures.getMax());
         }
         return limits;

@@ -55,6 +55,18 @@ public final class SimulatedBackup {
                 }));
     }
 
+    /** One that was worked out from an archive. */
+    SimulatedBackup(SimulatedCluster cluster, Topology topology, long frame, Map<Integer, AppliedBlock> states) {
+        this.cluster = cluster;
+        this.topology = topology;
+        this.frame = frame;
+        this.states.putAll(states);
+    }
+
+    Map<Integer, AppliedBlock> states() {
+        return states;
+    }
+
     public long frame() {
         return frame;
     }
@@ -133,7 +145,7 @@ public final class SimulatedBackup {
         return status.stamp() + 1000 * status.lagMs();
     }
 
-    private static AppliedBlock read(Encoder bytes) {
+    static AppliedBlock read(Encoder bytes) {
         try (DiskFile file = new MemoryDisk().open("backup")) {
             file.write(0, bytes.buffer(), 0, bytes.size());
             return AppliedBlock.of(CheckpointFile.read(file));

@@ -56,15 +56,11 @@ public final class TableExport {
      * @param tables such as {@code catalog.items}
      */
     public long write(List<String> tables, Format format, Path target) {
-        for (String table : tables) {
-            if (!table.matches("[\\w-]+\\.[\\w-]+")) {
-                throw new ClusterException(table + " is not a service and a table, such as catalog.items");
-            }
-        }
+        List<String> wanted = checked(tables);
         try (var staging = new Staging(target)) {
             for (int tries = 1; ; tries++) {
                 try {
-                    return writeOnce(tables.stream().distinct().toList(), format, staging);
+                    return writeOnce(wanted, format, staging);
                 } catch (TableSource.BadToken e) {
                     if (tries == TRIES) {
                         throw new ClusterException(
@@ -77,6 +73,26 @@ public final class TableExport {
             }
         } catch (IOException e) {
             throw ClusterException.of("cannot write an export to " + target, e);
+        }
+    }
+
+    /** Each table once. */
+    static List<String> checked(List<String> tables) {
+        for (String table : tables) {
+            if (!table.matches("[\\w-]+\\.[\\w-]+")) {
+                throw new ClusterException(table + " is not a service and a table, such as catalog.items");
+            }
+        }
+        return tables.stream().distinct().toList();
+    }
+
+    /** Turns a table's JSON lines into a format, and adds the file's final name. */
+    static void finish(String table, List<String> columns, Path rows, Format format, Map<Path, String> names)
+            throws IOException {
+        if (format == Format.JSONL) {
+            names.put(rows, table + ".jsonl");
+        } else {
+            names.put(toCsv(table, columns, rows, format == Format.CSV), table + ".csv");
         }
     }
 
@@ -98,12 +114,7 @@ public final class TableExport {
         }
         Map<Path, String> names = new HashMap<>();
         for (TableCopy copy : copies) {
-            Path rows = copy.spool().settleAt(frame, roomBytes);
-            if (format == Format.JSONL) {
-                names.put(rows, copy.table() + ".jsonl");
-            } else {
-                names.put(toCsv(copy, rows, format == Format.CSV), copy.table() + ".csv");
-            }
+            finish(copy.table(), copy.columns(), copy.spool().settleAt(frame, roomBytes), format, names);
         }
         staging.publish(names);
         return frame;
@@ -136,10 +147,10 @@ public final class TableExport {
         }
     }
 
-    private static Path toCsv(TableCopy copy, Path rows, boolean guarded) throws IOException {
-        Path file = rows.resolveSibling(copy.table() + ".cells.part");
+    private static Path toCsv(String table, List<String> known, Path rows, boolean guarded) throws IOException {
+        Path file = rows.resolveSibling(table + ".cells.part");
         // The first page names its own group's columns. Another group may run a version that has more.
-        List<String> columns = new ArrayList<>(copy.columns());
+        List<String> columns = new ArrayList<>(known);
         for (boolean widened = true; widened; ) {
             widened = columns.addAll(writeCsv(rows, file, columns, guarded));
         }

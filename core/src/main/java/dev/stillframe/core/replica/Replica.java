@@ -44,6 +44,7 @@ import dev.stillframe.core.runtime.metrics.Counters;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.survey.Survey;
 import dev.stillframe.core.runtime.time.Load;
+import dev.stillframe.core.updates.archive.BlockSource;
 import dev.stillframe.core.updates.block.Block;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Deployer;
@@ -469,6 +470,10 @@ public final class Replica {
     /** Gives out states for backups. */
     public Pins pins() {
         return voter().pins;
+    }
+
+    public BlockSource blockSource() {
+        return voter().blockSource;
     }
 
     /** Gives out tables' rows and changes. */

@@ -125,6 +125,7 @@ final class Statuses {
         gauges.put("call_room_bytes", node.memory().largeBytes());
         if (protocols.voter != null) {
             VoterStatuses.gauges(protocols.voter, gauges);
+            protocols.voter.blockSource.addGauges(gauges);
         }
         return gauges;
     }

@@ -12,6 +12,7 @@ import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.frame.Horizon;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.archive.BlockSource;
 
 /** All that only a group's replica runs: its part in the group, and what serves the group's state to others. */
 final class Voter {
@@ -23,6 +24,7 @@ final class Voter {
     final RowServer rowServer;
     final ExportServer exportServer;
     final Pins pins;
+    final BlockSource blockSource;
 
     Voter(Node node, ServiceJobs jobs, Leaders leaders, Horizon horizon, Frames frames, Recovered recovered) {
         this.replication = new Replication(node, jobs, leaders, horizon, frames, recovered);
@@ -33,6 +35,8 @@ final class Voter {
         this.rowServer = new RowServer(node, ledger, horizon, replication::isServing);
         this.exportServer =
                 new ExportServer(node, rows, ledger, replication.catalogs, replication.leaders, horizon::isInTouch);
+        this.blockSource = new BlockSource(
+                node, ledger, replication.raft, frames, () -> replication.isServing() && !replication.isApart());
         this.pins = new Pins(node, ledger, frames, replication::isServing);
     }
 }

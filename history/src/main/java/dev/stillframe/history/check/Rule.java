@@ -54,6 +54,8 @@ public enum Rule {
     RECOVERS("P8", "once the faults end, every replica catches up and every message is delivered"),
     NO_CRASH("P8", "a replica stops only when a fault stops it"),
     RIGHT_TIME("P10", "no minority's clocks put the time of services and timers ahead"),
+    RESTORE_KEEPS_ITS_TIME(
+            "P15", "a restore has all that was acknowledged 3 s before its time, and nothing sent after"),
     COPY_IS_EXACT(
             "P9", "a follower's copy is the table at the frame that it was told, and no deployed table is denied");
 

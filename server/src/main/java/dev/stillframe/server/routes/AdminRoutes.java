@@ -47,7 +47,7 @@ public final class AdminRoutes {
         this.node = node;
     }
 
-    Route route(String path, Head head) {
+    Route route(String path, Head head, Access access) {
         return switch (path) {
             case "/v1/admin/status" -> head.get((_, done) -> reports.status(done));
             case "/v1/admin/log" -> ofVoter(log(head));
@@ -62,6 +62,7 @@ public final class AdminRoutes {
             case "/v1/admin/messages/cancel_timers" -> triage(head, Triage.Verb.CANCEL_TIMERS);
             case "/v1/admin/pin" -> ofVoter(pin(head));
             case "/v1/admin/pinned" -> ofVoter(pinned(head));
+            case "/v1/admin/archive" -> ofVoter(ArchiveRoute.of(head, replica, access));
             case "/v1/admin/stop" -> toLeader(head, new Command.Stop());
             case "/v1/admin/move" -> move(head);
             case "/v1/admin/shards" -> toLeader(head, Command.DescribeShards::new);

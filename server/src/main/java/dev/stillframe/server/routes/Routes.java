@@ -132,7 +132,7 @@ public final class Routes implements Function<HttpRequest, Route> {
     private Route report(String path, Head head) {
         if (path.startsWith(ADMIN)) {
             access.requireAdmin(head.headers());
-            return admin.route(path, head);
+            return admin.route(path, head, access);
         }
         if (path.startsWith(TableRoutes.PATH)) {
             return table(path, head);

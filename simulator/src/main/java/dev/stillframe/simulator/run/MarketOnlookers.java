@@ -211,7 +211,7 @@ final class MarketOnlookers implements Observer {
         return seen.found().stream().map(item -> item.withMark(0)).toList();
     }
 
-    private static Found itemOf(List<String> keyAndValue) {
+    static Found itemOf(List<String> keyAndValue) {
         JsonNode item = JsonCalls.parse(keyAndValue.getLast(), JsonNode.class);
         JsonNode since = item.path("since");
         return new Found(

@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Overload;
+import dev.stillframe.core.updates.archive.Moment;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.history.check.Rule;
 import dev.stillframe.history.check.Violation;
@@ -20,9 +21,11 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -63,6 +66,8 @@ public final class MarketRun {
     private final Coverage coverage = new Coverage();
     private final List<Violation> violations = new ArrayList<>();
     private final Map<SimulatedBackup, MarketEdition> backups = new LinkedHashMap<>();
+    private final Archivists archivists;
+    private final NavigableMap<Long, MarketEdition> editions = new TreeMap<>();
     private final @Nullable Consumer<String> trace;
     private boolean stopped;
 
@@ -75,6 +80,7 @@ public final class MarketRun {
                 plan.topology(), plan.limits(), plan.heapBytes(), dice.random().nextLong());
         scene = new MarketScene(cluster, new MarketTruth(), coverage, violations::add);
         deals = new MarketDeals(scene.truth, dice.split());
+        archivists = new Archivists(cluster, seed, coverage, violations::add);
     }
 
     /** @param trace takes a line for each thing that happens, if it is given */
@@ -140,6 +146,8 @@ public final class MarketRun {
             cluster.await("the stock", traders::isIdle);
         }
 
+        archivists.start();
+        archivists.meanwhile(() -> editions.put(scene.earliestStamp(), deployer.edition()));
         var health = new Health(cluster);
         var nemesis = new Nemesis(cluster, plan, health, coverage, dice.split());
         nemesis.start();
@@ -161,6 +169,8 @@ public final class MarketRun {
         cluster.await("every replica to recover", health::isWhollyCalm);
         cluster.await("the last backfills", () -> items.isIdle() && labels.isIdle());
         losses.reinstateOldLeader(health);
+        archivists.stop();
+        checkArchive();
         traders.repeat(REPEATED_AT_THE_END);
         scene.agreeOnTheTime();
         audit(scene, traders, onlookers);
@@ -212,6 +222,18 @@ public final class MarketRun {
         });
     }
 
+    /** The model judges its exports. A moment may be restored in the place of a backup. */
+    private void checkArchive() {
+        List<Moment> moments = archivists.check(List.of());
+        new MarketExports(scene, archivists.archive()).check(archivists.someOf(moments));
+        for (SimulatedBackup backup : archivists.backupsOf(moments)) {
+            backups.put(
+                    backup,
+                    Objects.requireNonNullElse(editions.floorEntry(backup.frame()), editions.firstEntry())
+                            .getValue());
+        }
+    }
+
     /** Once all that was under way has ended by itself, the cluster must serve every call, and be what the model says. */
     private void audit(MarketScene at, MarketTraders traders, MarketOnlookers onlookers) {
         settle(at, traders);
@@ -230,9 +252,10 @@ public final class MarketRun {
         at.truth.judge(at::broke);
     }
 
-    /** Only the pin of a backup that a fault has cut short may keep another from finishing. */
+    /** Only the pin of a backup or a base that a fault has cut short may keep another from finishing. */
     private void backUpInPeace(SimulatedCluster calm) {
-        boolean mayBePinned = !backups.keySet().stream().allMatch(SimulatedBackup::isFinished);
+        boolean mayBePinned =
+                archivists.isWanted() || !backups.keySet().stream().allMatch(SimulatedBackup::isFinished);
         for (int tries = 0; tries < MOST_BACKUP_TRIES; tries++) {
             var backup = new SimulatedBackup(calm, Restores.awaitSources(calm, dice));
             calm.await(

@@ -106,6 +106,10 @@ final class MarketTruth {
         }
     }
 
+    boolean mayLackMarksBetween(long from, long until) {
+        return bareJars.stream().anyMatch(period -> period.from() <= until && from <= period.until());
+    }
+
     void losing(long from) {
         begin(losses, from);
         doubtfulDeals = Integer.MAX_VALUE;

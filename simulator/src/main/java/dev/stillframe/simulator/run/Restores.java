@@ -54,6 +54,11 @@ final class Restores {
         backingUp = false;
     }
 
+    /** Takes backups that were worked out from an archive. */
+    void add(List<SimulatedBackup> replayed) {
+        backups.addAll(replayed);
+    }
+
     List<SimulatedBackup> finished() {
         return backups.stream().filter(SimulatedBackup::isFinished).toList();
     }

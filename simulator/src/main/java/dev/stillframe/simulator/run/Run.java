@@ -57,6 +57,7 @@ public final class Run {
     private final Evolutions evolutions;
     private final Watchers watchers;
     private Optional<Visitors> visitors = Optional.empty();
+    private final Archivists archivists;
     private final Coverage coverage = new Coverage();
     private final List<Violation> violations = new ArrayList<>();
     private final List<Violation> excused = new ArrayList<>();
@@ -81,6 +82,7 @@ public final class Run {
         evolutions = new Evolutions(cluster, coverage, seed, violations::add);
         reshardings = new Reshardings(cluster, coverage, seed, violations::add);
         watchers = new Watchers(cluster, coverage, seed, violations::add);
+        archivists = new Archivists(cluster, seed, coverage, violations::add);
         cluster.observe(new Observer() {
             @Override
             public void stopping(Machine machine) {
@@ -220,6 +222,7 @@ public final class Run {
         TimeWatch time = new TimeWatch(cluster, violations::add);
         Health health = new Health(cluster);
 
+        archivists.start();
         Nemesis nemesis = new Nemesis(cluster, plan, health, coverage, dice.split());
         Clients clients = new Clients(cluster, plan, placement, recorder, dice.split(), nemesis::acknowledged);
 
@@ -246,6 +249,8 @@ public final class Run {
         cluster.await("the last change to finish", nemesis::hasFinished);
         cluster.await("every replica to recover", health::isWhollyCalm);
         cluster.awaitReady();
+        archivists.stop();
+        restores.add(archivists.backupsOf(archivists.check(Archivists.witnessedIn(recorder.operations()))));
         reshardings.audit();
         visitors.ifPresent(each -> each.audit(restores.finished()));
         cluster.await(

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Bugs in rules that {@code probe} never meets. Each must make one scripted scenario fail. */
 class ScriptedBugsTest {
     private static final List<ScriptedBug> CASES = Stream.of(
+                    ArchiveBugs.ALL,
                     AtomicBugs.ALL,
                     AvailabilityBugs.ALL,
                     ChangeBugs.ALL,

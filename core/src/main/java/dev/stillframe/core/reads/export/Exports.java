@@ -3,14 +3,12 @@ package dev.stillframe.core.reads.export;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
-import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Response;
-import dev.stillframe.core.runtime.frame.Choice;
 import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.frame.Tokens;
-import dev.stillframe.core.runtime.frame.Verdict;
+import dev.stillframe.core.runtime.frame.WholeFrame;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -189,8 +187,7 @@ public final class Exports {
             node.timers().wakeIn(0);
         };
         if (token == null) {
-            Choice choice = frames.choose(frame, true);
-            choose(choice, choice.begin(), deadlineAt, start, counted);
+            new WholeFrame(node, frames, deadlineAt, start, counted).seekFresh(frame);
         } else {
             start.accept(frame);
         }
@@ -208,19 +205,5 @@ public final class Exports {
     /** Replicas that have only just passed a token may not have heard that its table is back. A fresh frame tells. */
     private void confirmAbsence(String service, String table, Consumer<Response> done) {
         changes(service, table, null, fresh -> done.accept(fresh instanceof Failure ? fresh : Pages.deployedAnew()));
-    }
-
-    /** Finds a frame that a fresh read of every group could take. */
-    private void choose(Choice choice, Verdict verdict, long deadlineAt, LongConsumer start, Consumer<Response> done) {
-        switch (verdict) {
-            case RUN -> {
-                Heights all = new Heights(0);
-                node.topology().groupNumbers().forEach(group -> all.add(group, 0));
-                choose(choice, choice.judge(all), deadlineAt, start, done);
-            }
-            case WAIT -> frames.await(choice, deadlineAt, later -> choose(choice, later, deadlineAt, start, done));
-            case STAND -> start.accept(choice.frame());
-            case REFUSE -> done.accept(choice.refusal());
-        }
     }
 }

@@ -1,0 +1,243 @@
+package dev.stillframe.core.updates.archive;
+
+import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.runtime.host.Disk;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves a {@link Moment} each second, has bases taken, and has what is too old deleted. All that it must remember is in its last file,
+ * so it may be killed at any point. One thread owns it.
+ */
+public final class Archiver {
+    /** What the names of unfinished files begin with. Only they are ever written to. */
+    public static final String DRAFT = ".partial-";
+
+    private static final long INTERVAL_MICROS = 1_000_000;
+    private static final long RETRY_MICROS = 250_000;
+    private static final long MOST_TIDY_MICROS = 600_000_000;
+    private static final long MOST_BASE_PAUSE_MICROS = 16_000_000;
+    private static final long REMINDER_MICROS = 60_000_000;
+
+    private final Surroundings world;
+    private final Disk disk;
+    private final Duration keep;
+    private final Duration baseEvery;
+    private final Map<Integer, Sources> sources = new HashMap<>();
+
+    private @Nullable String cluster;
+    private long number = 1;
+
+    /** With the headers at its frame. Null while a series has yet to begin. */
+    private @Nullable Moment last;
+
+    private Map<Integer, Header> headers = Map.of();
+
+    /** The newest from which every later moment of its series can be replayed. */
+    private @Nullable Base base;
+
+    private long restorableAt;
+    private long baseAt;
+    private long basePauseMicros = INTERVAL_MICROS;
+    private long tidyAt;
+    private long remindAt;
+    private String trouble = "";
+
+    public Archiver(Surroundings world, Disk disk, Duration keep, Duration baseEvery) {
+        this.world = world;
+        this.disk = disk;
+        this.keep = keep;
+        this.baseEvery = baseEvery;
+    }
+
+    /** Goes on from what the folder holds. */
+    public void start() throws IOException {
+        var archive = new Archive(disk);
+        cluster = archive.cluster();
+        if (cluster == null && archive.exists()) {
+            throw new ArchiveRefusal("it lacks the file " + Archive.markOf("*") + ", which says whose archive it is");
+        }
+        restorableAt = world.monotonicMicros();
+        baseAt = restorableAt;
+        tidyAt = restorableAt;
+        // A loss of power may have left a base without any moment of its series.
+        archive.bases().forEach(each -> number = Math.max(number, each.series() + 1));
+        if (!archive.moments().isEmpty() && archive.latest().number() + 1 >= number) {
+            resume(archive, archive.latest());
+        }
+        save();
+    }
+
+    static String unwritable(IOException e) {
+        return "the folder cannot be written: " + e.getMessage();
+    }
+
+    private void resume(Archive archive, Moment saved) throws IOException {
+        number = saved.number() + 1;
+        restorableAt -= 1000 * Math.max(0, world.wallMillis() - saved.askedMs());
+        try (MomentFile file = MomentFile.open(disk, saved)) {
+            file.check();
+            headers = file.end().headers();
+            last = saved;
+            world.say("going on from " + saved);
+            base = archive.wayTo(saved).base();
+        } catch (ArchiveRefusal e) {
+            world.say("a new base is needed: " + e.getMessage());
+        }
+    }
+
+    private void save() {
+        try {
+            new Saving(new MomentDraft(disk)).start();
+        } catch (IOException e) {
+            retry(unwritable(e));
+        }
+    }
+
+    private void retry(String why) {
+        long now = world.monotonicMicros();
+        if (trouble.isEmpty() || now >= remindAt) {
+            world.say("cannot save a moment, and will keep trying: " + why);
+            remindAt = now + REMINDER_MICROS;
+        }
+        trouble = why;
+        world.refreshTopology();
+        world.after(RETRY_MICROS, this::save);
+    }
+
+    /** A base is taken only once its series has a moment, so the blocks after it are being saved, however long the copy takes. */
+    private void keepBases(Moment moment) {
+        long now = world.monotonicMicros();
+        boolean due = base == null
+                || base.series() != moment.series()
+                || (moment.frame() - base.frame()) / 1000 >= baseEvery.toMillis();
+        if (due && now >= baseAt) {
+            baseAt = Long.MAX_VALUE;
+            world.takeBase(moment.series(), this::tookBase, why -> {
+                world.say("cannot take a base, and will try again: " + why);
+                world.refreshTopology();
+                baseAt = world.monotonicMicros() + basePauseMicros;
+                basePauseMicros = Math.min(2 * basePauseMicros, MOST_BASE_PAUSE_MICROS);
+            });
+        }
+        if (now >= tidyAt) {
+            tidyAt = now + Math.min(MOST_TIDY_MICROS, keep.toMillis() * 100);
+            world.runAside(this::tidy);
+        }
+    }
+
+    private void tookBase(Base taken) {
+        world.say("took the base " + taken.folder());
+        base = taken;
+        basePauseMicros = INTERVAL_MICROS;
+        baseAt = world.monotonicMicros();
+    }
+
+    private void tidy() {
+        try {
+            Retention.apply(new Archive(disk), keep.toMillis());
+        } catch (IOException | ArchiveRefusal e) {
+            world.say("cannot delete old files, and will try again: " + e.getMessage());
+        }
+    }
+
+    private final class Saving implements MomentTry.Listener {
+        private final MomentDraft draft;
+        private final long begunAt = world.monotonicMicros();
+        private final long begunMs = world.wallMillis();
+
+        Saving(MomentDraft draft) {
+            this.draft = draft;
+        }
+
+        void start() {
+            var attempt = new MomentTry(
+                    world,
+                    group -> sources.computeIfAbsent(group, _ -> new Sources(world, group)),
+                    draft,
+                    (begunAt - restorableAt) / 1000,
+                    this);
+            if (last == null) {
+                attempt.begin();
+            } else {
+                attempt.follow(last.frame(), headers);
+            }
+        }
+
+        @Override
+        public boolean accepts(String offering) {
+            if (cluster == null || cluster.equals(offering)) {
+                return true;
+            }
+            closeDraft();
+            world.refuse(
+                    "it is the archive of another cluster. Give each cluster a folder of its own, also one that was restored");
+            return false;
+        }
+
+        @Override
+        public void gathered(long after, FrameOffer offer, SortedMap<Integer, Header> reached) {
+            // A clock that was set meanwhile, or a machine that slept, must not make the moment seem fresher.
+            long savedMs = Math.max(begunMs, world.wallMillis() + 1);
+            long askedMs =
+                    Math.min(begunMs, world.wallMillis() - Math.ceilDiv(world.monotonicMicros() - begunAt, 1000));
+            var moment =
+                    new Moment(number, last == null ? number : last.series(), after, offer.frame(), askedMs, savedMs);
+            try {
+                mark(offer.cluster());
+                draft.finish(moment, new MomentFile.End(offer.settings(), reached));
+                // The file has its name, so its number is taken even if the sync fails.
+                number++;
+                last = moment;
+                headers = reached;
+                disk.syncFolder();
+            } catch (IOException e) {
+                failed(unwritable(e));
+                return;
+            }
+            closeDraft();
+            if (!trouble.isEmpty()) {
+                world.say("saving again, from " + moment);
+                trouble = "";
+            }
+            restorableAt = base != null && base.series() == moment.series() ? begunAt : restorableAt;
+            keepBases(moment);
+            world.after(Math.max(0, begunAt + INTERVAL_MICROS - world.monotonicMicros()), Archiver.this::save);
+        }
+
+        @Override
+        public void broken(String why) {
+            closeDraft();
+            world.say("beginning a new series, with a new base, since " + why);
+            last = null;
+            world.after(RETRY_MICROS, Archiver.this::save);
+        }
+
+        @Override
+        public void failed(String why) {
+            closeDraft();
+            retry(why);
+        }
+
+        private void mark(String name) throws IOException {
+            if (cluster == null) {
+                disk.open(DRAFT + "mark").close();
+                disk.rename(DRAFT + "mark", Archive.markOf(name));
+                disk.syncFolder();
+                cluster = name;
+            }
+        }
+
+        private void closeDraft() {
+            try {
+                draft.close();
+            } catch (IOException e) {
+                world.say(unwritable(e));
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** The scripted bugs in the archive. */
+final class ArchiveBugs {
+    static final List<ScriptedBug> ALL = List.of(
+            bug(
+                    "a moment lacks its last blocks",
+                    "updates/archive/BlockCursor",
+                    "block.header().stamp() > frame",
+                    "block.header().stamp() > frame - 100_000",
+                    "eachMomentHoldsExactlyTheUpdatesOfItsFrame"),
+            bug(
+                    "a replay lacks receipts and messages",
+                    "updates/archive/GroupReplay",
+                    "block.internal().applyTo(state.rows());",
+                    "block.internal().isEmpty();",
+                    "eachMomentHoldsExactlyTheUpdatesOfItsFrame"),
+            bug(
+                    "blocks never come from the log",
+                    "updates/archive/BlockSource",
+                    "next >= raft.firstIndex() &&",
+                    "next < 0 &&",
+                    "eachMomentHoldsExactlyTheUpdatesOfItsFrame"),
+            bug(
+                    "an export overlooks what a borrower wrote",
+                    "updates/archive/PastTables",
+                    "return amendment == null ?",
+                    "return loan == null || loan.borrower() >= 0 ?",
+                    "eachMomentHoldsExactlyTheUpdatesOfItsFrame"),
+            bug(
+                    "an export takes a move's copy for rows",
+                    "updates/archive/TableLayout",
+                    ".filter(shard -> shard.group() == group)",
+                    ".filter(shard -> group == 0)",
+                    "eachMomentHoldsExactlyTheUpdatesOfItsFrame"),
+            bug(
+                    "changes come group by group",
+                    "updates/archive/Replay",
+                    "next.block().header().stamp()",
+                    "next.group()",
+                    "eachMomentHoldsExactlyTheUpdatesOfItsFrame"),
+            bug(
+                    "a time gets a later moment",
+                    "updates/archive/Moment",
+                    "savedMs <= timeMs &&",
+                    "savedMs - 2_000 <= timeMs &&",
+                    "aTimeHasAllThatWasAcknowledgedThreeSecondsBeforeAndNothingLater"),
+            bug(
+                    "a time gets a stale moment",
+                    "updates/archive/Moment",
+                    "askedMs + REACH_MS",
+                    "askedMs + 10 * REACH_MS",
+                    "aTimeHasAllThatWasAcknowledgedThreeSecondsBeforeAndNothingLater"),
+            bug(
+                    "a moment's frame is not fresh",
+                    "runtime/frame/WholeFrame",
+                    "frames.choose(token, true)",
+                    "frames.choose(token, false)",
+                    "aMomentHoldsWhatALateGroupHadAcknowledged"),
+            bug(
+                    "a question waits for ever",
+                    "updates/archive/Sources",
+                    "world.after(patienceMicros,",
+                    "world.after(1_000 * patienceMicros,",
+                    "itTurnsToOtherReplicasWhenItsOwnFallSilent"),
+            bug(
+                    "a series goes on through a forced election",
+                    "updates/archive/BlockCursor",
+                    "header.term() / Raft.TERMS_IN_ERA",
+                    "0",
+                    "aForcedElectionBeginsANewSeries"),
+            bug(
+                    "any cluster may use the folder",
+                    "updates/archive/Archiver",
+                    "cluster == null || cluster.equals(offering)",
+                    "true",
+                    "itLeavesAnotherClustersFolderAlone"),
+            bug(
+                    "files age by the clock",
+                    "updates/archive/Retention",
+                    "Math.clamp(Math.min(byClock, byStamps), 0, LONGEST_STEP_MS)",
+                    "byClock",
+                    "filesGoOnceTheyAreOldButNotWhenTheClockLeaps"),
+            bug(
+                    "a time that came twice gets the second",
+                    "updates/archive/Archive",
+                    "moments.get(index + 1).savedMs() < moments.get(index).savedMs()",
+                    "false",
+                    "aTimeThatTheClockShowedTwiceIsRefused"),
+            bug(
+                    "a piece's checksum is not checked",
+                    "updates/archive/MomentFile",
+                    "checksum(contents, contents.length) != piece.checksum()",
+                    "false",
+                    "anyMissingOrDamagedFileIsNamed"));
+
+    private ArchiveBugs() {}
+
+    private static ScriptedBug bug(String name, String file, String right, String wrong, String scenario) {
+        return new ScriptedBug(
+                new PlantedBug("archive: " + name, file + ".java", right, wrong), "ArchiveTest", scenario);
+    }
+}
