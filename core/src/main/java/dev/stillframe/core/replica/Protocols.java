@@ -66,6 +66,7 @@ final class Protocols {
         OwnRows own = voter == null ? null : voter.rows;
         this.fetches = new Fetches(node, store, own, frames::isPrompt);
         this.submissions = new Submissions(node, tokens, leaders, horizon);
+        frames.tokenCheck().askBy(submissions::askTestimony);
         this.feeds = new Feeds(node, store, frames);
         LongPredicate knowsCodeAt;
         if (voter == null) {

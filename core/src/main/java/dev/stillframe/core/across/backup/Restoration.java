@@ -126,6 +126,7 @@ public final class Restoration {
                     LATE_RETURNS,
                     LINEAGE,
                     STAMP_GAPS,
+                    OUTAGES,
                     LOST_MESSAGES,
                     SWEEP,
                     DISCARDS,

@@ -81,6 +81,7 @@ public final class Equipment {
                     LATE_RETURNS,
                     LINEAGE,
                     STAMP_GAPS,
+                    OUTAGES,
                     LOST_MESSAGES,
                     SWEEP,
                     DISCARDS,

@@ -42,7 +42,8 @@ record KeyLayout(Space space, Owner owner, String tagHex, boolean goesOn) {
         DISCARDS,
         SHARED_LOANS,
         BORROWERS,
-        BACKFILLS;
+        BACKFILLS,
+        OUTAGES;
 
         Encoder key() {
             return new Encoder().u8(0).u8(ordinal());

@@ -90,6 +90,7 @@ public enum PlatformRow {
     POSSIBLE_KEEPERS(in(Space.SETBACK).tag("keepers").andMore()),
     LINEAGE(in(Space.SETBACK).tag("names").andMore()),
     STAMP_GAPS(in(Space.SETBACK).tag("gaps")),
+    OUTAGES(in(Space.OUTAGES)),
     LOST_MESSAGES(in(Space.SETBACK).tag("messages"));
 
     @SuppressWarnings("ImmutableEnumChecker") // It is a record of immutable values.
@@ -151,6 +152,7 @@ public enum PlatformRow {
                     LATE_RETURNS,
                     LINEAGE,
                     STAMP_GAPS,
+                    OUTAGES,
                     LOST_MESSAGES,
                     SWEEP,
                     DISCARDS,
@@ -214,6 +216,7 @@ public enum PlatformRow {
                     LATE_RETURNS,
                     LINEAGE,
                     STAMP_GAPS,
+                    OUTAGES,
                     LOST_MESSAGES,
                     SWEEP,
                     DISCARDS,

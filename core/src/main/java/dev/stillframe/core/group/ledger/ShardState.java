@@ -61,6 +61,7 @@ public enum ShardState {
                     LATE_RETURNS,
                     LINEAGE,
                     STAMP_GAPS,
+                    OUTAGES,
                     LOST_MESSAGES,
                     DISCARDS -> null;
         };

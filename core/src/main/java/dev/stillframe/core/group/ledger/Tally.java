@@ -31,6 +31,19 @@ public record Tally(long wallMicros, long runningMicros, long keyBytes, long ids
         return count + random.nextLong(longest / 8, longest);
     }
 
+    /** More than a group draws in a second, on average. Four years of outages keep its ids exact. */
+    private static final long COUNTS_PER_SECOND = 1 << 16;
+
+    /**
+     * A count beyond all that the group can have reached from this one in an outage, had it in truth run, and then gone back to old disks.
+     * So that a wrong clock cannot use up the room, a vast skip gives way to a random one.
+     */
+    public static long idsAfterOutage(long count, long outageMicros, RandomGenerator random) {
+        long longest = Math.max(EXACT_COUNTS - count, LEAST_ROOM / 16) / 64;
+        long skip = outageMicros / 1000 * COUNTS_PER_SECOND / 1000;
+        return count + (skip <= longest ? skip : random.nextLong(longest, 2 * longest));
+    }
+
     static Tally read(Decoder in) {
         return new Tally(in.i64(), in.varint(), in.varint(), in.varint());
     }

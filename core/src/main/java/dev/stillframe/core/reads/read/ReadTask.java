@@ -203,7 +203,7 @@ final class ReadTask extends Task {
             return;
         }
         fresh = atFreshFrame;
-        choice = reads.frames.choose(token, fresh);
+        choice = reads.frames.choose(token, fresh).marked(TokenMark.of(request.token()));
         follow(choice.begin());
     }
 

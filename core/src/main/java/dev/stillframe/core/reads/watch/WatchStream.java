@@ -147,7 +147,7 @@ public final class WatchStream {
      * token need no more than a frame that is no earlier.
      */
     private void choose(boolean mayOmitToken) {
-        choice = watches.frames.chooseLasting(token, fresh);
+        choice = watches.frames.chooseLasting(token, fresh).marked(mark);
         Verdict verdict = choice.begin();
         tokenless = false;
         if (verdict == Verdict.WAIT && mayOmitToken) {

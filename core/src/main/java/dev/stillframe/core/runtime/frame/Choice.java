@@ -52,6 +52,13 @@ public final class Choice {
     /** Whether it may wait for such a group. A frame that was only guessed says that words are not to be had. */
     private boolean patient;
 
+    private long mark;
+    private boolean tokenTaken;
+    private @Nullable Failure tokenRefusal;
+
+    /** Whether the frame may be no block's stamp, and nothing has shown that any group ran then. */
+    private boolean guessed;
+
     private boolean toldTime;
     private long needed;
     private int lacking = Topology.NO_GROUP;
@@ -64,8 +71,18 @@ public final class Choice {
         this.oldest = token;
     }
 
+    /** Has the token's mark checked with it. */
+    public Choice marked(long tokenMark) {
+        mark = tokenMark;
+        return this;
+    }
+
     /** The first step: {@link Verdict#RUN} or {@link Verdict#WAIT}. */
     public Verdict begin() {
+        tokenTaken = tokenTaken || frames.tokenCheck().takes(token, mark);
+        if (!tokenTaken) {
+            return Verdict.WAIT;
+        }
         Vantage kept = frames.refuge().at(arrivedAt);
         if (kept.suits(token, since, arrivedAt)) {
             return run(kept.frame(), kept);
@@ -138,6 +155,9 @@ public final class Choice {
     }
 
     public Failure refusal() {
+        if (tokenRefusal != null) {
+            return tokenRefusal;
+        }
         String whom = lacking == Topology.NO_GROUP ? "any group" : Topology.groupName(lacking);
         return new Failure(
                 Code.UNAVAILABLE,
@@ -150,6 +170,20 @@ public final class Choice {
 
     public boolean isFresh() {
         return since == arrivedAt;
+    }
+
+    boolean awaitsTokenCheck() {
+        return !tokenTaken;
+    }
+
+    long mark() {
+        return mark;
+    }
+
+    Verdict tokenChecked(@Nullable Failure refusal) {
+        tokenRefusal = refusal;
+        tokenTaken = refusal == null;
+        return tokenTaken ? begin() : Verdict.REFUSE;
     }
 
     /** Once it stands: how much newer its frame is known to be than the first rule asks. */
@@ -221,7 +255,9 @@ public final class Choice {
             return Verdict.WAIT;
         }
         long stable = now.stable().frame();
-        return run(Math.max(isFresh() || stable == 0 ? last.stamp() : 0, stable), null);
+        Verdict verdict = run(Math.max(isFresh() || stable == 0 ? last.stamp() : 0, stable), null);
+        guessed = frame != stable && frame != token;
+        return verdict;
     }
 
     /** After a run that nothing had vouched for. It may step down to a late group's frame, once. */
@@ -233,13 +269,15 @@ public final class Choice {
         }
 
         Cover cover = now.cover();
-        if (frame >= oldest && cover.latestInOrder(groups, frame) == frame) {
+        if (frame >= oldest && cover.latestInOrder(groups, frame) == frame && (!guessed || cover.isSteadyAt(frame))) {
             return Verdict.STAND;
         }
 
         long least = Math.max(oldest, 1);
-        long atHand = cover.latestInOrder(groups, Math.max(least, now.prompt().frame()));
-        long found = atHand >= least ? atHand : cover.latestInOrder(groups, Long.MAX_VALUE);
+        long wished = Math.max(least, now.prompt().frame());
+        boolean nameable = wished == now.prompt().frame() || wished == token || cover.isSteadyAt(wished);
+        long atHand = nameable ? cover.latestInOrder(groups, wished) : 0;
+        long found = atHand >= least ? atHand : cover.latestInOrder(groups, cover.reachedBy(groups));
         if (found >= least) {
             return runAgain(found);
         }
@@ -258,7 +296,9 @@ public final class Choice {
         if (by != null && at < oldest) {
             throw new IllegalStateException("frame " + at + " was vouched for, though the read needs " + oldest);
         }
+        long before = frame;
         frame = Math.max(oldest, at);
+        guessed &= frame == before;
         vantage = by;
         patient |= by != null;
         late = Topology.NO_GROUP;

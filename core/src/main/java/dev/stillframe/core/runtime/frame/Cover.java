@@ -10,6 +10,7 @@ import dev.stillframe.core.runtime.call.Heights;
  * Only they can answer for a token by words alone. A token does not say whose updates its holder has seen, since a client keeps
  * just the highest of many, and a group that has given no word may be stamping its updates alone.
  *
+ * @param steadyFrom from this seal up to {@code newest}, this node has heard of blocks with no silence between them
  * @param bar a group whose word is older than this is left out of the stable frame
  * @param live the other groups
  * @param covered the newest frame that their words cover
@@ -18,13 +19,14 @@ record Cover(
         OrderReport[] words,
         Heights all,
         long newest,
+        long steadyFrom,
         long bar,
         Heights live,
         long covered,
         long completeFrom,
         long completeUpTo) {
 
-    static final Cover NONE = new Cover(new OrderReport[0], new Heights(0), 0, 1, new Heights(0), 0, 0, 0);
+    static final Cover NONE = new Cover(new OrderReport[0], new Heights(0), 0, 0, 1, new Heights(0), 0, 0, 0);
 
     Cover next(Topology topology, SealTable table, long silentMicros) {
         OrderReport[] newWords = table.copyOfWords();
@@ -53,11 +55,28 @@ record Cover(
             from = completeFrom;
             upTo = newWords.length == words.length ? completeUpTo : 0;
         }
-        return new Cover(newWords, newAll, table.newest(), newBar, newLive, upTo >= newBar ? upTo : least, from, upTo);
+        return new Cover(newWords, newAll, table.newest(), table.steadyFrom(), newBar, newLive, upTo >= newBar ? upTo : least, from, upTo);
     }
 
     OrderReport wordOf(int group) {
         return wordOf(words, group);
+    }
+
+    /**
+     * Whether some group surely ran at a frame. A frame that is no block's stamp may be given out only then, or its token would later
+     * look like one of a {@linkplain TokenCheck lost history}.
+     */
+    boolean isSteadyAt(long frame) {
+        return steadyFrom <= frame && frame <= newest;
+    }
+
+    /** The newest frame that the words of all these groups have reached. */
+    long reachedBy(Heights groups) {
+        long least = newest;
+        for (int group = groups.next(0); group >= 0; group = groups.next(group + 1)) {
+            least = Math.min(least, wordOf(group).high());
+        }
+        return least;
     }
 
     /** The newest frame up to {@code most} at which these groups' updates are known to be in their true order, or 0. */

@@ -50,6 +50,7 @@ public final class Frames {
     private final Horizon horizon;
     private final SealTable table;
     private final Questions questions;
+    private final TokenCheck tokenCheck;
     /** The staleness limit, less a part for the drift of this node's clock. */
     private final long stalenessMicros;
     /** By group, the stamp that this node's store has reached, or 0. */
@@ -94,11 +95,17 @@ public final class Frames {
         this.table = horizon.table;
 
         this.questions = new Questions(node, horizon);
+        this.tokenCheck = new TokenCheck(node, frame -> view.cover().isSteadyAt(frame));
         this.stalenessMicros = node.limits().micros(Limit.STALENESS_MS) / 100 * 99;
         this.followed = new long[node.settings().groupRoom()];
         this.refuge = new LastCompleteFrame(node);
         this.wallLeadMicros = wallLead(node.now());
         this.leastWallLead = new RecentLeast(stalenessMicros, wallLeadMicros, node.now());
+    }
+
+    /** Any thread. A call whose frame is not chosen here must pass this too. */
+    public TokenCheck tokenCheck() {
+        return tokenCheck;
     }
 
     /** Any thread: begins the choice for a read that has just arrived, with its token's frame or 0. */
@@ -183,6 +190,17 @@ public final class Frames {
     public void await(Choice choice, long untilMicros, Consumer<Verdict> done) {
         owner.check();
         node.counters().increment(Counter.FRAMES_AWAITED);
+        if (choice.awaitsTokenCheck()) {
+            tokenCheck.check(choice.token, choice.mark(), untilMicros, refusal -> {
+                Verdict verdict = choice.tokenChecked(refusal);
+                if (verdict == Verdict.WAIT) {
+                    await(choice, untilMicros, done);
+                } else {
+                    done.accept(verdict);
+                }
+            });
+            return;
+        }
         node.clock().hearToken(choice.token);
         waiting.add(new Waiting(choice, node.now(), untilMicros, done));
     }
@@ -218,6 +236,7 @@ public final class Frames {
     public void turn() {
         watchForSuspension();
         refreshView();
+        tokenCheck.turn();
         promptUntil = view.stable().frame() == 0 || (trails && node.settings().isReader())
                 ? Long.MIN_VALUE
                 : Math.max(horizon.inTouchUntil(), questions.answeredAt() + PROMPT_MICROS);

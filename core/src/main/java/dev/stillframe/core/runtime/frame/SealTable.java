@@ -43,6 +43,7 @@ final class SealTable {
     private boolean middlePassed;
 
     private long newest;
+    private long steadyFrom;
     private long wanted;
     private long othersWanted;
     private long crowdedUntil;
@@ -104,7 +105,17 @@ final class SealTable {
     void fed(int group, long stamp) {
         former.noteSilence(group, sealed[group], stamp);
         sealed[group] = Math.max(sealed[group], stamp);
+        raiseNewest(stamp);
+    }
+
+    private void raiseNewest(long stamp) {
+        steadyFrom = stamp - newest > FormerSeals.SILENCE_MICROS ? stamp : steadyFrom;
         newest = Math.max(newest, stamp);
+    }
+
+    /** The first seal after the last silence of all groups, as far as this node has heard. */
+    long steadyFrom() {
+        return steadyFrom;
     }
 
     boolean isLate(int group) {
@@ -195,7 +206,7 @@ final class SealTable {
         if (stamp > sealed[group]) {
             former.noteSilence(group, sealed[group], stamp);
             sealed[group] = stamp;
-            newest = Math.max(newest, stamp);
+            raiseNewest(stamp);
             sealChanges++;
         }
     }

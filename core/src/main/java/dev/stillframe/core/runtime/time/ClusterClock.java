@@ -21,10 +21,12 @@ public final class ClusterClock {
     private final Owner owner = Owner.current();
     private final Timers timers;
     private final Offset offset;
+    private final long startedAt;
 
     public ClusterClock(Timers timers, Offset offset) {
         this.offset = offset;
         this.timers = timers;
+        this.startedAt = timers.now();
     }
 
     /** The time from one stamp to another, without the leaps between histories. It is only for what operators are shown. */
@@ -46,6 +48,11 @@ public final class ClusterClock {
     public long now() {
         owner.check();
         return isSet() ? timers.now() + offset.micros : 0;
+    }
+
+    /** When this seat started, on the monotonic clock. */
+    public long startedAt() {
+        return startedAt;
     }
 
     /** Takes another clock's reading, where 0 stands for none. */

@@ -1,5 +1,10 @@
 package dev.stillframe.core.updates.lead;
 
+import dev.stillframe.core.group.ledger.Tally;
+import dev.stillframe.core.runtime.time.ClusterClock;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.across.rejoin.Outages;
+import dev.stillframe.core.runtime.frame.Testimony;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.rejoin.Lineage;
@@ -143,6 +148,20 @@ public final class BlockBuilder {
         if (run.hasLeapt()) {
             add(new Item.Grace(Identity.Attempt.longestMicros(node.limits())));
             StampGaps.note(run.state(), previous.stamp(), run.stamp());
+            noteOutage();
+        }
+    }
+
+    /** Nothing here can tell a restart from one on old disks, so it allows for what the group may have done meanwhile. */
+    private void noteOutage() {
+        long startStamp = node.clock().offset() + node.clock().startedAt();
+        var outage = new Testimony.Outage(previousStamp, Math.min(startStamp, stamp()));
+        if (outage.isLong()) {
+            Outages.note(run.state(), outage, node.topology());
+        }
+        if (startStamp > previousStamp && Deployment.runsAny(run.state())) {
+            long micros = ClusterClock.elapsedMicros(previousStamp, stamp());
+            add(new Item.RaiseIds(Tally.idsAfterOutage(run.ids(), micros, node.host().random())));
         }
     }
 
@@ -396,8 +415,17 @@ public final class BlockBuilder {
 
     /** Replies with nothing once this block is certified, which shows that this node still led. */
     public void passBarrier(Ticket ticket) {
+        passBarrier(ticket, new byte[0]);
+    }
+
+    /** The same, with the group's {@link Testimony}. */
+    public void testify(Ticket ticket) {
+        passBarrier(ticket, Outages.testimonyOf(run.state(), stamp(), node.topology()).toBytes());
+    }
+
+    private void passBarrier(Ticket ticket, byte[] answer) {
         want();
-        whenLogged(() -> leading.replies().passBarrier(ticket, stamp()));
+        whenLogged(() -> leading.replies().passBarrier(ticket, stamp(), new Answer(answer)));
     }
 
     /** A final refusal is an answer from this cut's state, so it waits until that is certified. */

@@ -171,8 +171,8 @@ public final class Replies {
     }
 
     /** Replies once this group has sealed the stamp. */
-    void passBarrier(Ticket ticket, long stamp) {
-        barriers.add(new Held(stamp, takenFor(ticket), new Answer(new byte[0]), null));
+    void passBarrier(Ticket ticket, long stamp, Answer answer) {
+        barriers.add(new Held(stamp, takenFor(ticket), answer, null));
     }
 
     /** Refuses once this group has sealed the stamp. If the term ends first, the next leader judges the command anew. */

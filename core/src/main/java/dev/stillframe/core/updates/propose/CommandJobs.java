@@ -131,9 +131,13 @@ final class CommandJobs {
                         cut -> resharder.request(
                                 cut.writes(), cut.run().catalog(), cut.stamp(), reshard.service(), reshard.shards()));
             case Command.Stop _ -> new RequestJob(ticket, cut -> FinalStop.put(cut.writes(), cut.stamp()));
-            case Command.Barrier _ ->
+            case Command.Barrier barrier ->
                 cut -> {
-                    cut.passBarrier(ticket);
+                    if (barrier.testifies()) {
+                        cut.testify(ticket);
+                    } else {
+                        cut.passBarrier(ticket);
+                    }
                     return true;
                 };
         };

@@ -33,8 +33,16 @@ public sealed interface Command {
      */
     record Recall(Request request, @Nullable String layout) implements Command {}
 
-    /** Commits a block, so that its stamp is later than every update acknowledged so far. */
-    record Barrier() implements Command {}
+    /**
+     * Commits a block, so that its stamp is later than every update acknowledged so far.
+     *
+     * @param testifies whether its answer says when the group was down
+     */
+    record Barrier(boolean testifies) implements Command {
+        public Barrier() {
+            this(false);
+        }
+    }
 
     /** The first half of a deployment. */
     record Install(Release release, byte[] jar, Consent consent) implements Command {
@@ -133,7 +141,7 @@ public sealed interface Command {
     static Command read(Decoder in) {
         return switch (in.below(31)) {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null, in.bool());
-            case 1 -> new Barrier();
+            case 1 -> new Barrier(in.bool());
             case 30 -> new Stop();
             case 2 -> new Install(Release.read(in), in.bytes(), Consent.read(in));
             case 3 -> new Activate(Release.read(in), in.bool(), Consent.read(in));
@@ -173,7 +181,7 @@ public sealed interface Command {
                 recall.request().write(out.u8(15));
                 out.optionalString(recall.layout());
             }
-            case Barrier _ -> out.u8(1);
+            case Barrier barrier -> out.u8(1).bool(barrier.testifies());
             case Stop _ -> out.u8(30);
             case Install install -> {
                 install.release().write(out.u8(2));

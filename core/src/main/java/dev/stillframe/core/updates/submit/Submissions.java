@@ -280,6 +280,11 @@ public final class Submissions {
         }
     }
 
+    /** Has a group commit a block, and say when it was down. */
+    public void askTestimony(int group, long deadlineAt, Consumer<Response> done) {
+        submit(group, new Command.Barrier(true), 0, deadlineAt, (response, _) -> done.accept(response));
+    }
+
     /** A command sent to a dead leader would stay in doubt until the next is elected, so none is for a while. */
     public void linkDown(int peer) {
         shunnedUntil[peer] = node.now() + SHUN_MICROS;

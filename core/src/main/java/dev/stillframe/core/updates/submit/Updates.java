@@ -98,10 +98,25 @@ public final class Updates {
                 throw new Refusal(Code.BAD_REQUEST, "to settle a call, send its Idempotency-Key and Stillframe-Call");
             }
             long after = tokens.frameOf(request.token());
-            node.clock().hearToken(after);
             Consumer<Response> reply = request.settles() ? response -> done.accept(Settlement.replyTo(response)) : done;
             Open update = new Open(
                     request, keyMark, after, node.now(), node.now() + request.allowedMicros(node.limits()), reply);
+            frames.tokenCheck().check(after, TokenMark.of(request.token()), update.deadlineAt(), refusal -> {
+                if (refusal == null) {
+                    take(update, parsed);
+                } else {
+                    done.accept(refusal);
+                }
+            });
+        } catch (Refusal e) {
+            done.accept(e.failure());
+        }
+    }
+
+    private void take(Open update, @Nullable Parsed parsed) {
+        Request request = update.request();
+        node.clock().hearToken(update.after());
+        try {
             if (request.settles() && request.argument().length == 0) {
                 // Its argument may have been too large to send, so nothing says which shard it was for.
                 recall(update, catalogs.newest(), Settlement.BARRED_EVERYWHERE);
@@ -118,7 +133,7 @@ public final class Updates {
                             && (parser.bytes() > mostBytes() || !node.memory().hasRoom(HeapBytes.of(bytes)))));
             parse(update);
         } catch (Refusal e) {
-            done.accept(e.failure());
+            update.done().accept(e.failure());
         }
     }
 

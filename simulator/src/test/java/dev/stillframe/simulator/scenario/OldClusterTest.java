@@ -1,0 +1,264 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCluster;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.updates.submit.Command;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** All of a cluster's disks go back, so that no node remembers the lost updates. */
+class OldClusterTest {
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "shop", services = {Price.class, Desk.class}) class Shop {}
+            @Service(name = "price") class Price {
+                static final Table<Boolean, String> TEXT = Table.of("text", Boolean.class, String.class);
+                @Exposed public static long put(Update cx, String text) { cx.put(TEXT, true, text); return cx.newId(); }
+                @Exposed public static String get(Read cx) { return cx.get(TEXT, true).orElse(""); }
+                @Exposed public static long time(Read cx, int unused) { return cx.now().toEpochMilli(); }
+            }
+            @Service(name = "desk") class Desk {
+                @Exposed public static long draw(Update cx) { return cx.newId(); }
+                @Exposed public static long time(Read cx, int unused) { return cx.now().toEpochMilli() + cx.call(Price::time, 0); }
+            }
+            """);
+
+    private Stage stage;
+    private SimulatedCluster cluster;
+
+    static Stream<Topology> shapes() {
+        return Stream.of(
+                new Topology(1, 1),
+                new Topology(1, 3),
+                new Topology(2, 1),
+                new Topology(3, 3).onSharedNodes(3),
+                new Topology(2, 3).withReadersApart(1));
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("outages", 10));
+    }
+
+    @ParameterizedTest
+    @MethodSource("shapes")
+    void p4ALostTokenIsRefusedFromTheFirstMomentAndNoIdRepeats(Topology shape) {
+        begin(shape, 1);
+        Stage.Reply kept = put("kept");
+        List<MemoryDisk> copies = stopAndCopy();
+        startAll();
+        Stage.Reply lost = put("lost");
+        putBack(copies);
+
+        cluster.machines().forEach(each -> each.holder().start());
+        List<Stage.Reply> early = new ArrayList<>();
+        for (int step = 0; step < 200; step++) {
+            early.add(stage.startRead(step % cluster.machines().size(), "price.get", "{}", tokenOf(lost)));
+            stage.runFor(20);
+        }
+        assertThat(early).map(read -> stage.await(read).code()).doesNotContain("ok");
+        cluster.awaitReady();
+        assertRefused(lost);
+        assertTaken(kept);
+        assertThat(put("new").result().asLong()).isGreaterThan(lost.result().asLong());
+
+        stopAndCopy();
+        startAll();
+        assertRefused(lost);
+        assertTaken(kept);
+        stage.assertUnharmed();
+    }
+
+    /** The copies are of running disks, and the lost history lasts for only two seconds. */
+    @Test
+    void soIsTheTokenOfARead() {
+        begin(new Topology(2, 3), 1);
+        List<MemoryDisk> copies = copyDisks();
+        put("lost");
+        stage.runFor(2_000);
+        Stage.Reply read = stage.read(0, "desk.time", 0, Consistency.FRESH, false);
+        putBack(copies);
+        startAll();
+        assertRefused(read);
+    }
+
+    @Test
+    void soIsOneBeyondAllClocks() {
+        begin(new Topology(2, 1), 1);
+        List<MemoryDisk> copies = stopAndCopy();
+        cluster.machines().forEach(each -> each.clocks().misset(3_600_000_000L));
+        startAll();
+        Stage.Reply lost = put("lost");
+        putBack(copies);
+        cluster.machines().forEach(each -> each.clocks().misset(0));
+        startAll();
+        assertRefused(lost);
+    }
+
+    @Test
+    void soIsOneFromAfterTwoLeapsThatAreForgotten() {
+        begin(new Topology(1, 3), 1);
+        List<MemoryDisk> copies = copyDisks();
+        for (int loss = 0; loss < 2; loss++) {
+            cluster.machines().forEach(Machine::kill);
+            stage.forceElectionOn(2);
+        }
+        Stage.Reply lost = put("lost");
+        putBack(copies);
+        startAll();
+        assertRefused(lost);
+    }
+
+    @Test
+    void aTokenOfTheOnlyGroupThatRanWaitsForThatGroup() {
+        begin(new Topology(3, 3), 1);
+        Stage.Reply alone = updateWhileOnlyOneGroupRuns();
+        cluster.machines().forEach(Machine::kill);
+        stage.runFor(3_000);
+        List.of(0, 2).forEach(group -> cluster.group(group).forEach(Machine::start));
+        stage.runFor(5_000);
+        assertThat(stage.readAfter(tokenOf(alone), 0, "price.get", "{}").code()).isEqualTo("unavailable");
+        startAll();
+        assertTaken(alone);
+    }
+
+    @Test
+    void andOutlivesIt() {
+        begin(new Topology(3, 3), 1);
+        Stage.Reply alone = updateWhileOnlyOneGroupRuns();
+        startAll();
+        stage.administer(0, 1, new Command.MoveShard("desk", 0)).body();
+        stage.runFor(3_000);
+        cluster.begin(NextEpoch.removeGroup(cluster.topology(), 1));
+        cluster.machines().forEach(machine -> machine.hear(cluster.topology()));
+        stage.runFor(1_000);
+        cluster.machines().forEach(Machine::kill);
+        List.of(0, 2).forEach(group -> cluster.group(group).forEach(Machine::start));
+        stage.runFor(5_000);
+        assertThat(stage.readAfter(tokenOf(alone), 0, "price.get", "{}").code()).isEqualTo("ok");
+    }
+
+    /** Reads that ask for the time take frames that no block has, also while the groups are coming back. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noTrueTokenIsRefused(long seed) {
+        var random = new SplittableRandom(seed);
+        begin(new Topology(random.nextInt(1, 4), random.nextBoolean() ? 1 : 3).withReadersApart(1), seed);
+        List<Machine> all = cluster.machines();
+        List<Stage.Reply> replies = new ArrayList<>();
+        for (int outage = 0; outage < 3; outage++) {
+            all.stream().filter(each -> cluster.topology().isVoter(each.node())).forEach(Machine::kill);
+            int downSteps = random.nextInt(60, 200);
+            for (int step = 0; step < downSteps + 150; step++) {
+                Machine machine = all.get(random.nextInt(all.size()));
+                if (step >= downSteps) {
+                    machine.start();
+                }
+                if (machine.isRunning()) {
+                    String call = random.nextBoolean() ? "price.time" : "desk.time";
+                    replies.add(stage.startReadWithin(5_000, machine.node(), call, 0));
+                }
+                stage.runFor(20);
+            }
+            startAll();
+        }
+        stopAndCopy();
+        startAll();
+        List<String> tokens = replies.stream()
+                .filter(reply -> reply.hasCome() && reply.code().equals("ok"))
+                .map(OldClusterTest::tokenOf)
+                .distinct()
+                .toList();
+        assertThat(tokens).isNotEmpty();
+        assertThat(tokens).map(token -> stage.readAfter(token, 0, "price.get", "{}").code()).containsOnly("ok");
+    }
+
+    @Test
+    void idsStayExactInJavaScriptWhateverTheClocksSay() {
+        begin(new Topology(1, 1), 1);
+        for (long years = 10; years <= 100; years += 10) {
+            stopAndCopy();
+            cluster.machine(0).clocks().misset(years * 365 * 86_400_000_000L);
+            startAll();
+        }
+        assertThat(put("late").result().asLong()).isBetween(1L << 32, 1L << 53);
+    }
+
+    private void begin(Topology topology, long seed) {
+        stage = new Stage(JAR, topology, Limits.DEFAULTS, 256 << 20, seed);
+        cluster = stage.cluster;
+        stage.runFor(1_500);
+    }
+
+    private Stage.Reply updateWhileOnlyOneGroupRuns() {
+        List.of(0, 2).forEach(group -> cluster.group(group).forEach(Machine::kill));
+        stage.runFor(3_000);
+        Stage.Reply reply = stage.update(3, "desk.draw", "{}");
+        stage.runFor(3_000);
+        return reply;
+    }
+
+    private List<MemoryDisk> stopAndCopy() {
+        cluster.machines().forEach(each -> each.holder().kill());
+        stage.runFor(1_000);
+        return copyDisks();
+    }
+
+    private List<MemoryDisk> copyDisks() {
+        return cluster.machines().stream().map(each -> each.drive().disk().copy()).toList();
+    }
+
+    private void putBack(List<MemoryDisk> copies) {
+        cluster.machines().forEach(each -> each.holder().kill());
+        for (int i = 0; i < copies.size(); i++) {
+            cluster.machines().get(i).drive().insert(copies.get(i));
+        }
+        stage.runFor(300);
+    }
+
+    private void startAll() {
+        cluster.machines().forEach(each -> each.holder().start());
+        stage.runFor(3_000);
+        cluster.awaitReady();
+    }
+
+    private void assertRefused(Stage.Reply lost) {
+        String token = tokenOf(lost);
+        String both = tokenOf(stage.update(0, "desk.draw", "{}")) + "~" + token;
+        for (Machine machine : cluster.machines()) {
+            int node = machine.node();
+            assertThat(List.of(
+                            stage.readAfter(token, node, "price.get", "{}"),
+                            stage.readAfter(both, node, "price.get", "{}"),
+                            stage.updateAfter(token, node, "price.put", "'no'", null)))
+                    .map(Stage.Reply::code)
+                    .containsOnly("bad_token");
+        }
+    }
+
+    private void assertTaken(Stage.Reply reply) {
+        assertThat(cluster.machines())
+                .map(each -> stage.readAfter(tokenOf(reply), each.node(), "price.get", "{}").code())
+                .containsOnly("ok");
+    }
+
+    private Stage.Reply put(String text) {
+        return stage.update(0, "price.put", "'" + text + "'");
+    }
+
+    private static String tokenOf(Stage.Reply reply) {
+        return reply.body().get("token").asText();
+    }
+}
