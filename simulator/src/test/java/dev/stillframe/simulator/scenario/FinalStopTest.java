@@ -2,6 +2,15 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.stillframe.simulator.SimulatedWatch;
+import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.reads.watch.WatchRequest;
+import dev.stillframe.core.reads.watch.WatchEvent;
+import dev.stillframe.core.reads.watch.Watcher;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
@@ -62,7 +71,54 @@ class FinalStopTest {
 
         assertThat(take(stage, "b")).isEqualTo("stopped");
         assertThat(take(stage, "a")).isEqualTo("'a'");
-        assertThat(stage.read(0, "back.taken", "{}").outcome()).isEqualTo("'a'");
+        assertThat(lastRows()).isEqualTo("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void p4ReadsAndWatchesAreRefusedAndAFollowerGetsTheLastChangesFirst(int node) {
+        var old = new Stage(JAR, new Topology(2, 1).withReadersApart(1), Limits.DEFAULTS, 256 << 20, 1);
+        old.repeat(node, "back.taken", "{}", "''");
+        List<Failure> ends = new ArrayList<>();
+        var request = new WatchRequest(List.of(Request.read("back", "taken", "{}".getBytes(UTF_8), null)), null, false);
+        var _ = SimulatedWatch.open(old.cluster, node, request, new Watcher() {
+            @Override
+            public boolean isReady() {
+                return true;
+            }
+
+            @Override
+            public void show(WatchEvent event) {}
+
+            @Override
+            public void end(Failure why) {
+                ends.add(why);
+            }
+        });
+        String before = changesAfter(old, node, null).body().get("token").asText();
+        assertThat(take(old, "a")).isEqualTo("'a'");
+        old.runFor(500);
+        List.of(0, 1).forEach(group -> old.administer(0, group, new Command.Stop()).body());
+
+        assertThat(old.read(node, "back.taken", "{}", Consistency.FRESH, false).code()).isEqualTo("stopped");
+        old.runFor(Limits.DEFAULTS.get(Limit.STALENESS_MS));
+        assertThat(old.read(node, "back.taken", "{}").code()).isEqualTo("stopped");
+        assertThat(ends).map(Failure::code).containsExactly(Code.STOPPED);
+        Stage.Reply last = changesAfter(old, node, before);
+        assertThat(last.body().toString()).contains("\"a\"");
+        assertThat(changesAfter(old, node, last.body().get("token").asText()).code()).isEqualTo("stopped");
+    }
+
+    private static Stage.Reply changesAfter(Stage stage, int node, String token) {
+        return stage.export(node, (exports, done) -> exports.changes("back", "taken", token, done));
+    }
+
+    /** A stopped cluster still exports its tables. */
+    private String lastRows() {
+        return stage.export(0, (exports, done) -> exports.rows("back", "taken", null, null, done))
+                .body()
+                .findValue("value")
+                .asText();
     }
 
     @Test
@@ -73,7 +129,7 @@ class FinalStopTest {
         assertThat(stage.update(0, "front.send", "'m'").code()).isEqualTo("ok");
         stop(0);
         stage.runFor(3_000);
-        assertThat(stage.read(0, "back.taken", "{}").outcome()).isEqualTo("'a'");
+        assertThat(lastRows()).isEqualTo("a");
 
         var backup = new SimulatedBackup(stage.cluster, stage.cluster.machines());
         stage.cluster.await("the backup", backup::isFinished);
@@ -82,6 +138,7 @@ class FinalStopTest {
 
         assertThat(take(restored, "a")).isEqualTo("'a'");
         assertThat(take(restored, "b")).isIn("'amtb'", "'atmb'");
+        assertThat(restored.read(0, "back.taken", "{}").outcome()).isIn("'amtb'", "'atmb'");
     }
 
     @Test

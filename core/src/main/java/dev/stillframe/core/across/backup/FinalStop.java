@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.backup;
 
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.ledger.PlatformRow;
@@ -33,13 +34,15 @@ public final class FinalStop {
             throw new Refusal(Code.UNAVAILABLE, "a `deploy` or `drop` is under way; try again when that is done");
         }
         state.put(KEY, new byte[] {1});
+        announce(state);
         return new Answer(Json.object(out -> out.writeBooleanField("stopped", true)));
     }
 
-    public static Failure refusalOf(int group) {
-        return new Failure(
-                Code.STOPPED,
-                Topology.groupName(group) + " has stopped for good, for `stillframe backup --final`. Send this to the"
-                        + " cluster that is restored from that backup");
+    /** Puts the stop where reads see it. A group that stopped under cluster version 5 has yet to. */
+    public static void announce(WritableRows state) {
+        Deployment before = Deployment.of(state.get(Deployment.key()));
+        if (!before.stopped()) {
+            state.put(Deployment.key(), before.stopped(true).toBytes());
+        }
     }
 }

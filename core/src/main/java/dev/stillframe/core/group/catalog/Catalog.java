@@ -19,15 +19,17 @@ public final class Catalog {
     private final Homes homes;
     private final boolean unconfirmed;
     private final boolean apart;
+    private final boolean stopped;
     private final List<LostTime> lost;
     private final Map<String, Shard> shards = new LinkedHashMap<>();
     private final Map<String, List<Shard>> services = new HashMap<>();
 
     public Catalog(List<Placement> releases, Homes homes) {
-        this(releases, homes, false, false, List.of());
+        this(releases, homes, false, false, false, List.of());
     }
 
-    Catalog(List<Placement> releases, Homes homes, boolean unconfirmed, boolean apart, List<LostTime> lost) {
+    Catalog(List<Placement> releases, Homes homes, boolean unconfirmed, boolean apart, boolean stopped, List<LostTime> lost) {
+        this.stopped = stopped;
         this.apart = apart;
         this.lost = lost;
         this.unconfirmed = unconfirmed;
@@ -67,6 +69,11 @@ public final class Catalog {
     /** As {@link Deployment#apart}. */
     public boolean isApart() {
         return apart;
+    }
+
+    /** As {@link Deployment#stopped}. */
+    public boolean isStopped() {
+        return stopped;
     }
 
     /** As {@link Deployment#lost}. */

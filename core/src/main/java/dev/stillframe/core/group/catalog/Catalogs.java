@@ -124,6 +124,7 @@ public final class Catalogs {
                     deployment.homes(),
                     deployment.unconfirmed(),
                     deployment.apart(),
+                    deployment.stopped(),
                     deployment.lost());
             catalogs.put(ByteBuffer.wrap(row), catalog);
             madeFor.remove(ByteBuffer.wrap(row));

@@ -21,15 +21,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unconfirmed whether the group is new, and may have missed a deployment since its first state was copied
  * @param apart whether the group may have lost entries, and serves nothing until it agrees with the others again
+ * @param stopped whether the group has stopped for a final backup, so that another cluster may have later rows
  * @param lost one for each time that it has been apart, and those of the groups from which it has had shards
  */
-public record Deployment(List<Release> releases, Homes homes, boolean unconfirmed, boolean apart, List<LostTime> lost) {
+public record Deployment(List<Release> releases, Homes homes, boolean unconfirmed, boolean apart, boolean stopped, List<LostTime> lost) {
     private static final int FORMAT = 2;
     private static final int UNCONFIRMED_FORMAT = 3;
     private static final int SETBACK_FORMAT = 4;
+    private static final int STOPPED_FORMAT = 5;
 
     public Deployment(List<Release> releases, Homes homes) {
-        this(releases, homes, false, false, List.of());
+        this(releases, homes, false, false, false, List.of());
     }
 
     public static byte[] key() {
@@ -58,6 +60,14 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
                         + " lost its majority, and has yet to rejoin the other groups: see `stillframe status`");
     }
 
+    /** What a group that has stopped says to a call. */
+    public static Failure onceStopped(int group) {
+        return new Failure(
+                Code.STOPPED,
+                Topology.groupName(group) + " has stopped for good, for `stillframe backup --final`. Send this to the"
+                        + " cluster that is restored from that backup");
+    }
+
     public static Deployment of(byte @Nullable [] row) {
         if (row == null) {
             return new Deployment(List.of(), Homes.NONE);
@@ -68,20 +78,20 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
             return new Deployment(releases, Homes.NONE);
         }
         int format = in.u8();
-        if (format < FORMAT || format > SETBACK_FORMAT) {
+        if (format < FORMAT || format > STOPPED_FORMAT) {
             throw new MalformedException(
-                    "a deployment has format " + format + ", and this release reads 1 to " + SETBACK_FORMAT);
+                    "a deployment has format " + format + ", and this release reads 1 to " + STOPPED_FORMAT);
         }
         Homes homes = Homes.read(in);
-        return format == SETBACK_FORMAT
-                ? new Deployment(releases, homes, in.bool(), in.bool(), in.list(LostTime::read))
+        return format >= SETBACK_FORMAT
+                ? new Deployment(releases, homes, in.bool(), in.bool(), format == STOPPED_FORMAT, in.list(LostTime::read))
                 : new Deployment(releases, homes).unconfirmed(format == UNCONFIRMED_FORMAT);
     }
 
     public byte[] toBytes() {
         Encoder out = new Encoder().list(releases, Release::write);
-        if (apart || !lost.isEmpty()) {
-            return homes.write(out.u8(SETBACK_FORMAT))
+        if (apart || stopped || !lost.isEmpty()) {
+            return homes.write(out.u8(stopped ? STOPPED_FORMAT : SETBACK_FORMAT))
                     .bool(unconfirmed)
                     .bool(apart)
                     .list(lost, LostTime::write)
@@ -94,19 +104,23 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
     }
 
     public Deployment unconfirmed(boolean changed) {
-        return new Deployment(releases, homes, changed, apart, lost);
+        return new Deployment(releases, homes, changed, apart, stopped, lost);
     }
 
     public Deployment apart(boolean changed) {
-        return new Deployment(releases, homes, unconfirmed, changed, lost);
+        return new Deployment(releases, homes, unconfirmed, changed, stopped, lost);
+    }
+
+    public Deployment stopped(boolean changed) {
+        return new Deployment(releases, homes, unconfirmed, apart, changed, lost);
     }
 
     public Deployment lost(List<LostTime> changed) {
-        return new Deployment(releases, homes, unconfirmed, apart, changed);
+        return new Deployment(releases, homes, unconfirmed, apart, stopped, changed);
     }
 
     public Deployment with(Homes changed) {
-        return new Deployment(releases, changed, unconfirmed, apart, lost);
+        return new Deployment(releases, changed, unconfirmed, apart, stopped, lost);
     }
 
     /** This deployment, with a release in the place of its application's present one. */
@@ -120,6 +134,7 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
                 homes,
                 unconfirmed,
                 apart,
+                stopped,
                 lost);
     }
 }

@@ -132,6 +132,14 @@ public final class Chain {
         return LostTime.markAfter(lost, frame, mark);
     }
 
+    /**
+     * Once it has ended: refuses a client's read of a group that has stopped, since the restored cluster may have later rows. An
+     * update's read stands, for its own group runs, and so there is no final backup yet.
+     */
+    public void requireNoneStopped() throws Refusal {
+        groups.requireNoneStopped();
+    }
+
     /** Why its deadline was missed, as far as can be told. */
     public Failure lateness() {
         String trouble = trouble();

@@ -223,6 +223,16 @@ final class TouchedGroups {
         return lost;
     }
 
+    /** Once all are confirmed: refuses a read that has entered a stopped group. */
+    void requireNoneStopped() throws Refusal {
+        for (int group = 0; group < catalogs.length; group++) {
+            Catalog catalog = catalogs[group];
+            if (catalog != null && catalog.isStopped()) {
+                throw new Refusal(Deployment.onceStopped(group));
+            }
+        }
+    }
+
     /** Why a group that was entered holds the chain up, if one does. */
     @Nullable
     String trouble() {

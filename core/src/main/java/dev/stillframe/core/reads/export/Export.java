@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.export;
 
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
@@ -119,10 +120,19 @@ final class Export {
         }
         try {
             Gathering.Whole found = whole == null ? take(gathering.advance()) : whole;
+            if (found != null && changes.isEmpty() && found.parts().stream().allMatch(Export::isLast)) {
+                return Deployment.onceStopped(found.groups().getFirst());
+            }
             return found == null ? null : ask.page() == null ? judgeChanges(found.upTo()) : judgeRows(found);
         } catch (Refusal e) {
             return e.failure();
         }
+    }
+
+    /** A follower gets all the changes of a stopped cluster, and is then told that none will follow. */
+    private static boolean isLast(Exported part) {
+        Exported.Custody custody = part.custody();
+        return custody != null && custody.stopped() && part.lines().isEmpty() && part.outcome() == Exported.Outcome.ALL;
     }
 
     private Gathering.@Nullable Whole take(Gathering.@Nullable Whole found) {

@@ -55,8 +55,9 @@ public record Exported(
      * @param writers for rows, the groups that had the table's shards at the frame, or had borrowed rows of the page. For changes, those that have
      *     borrowed rows since the frame. A borrower gives each change as it is made, and this group does again once it has the row back
      * @param columns for rows, {@code key} and {@code value}, or for a record each of its fields, as in {@code value.title}
+     * @param stopped for changes, whether the group will never make more
      */
-    record Custody(long since, List<Tenure> tenures, List<Writer> writers, List<String> columns) {
+    record Custody(long since, List<Tenure> tenures, List<Writer> writers, List<String> columns, boolean stopped) {
         List<Integer> groups() {
             return writers.stream().map(Writer::group).toList();
         }
@@ -161,7 +162,8 @@ public record Exported(
                                 in.i64(),
                                 in.list(Tenure::read),
                                 in.list(_ -> new Writer(in.below(Topology.MOST_GROUPS), in.i64())),
-                                in.list(Decoder::string))
+                                in.list(Decoder::string),
+ in.bool())
                         : null,
                 in.below(Integer.MAX_VALUE));
     }
@@ -197,7 +199,7 @@ public record Exported(
                     .list(
                             custody.writers(),
                             (writer, to) -> to.varint(writer.group()).i64(writer.after()))
-                    .list(custody.columns(), (column, to) -> to.string(column));
+                    .list(custody.columns(), (column, to) -> to.string(column)).bool(custody.stopped());
         }
         out.varint(firstRow);
     }

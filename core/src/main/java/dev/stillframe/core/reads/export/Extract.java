@@ -121,7 +121,7 @@ final class Extract {
                 0,
                 lines,
                 next,
-                new Exported.Custody(Long.MIN_VALUE, List.of(), groups, columns()),
+                new Exported.Custody(Long.MIN_VALUE, List.of(), groups, columns(), false),
                 0);
     }
 

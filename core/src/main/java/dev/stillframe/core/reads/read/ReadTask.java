@@ -335,6 +335,9 @@ final class ReadTask extends Task {
     private void ended(Chain ran) throws Refusal {
         Failure failure = ran.failure();
         Code code = failure == null ? null : failure.code();
+        if (code == null || !code.isPassing()) {
+            ran.requireNoneStopped();
+        }
         if (work instanceof Work.Watched) {
             observe(ran, failure);
         } else if (code == Code.NOT_FOUND && !fresh) {

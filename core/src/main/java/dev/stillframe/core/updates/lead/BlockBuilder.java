@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.lead;
 
+import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.group.ledger.Tally;
 import dev.stillframe.core.runtime.time.ClusterClock;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -145,6 +146,9 @@ public final class BlockBuilder {
         }
         this.time = BlockTime.correct(previous.stamp(), run, node);
         Lineage.note(run.state(), leading.courier().run(), previous.stamp());
+        if (FinalStop.isIn(run.state())) {
+            FinalStop.announce(run.state());
+        }
         if (run.hasLeapt()) {
             add(new Item.Grace(Identity.Attempt.longestMicros(node.limits())));
             StampGaps.note(run.state(), previous.stamp(), run.stamp());

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
@@ -294,7 +295,7 @@ final class CallJob implements Job {
 
     private void refuseIfStopped(BlockBuilder cut) throws Refusal {
         if (cut.gate().isStopped()) {
-            throw new Refusal(FinalStop.refusalOf(node.group()));
+            throw new Refusal(Deployment.onceStopped(node.group()));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.propose;
 
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -94,7 +95,7 @@ final class UntilStopped implements Job {
             return new Failure(Code.UNAUTHORIZED, "the key of this command has been revoked or changed");
         }
         return endsAtStop && FinalStop.isIn(cut.run().state()) && !repeatsDeployment(cut)
-                ? FinalStop.refusalOf(node.group())
+                ? Deployment.onceStopped(node.group())
                 : null;
     }
 
