@@ -115,13 +115,12 @@ public final class Meter {
         try {
             Object result = entry.invoke(cx, argument, outcome);
             return wasStopped() ? HALTED : result;
-        } catch (PlatformError error) {
-            // Not even a run that was stopped anyway may hide it.
-            throw error;
         } catch (VirtualMachineError error) {
             exceeded = halted ? exceeded : exhaustedBy(error);
             return HALTED;
         } catch (Throwable thrown) {
+            // Not even a run that was stopped anyway may hide the platform's own.
+            var _ = PlatformError.ruledOut(thrown);
             if (wasStopped()) {
                 return HALTED;
             }
