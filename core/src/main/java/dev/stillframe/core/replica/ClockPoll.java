@@ -117,6 +117,7 @@ final class ClockPoll {
             keepPastWhatHasCome();
         }
         boolean lacking = !time.isKnown()
+                || !time.isConfirmed()
                 || (!isSoleVoter() && round.size() < node.topology().majority());
         if ((lacking || askAt == roundAt) && node.timers().isDue(askAt)) {
             askAt = node.now() + RETRY_MICROS;
@@ -175,10 +176,10 @@ final class ClockPoll {
             warnings.add("no majority of wall clocks agrees, so cx.now() and timers may be off by up to "
                     + doubtMicros / 1_000_000 + " s: start the nodes that are down, or set the clocks right");
         }
-        if (time.isKnown() && !time.isConfirmed() && time.now() - time.surelyCome() > TOLERANCE_MICROS) {
+        if (time.isKnown() && !time.isConfirmed()) {
             warnings.add(
-                    "no majority of wall clocks has confirmed this node's since it started, so timers and expiry may be "
-                            + (time.now() - time.surelyCome()) / 1_000_000
+                    "no majority of wall clocks has confirmed this node's since it started, so calls that ask for the time are refused, and timers and expiry may be "
+                            + Math.max(0, time.now() - time.surelyCome()) / 1_000_000
                             + " s late: start the other groups' nodes, or set the clocks right");
         }
         return warnings;

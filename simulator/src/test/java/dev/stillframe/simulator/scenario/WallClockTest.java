@@ -33,6 +33,8 @@ class WallClockTest {
                 @Exposed public static long set(Update cx, int millis) {
                     return cx.sendAt(cx.now().plusMillis(millis), Near::ring, millis);
                 }
+                @Exposed public static void tell(Update cx, int door) { cx.send(Near::note, door); }
+                public static void note(Update cx, int door) { cx.put(RUNG, door, cx.now().getNano()); }
                 public static void ring(Update cx, int millis) { cx.put(RUNG, millis, 1); }
                 @Exposed public static boolean rang(Read cx, int millis) { return cx.get(RUNG, millis).isPresent(); }
             }
@@ -273,7 +275,8 @@ class WallClockTest {
                 stage.cluster.machine((near + i) % groups).start();
             }
             stage.runFor(5_000);
-            assertThat(stage.update(near, "near.touch", 0).code()).isEqualTo("ok");
+            assertThat(stage.update(near, "near.touch", 0).code()).isEqualTo("unavailable");
+            assertThat(stage.read(near, "near.see", 0).code()).isEqualTo("unavailable");
             assertThat(stage.read(near, "near.rang", 3_600_000).outcome()).isEqualTo("false");
             assertThat(stage.warnings()).anyMatch(text -> text.contains("timers and expiry may be"));
         }
@@ -298,9 +301,12 @@ class WallClockTest {
         stage.cluster.machine(near).clocks().misset(-2 * HOUR_MICROS);
         stage.cluster.machine(near).start();
         stage.runFor(5_000);
-        assertThat(stage.update(near, "near.set", 3_600_000).code()).isEqualTo("ok");
+        assertThat(stage.update(near, "near.set", 3_600_000).code()).isEqualTo("unavailable");
 
         machines().forEach(Machine::start);
+        stage.cluster.awaitReady();
+        stage.runFor(200);
+        assertThat(stage.update(near, "near.set", 3_600_000).code()).isEqualTo("ok");
         stage.runFor(10_000);
         assertThat(stage.read(near, "near.rang", 3_600_000).outcome()).isEqualTo("false");
     }
@@ -357,12 +363,28 @@ class WallClockTest {
         stage.cluster.awaitLeader(near);
         stage.runFor(5_000);
 
-        assertRight(stage.update(near, "near.touch", 0));
+        assertThat(stage.update(near, "near.touch", 0).code()).isEqualTo("unavailable");
         assertThat(stage.read(near, "near.rang", 3_000).outcome()).isEqualTo("true");
         assertThat(stage.read(near, "near.rang", 30_000).outcome()).isEqualTo("false");
         stage.cluster.machine((near + 1) % 3).start();
         stage.runFor(2_000);
         assertThat(stage.read(near, "near.rang", 30_000).outcome()).isEqualTo("true");
+        assertRight(stage.update(near, "near.touch", 0));
+    }
+
+    @Test
+    void andAHandlerThatAsksForTheTimeWaitsUntilThen() {
+        begin(new Topology(3, 1), 1);
+        int near = stage.cluster.machine(0).replica().status().services().get("near");
+        machines().forEach(Machine::kill);
+        stage.cluster.machine(near).start();
+        stage.runFor(3_000);
+        stage.update(near, "near.tell", 7).body();
+        stage.runFor(20_000);
+        assertThat(stage.read(near, "near.rang", 7).outcome()).isEqualTo("false");
+
+        machines().forEach(Machine::start);
+        stage.awaitOutcome(near, "near.rang", 7, "true");
     }
 
     @Test

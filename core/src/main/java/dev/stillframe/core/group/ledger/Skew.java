@@ -34,18 +34,21 @@ public record Skew(long micros, long floorMicros, long vouchedMicros) {
         if (row == null) {
             return NONE;
         }
-        var in = new Decoder(row);
-        return read(in).vouchedUpTo(row.length > 2 * Long.BYTES ? in.i64() : 0);
+        return read(new Decoder(row));
     }
 
-    /** Only as much of the row as tells the time. */
     public static Skew read(Decoder row) {
-        return new Skew(row.i64(), row.i64());
+        return new Skew(row.i64(), row.i64(), row.remaining() > 0 ? row.i64() : 0);
     }
 
     public byte[] toBytes() {
         Encoder out = new Encoder().i64(micros).i64(floorMicros);
         return (vouchedMicros == 0 ? out : out.i64(vouchedMicros)).toBytes();
+    }
+
+    /** Whether services may be told the time. */
+    public boolean isConfirmed() {
+        return vouchedMicros == 0;
     }
 
     public Skew vouchedUpTo(long timeMicros) {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.run;
 
+import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.api.IndexPage;
 import dev.stillframe.api.IndexRange;
 import dev.stillframe.api.Pending;
@@ -231,6 +232,15 @@ public abstract class Run implements GapRead.Scanner {
             return raised.failure();
         }
         return Thrown.failureOf(thrown, this);
+    }
+
+    /** For {@code cx.now()} in a group whose time is not {@linkplain Skew#isConfirmed confirmed}. */
+    protected final Instant refuseTime() {
+        refuse(new Failure(
+                Code.UNAVAILABLE,
+                path() + " asks for the time, and no majority of wall clocks has confirmed its node's since that started:"
+                        + " start the other groups' nodes, or set the clocks right"));
+        return halt();
     }
 
     protected static Instant instantOf(long stamp) {

@@ -545,7 +545,11 @@ final class CompiledRun {
 
     Instant now(int group) {
         tree().state.toldTime = true;
-        return ReadRun.timeOf(require(group, new Encoder().raw(Skew.key())), frame);
+        Instant time = ReadRun.timeOf(require(group, new Encoder().raw(Skew.key())), frame);
+        if (time == null) {
+            throw giveUp(Fallback.LIMIT);
+        }
+        return time;
     }
 
     private Decoder require(int group, Encoder key) {

@@ -340,12 +340,14 @@ final class ReadRun extends Run implements Read, Call.Asker {
             return haltFor(null, shard.group());
         }
         chain.toldTime = true;
-        return timeOf(row, chain.terms.frame());
+        Instant time = timeOf(row, chain.terms.frame());
+        return time == null ? refuseTime() : time;
     }
 
-    /** What {@code now} gives, by a group's {@link Skew} row. */
-    static Instant timeOf(Decoder row, long frame) {
-        return instantOf((row == Source.NO_ROW ? Skew.NONE : Skew.read(row)).timeAt(frame));
+    /** What {@code now} gives, by a group's {@link Skew} row. Null if that is not confirmed. */
+    static @Nullable Instant timeOf(Decoder row, long frame) {
+        Skew skew = row == Source.NO_ROW ? Skew.NONE : Skew.read(row);
+        return skew.isConfirmed() ? instantOf(skew.timeAt(frame)) : null;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.block;
 
+import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.api.Callback;
 import dev.stillframe.api.Caller;
 import dev.stillframe.api.Context;
@@ -425,6 +426,9 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
     @Override
     public Instant now() {
         proceed();
+        if (settings.topology().voting() == 1 && !Skew.of(transaction.base().get(Skew.key())).isConfirmed()) {
+            return refuseTime();
+        }
         transaction.noteTimeIn(firstShard().name());
         return instantOf(time);
     }
