@@ -2,6 +2,8 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Reservation;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.across.backfill.BackfillDriver;
 import dev.stillframe.core.app.TestJars;
@@ -133,6 +135,30 @@ class BackfillPlacesTest {
         assertVisitsEachRowOnce();
         stage.reshard(0, "users", 2);
         assertVisitsEachRowOnce();
+    }
+
+    /** Only g1 has heard the round in which the groups forget, and it has no rows to mark. */
+    @Test
+    void aTableDoesNotReturnWhileOnlySomeGroupsHaveForgottenThem() {
+        var two = new Stage(NO_TABLE, 2);
+        two.cluster.deploy(BY_USER, 1);
+        for (int user = 0; user < ROWS; user++) {
+            two.update(0, "users.open", user).result();
+        }
+        for (String shard : List.of("users-0", "users-1")) {
+            two.update(0, shard + ".bonus", "{'pass':1,'rows':12,'onlyLook':false}").result();
+            two.update(0, shard + ".empty", 0).result();
+        }
+        two.cluster.deploy(NO_TABLE, 1);
+        two.administer(0, 1, new Command.Reserve(Reservation.holderOfDrop("users.points"))).code();
+        two.administer(0, 1, new Command.Condemn("users.points", new Leftovers(List.of(), List.of()))).code();
+        two.runFor(40_000);
+
+        assertThat(String.valueOf(two.cluster.tryDeploy(0, BY_USER, 1))).contains("`stillframe drop users.points`");
+        assertThat(two.warnings()).anyMatch(warning -> warning.contains("stillframe drop users.points"));
+        two.await(two.startDrop("users.points")).body();
+        two.cluster.deploy(BY_USER, 1);
+        assertThat(two.warnings()).isEmpty();
     }
 
     private void fill() {

@@ -231,12 +231,12 @@ public final class Mover {
                                 + table + "`");
             }
         }
-        List<String> halfDropped = Condemned.all(state);
+        List<String> halfDropped = Stream.concat(Condemned.all(state).stream(), Condemned.tables(state).stream()).toList();
         // A group that is apart only gathers a lost merge, and its target has the same marks by then.
         if (!halfDropped.isEmpty() && !catalog.isApart()) {
             throw staysHere(
                     shard.name(),
-                    "it may have timers that a drop has yet to delete: first finish with `stillframe drop "
+                    "it may have timers that a drop has yet to delete, or backfills that it has forgotten: first finish with `stillframe drop "
                             + halfDropped.getFirst() + "`");
         }
         var move = new Move(

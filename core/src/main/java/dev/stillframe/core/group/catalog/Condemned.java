@@ -1,11 +1,12 @@
 package dev.stillframe.core.group.catalog;
 
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import java.util.List;
 
-/** The mark of a service whose drop this group has yet to finish, and that others may have. Each is one row of the state. */
+/** The mark of a service, or of a {@code service.table} with backfills, whose drop this group has yet to finish, and that others may have. Each is one row of the state. */
 public final class Condemned {
     private Condemned() {}
 
@@ -28,6 +29,15 @@ public final class Condemned {
         return Leftovers.of(state).services().stream()
                 .map(Leftovers.Service::name)
                 .filter(service -> has(state, service))
+                .toList();
+    }
+
+    /** The tables that have it. */
+    public static List<String> tables(Rows state) {
+        int start = PlatformRow.CONDEMNED.key().size();
+        return PlatformRow.CONDEMNED.rowsIn(state).stream()
+                .map(row -> new Decoder(row.key(), start, row.key().length - start).string())
+                .filter(Leftovers::namesTable)
                 .toList();
     }
 

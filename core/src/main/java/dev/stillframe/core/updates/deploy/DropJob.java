@@ -49,6 +49,10 @@ public final class DropJob implements Job {
         // A service that counts as dropped loses its messages at once, so that waits for the next round.
         cut.add(new Item.Leave(new Leftovers(marked.drop(name).tables(), marked.services())));
         elsewhere.services().forEach(service -> Condemned.add(cut.writes(), service.name()));
+        if (Backfills.remember(cut.run().state(), cut.run().catalog(), name)) {
+            // It may have no rows to mark, and the table must not return while other groups remember its backfills.
+            Condemned.add(cut.writes(), name);
+        }
         // A group with none of the rows may never hear of this drop again, so it does all of its part now.
         for (ShardState kind : ShardState.values()) {
             fateOf(kind, cut, name).run();

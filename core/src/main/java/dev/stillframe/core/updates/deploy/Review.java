@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.deploy;
 
+import java.util.stream.Stream;
 import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
@@ -101,10 +102,10 @@ final class Review {
         }
         for (ServiceType service : next.program().services()) {
             service.declaredTables().forEach(table -> checkFindsRows(table, leftovers));
-            if (Condemned.has(state, service.name())) {
-                obstacles.add(service + ": was dropped, but not in every group; first finish with `stillframe drop "
-                        + service.name() + "`");
-            }
+            Stream.concat(Stream.of(service.name()), service.declaredTables().stream().map(TableType::toString))
+                    .filter(name -> Condemned.has(state, name))
+                    .forEach(name -> obstacles.add(
+                            name + ": was dropped, but not in every group; first finish with `stillframe drop " + name + "`"));
             var placed = Leftovers.Service.of(next.shardsOf(service));
             for (Leftovers.Service removed : leftovers.services()) {
                 boolean namesake = removed.name().equals(placed.name())
