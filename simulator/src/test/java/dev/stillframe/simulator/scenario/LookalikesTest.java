@@ -2,6 +2,9 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import dev.stillframe.simulator.SimulatedBackup;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.app.TestJars;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +114,28 @@ class LookalikesTest {
         own.cluster.deploy(mailsEqualBy("text"), 1);
         own.cluster.deploy(without, 1);
         assertThat(String.valueOf(own.cluster.tryDeploy(0, merging, 1))).contains("would become equal as a Mail");
+    }
+
+    /** Cluster version 4 did not note which jar had left a table. */
+    @Test
+    void soWithNoSuchNoteEveryJarIsChecked() {
+        byte[] without = TestJars.compile("""
+                @Application(name = "shop", services = Users.class) class Shop {}
+                @Service(name = "users") class Users {}
+                """);
+        byte[] merging = mailsEqualBy("text.toLowerCase(Locale.ROOT)");
+        byte[] telling = mailsEqualBy("text");
+        var old = new Stage(without, 1);
+        List.of(merging, telling).forEach(jar -> old.cluster.deploy(jar, 1));
+        old.update(0, "users.put", "''").result();
+        old.cluster.deploy(without, 1);
+        var backup = new SimulatedBackup(old.cluster, List.of(old.cluster.machine(0)));
+        old.cluster.await("the backup", backup::isFinished);
+        backup.alter(state -> PlatformRow.LEFT_VERSION.rowsIn(state).forEach(row -> state.delete(row.key())));
+        var restored = backup.restore(1, 1);
+
+        assertThat(String.valueOf(restored.tryDeploy(0, merging, 1))).contains("would become equal as a Mail");
+        restored.deploy(telling, 1);
     }
 
     private static byte[] mailsEqualBy(String key) {

@@ -29,13 +29,11 @@ public final class LeftVersions {
         }
     }
 
-    /** Whether a shard's jar was the last to have a returning table. Cluster version 4 noted none, so then any that has run counts. */
+    /** Whether a shard's jar was the last to have a returning table. Cluster version 4 noted none, so then none counts. */
     public static boolean wasLastIn(Rows state, Shard shard, TableType table) {
         Release release = shard.placement().release();
         byte[] row = state.get(keyOf(shard.prefixOf(table)));
-        return row == null
-                ? PastReleases.includes(state, release)
-                : new Decoder(row).string().equals(release.version());
+        return row != null && new Decoder(row).string().equals(release.version());
     }
 
     private static byte[] keyOf(long prefix) {
