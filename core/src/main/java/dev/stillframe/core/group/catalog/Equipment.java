@@ -102,7 +102,7 @@ public final class Equipment {
                     Deployment.key(),
                     deployment
                             .apart(false)
-                            .lost(LostTime.asHeard(deployment.lost()))
+                            .lost(LostTime.ofNewGroup(deployment.lost()))
                             .toBytes());
         }
         return rowsOf(shared);

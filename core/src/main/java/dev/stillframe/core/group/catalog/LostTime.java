@@ -117,6 +117,11 @@ public record LostTime(long seenAfter, long after, long until, boolean elsewhere
         return times.stream().map(time -> time.elsewhere(true)).toList();
     }
 
+    /** The same, but it refuses the tokens that all other groups do. */
+    static List<LostTime> ofNewGroup(List<LostTime> times) {
+        return times.stream().map(time -> time.elsewhere(!time.byAll)).toList();
+    }
+
     /** Those of some times that a group with another list has not even heard of. */
     public static List<LostTime> unheard(List<LostTime> times, List<LostTime> known) {
         return asHeard(times).stream().filter(time -> !time.isAmong(known)).toList();
