@@ -49,7 +49,7 @@ final class GroupCommand {
         @Option(
                 names = "--drop-messages",
                 description =
-                        "Removes a group that is down though it once lost updates, with any messages that it has kept since.")
+                        "Removes a group that is down though the cluster once lost updates, with any messages that it has kept since.")
         boolean dropMessages;
 
         @Mixin

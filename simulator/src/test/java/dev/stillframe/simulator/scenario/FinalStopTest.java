@@ -138,7 +138,7 @@ class FinalStopTest {
 
         assertThat(take(restored, "a")).isEqualTo("'a'");
         assertThat(take(restored, "b")).isIn("'amtb'", "'atmb'");
-        assertThat(restored.read(0, "back.taken", "{}").outcome()).isIn("'amtb'", "'atmb'");
+        assertThat(restored.read(0, "back.taken", "{}", Consistency.FRESH, false).outcome()).isIn("'amtb'", "'atmb'");
     }
 
     @Test

@@ -147,11 +147,49 @@ class SalvagedMailTest {
         assertThat(causes()).isNotEmpty().allMatch(cause -> cause.startsWith(DOUBT));
         assertThat(coins("bank")).containsOnly(0);
         retryAll();
+        assertThat(causes()).singleElement().asString().contains("whose time has not come");
         stage.runFor(10_000);
         assertThat(coins("bank").subList(0, 16)).containsOnly(each);
         assertThat(coins("bank").subList(16, ACCOUNTS)).containsOnly(0);
         assertThat(coins("till").getFirst()).isOne();
         stage.assertUnharmed();
+    }
+
+    @Test
+    void alsoIfTheClocksHaveBeenSetBackSince() {
+        List.of("bank-0", "bank-1", "till").forEach(shard -> move(shard, 0));
+        stage.update(0, "rates.set", 1).body();
+        stage.update(0, "till.plan", 1).body();
+        stage.runFor(2_000);
+        cluster.machine(2).kill();
+        stage.runFor(12_000);
+        move("till", 1);
+        cluster.machines().forEach(each -> each.clocks().misset(-3_600_000_000L));
+        loseUpTo(0);
+
+        assertThat(causes()).hasSize(17);
+    }
+
+    /** Each group that runs has lost the note of g1's loss, in a loss of its own. */
+    @Test
+    void aGroupThatHasLostUpdatesCannotVouchThatAnotherKeepsNone() {
+        List.of("bank-0", "bank-1", "till", "rates").forEach(shard -> move(shard, 0));
+        cluster.machine(2).kill();
+        stage.runFor(2_000);
+        cluster.group(1).forEach(Machine::kill);
+        stage.forceElectionOn(5);
+        cluster.group(1).forEach(Machine::kill);
+        List.of(0, 1).forEach(node -> {
+            cluster.machine(node).kill();
+            cluster.machine(node).drive().insert(new MemoryDisk());
+        });
+        cluster.group(0).forEach(Machine::start);
+        stage.runFor(2_000);
+        cluster.machine(2).replica().forceElection();
+        stage.runFor(5_000);
+
+        assertThat(stage.administer(0, 0, new Command.WriteOff(1, cluster.topology().epoch())).message())
+                .contains("--drop-messages");
     }
 
     /** A new group copies what the others know, and one that has lost its blocks is told again. */

@@ -1,5 +1,8 @@
 package dev.stillframe.core.across.message;
 
+import dev.stillframe.core.group.catalog.Sweep;
+import dev.stillframe.core.group.catalog.Erasures;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
@@ -15,6 +18,9 @@ import java.util.function.Predicate;
  */
 public record Salvage(WritableRows state, int group) {
     private static final String MARK = "@";
+    private static final String DUE = ". It was a timer, so it may also have been cancelled";
+    private static final String NOT_DUE =
+            ". It is a timer whose time has not come, so drop it: unless the clocks have been set back, it has moved with its shard";
     private static final int TIMERS_PER_BLOCK = 500;
 
     /** The name under which a group keeps such messages, and from which it sends them again. No shard can have it. */
@@ -24,6 +30,11 @@ public record Salvage(WritableRows state, int group) {
 
     public static boolean isKeeper(String name) {
         return name.startsWith(MARK);
+    }
+
+    /** Such a timer would most likely run twice, so it is retried only by its id. */
+    public static boolean isLaterTimer(FailedMessage failed) {
+        return failed.isSalvaged() && failed.failure().message().endsWith(NOT_DUE);
     }
 
     /** Saves the messages of a shard's old copy, which is to be deleted. */
@@ -39,15 +50,12 @@ public record Salvage(WritableRows state, int group) {
     }
 
     /**
-     * Saves the first of such a copy's timers that may have fired, and returns whether there may be more. One whose time has not come
-     * has moved with the shard, or was cancelled.
+     * Saves the first of such a copy's timers, and returns whether there may be more. Even one whose time has not come may have fired,
+     * if the clocks have been set back since.
      */
     public boolean takeTimers(String shard, long nowMicros, long stamp) {
         List<Timer> page = Timer.first(state, List.of(shard), Timer.Place.FIRST, TIMERS_PER_BLOCK);
         for (Timer timer : page) {
-            if (timer.dueMicros() > nowMicros) {
-                return false;
-            }
             Timer.cancel(state, shard, timer.id());
             if (mayLeadOut(timer.channel())) {
                 // It is filed under the next free number.
@@ -61,7 +69,7 @@ public record Salvage(WritableRows state, int group) {
                         timer.letter().dueAt(timer.dueMicros()));
                 keep(
                         message,
-                        doubtOf(message, moveOf(shard)) + ". It was a timer, so it may also have been cancelled",
+                        doubtOf(message, moveOf(shard)) + (timer.dueMicros() > nowMicros ? NOT_DUE : DUE),
                         timer.toGroup());
             }
         }
@@ -127,5 +135,10 @@ public record Salvage(WritableRows state, int group) {
                 state,
                 new FailedMessage(kept, new Failure(Code.CONFLICT, cause), message.stamp(), keeper(group), toGroup),
                 Long.MAX_VALUE);
+        if (Deployment.of(state.get(Deployment.key())).releases().stream()
+                .anyMatch(release -> !Erasures.of(state, release.application()).isEmpty())) {
+            // It may hold an erased field, and now lies where the sweep has been.
+            Sweep.begin(state);
+        }
     }
 }

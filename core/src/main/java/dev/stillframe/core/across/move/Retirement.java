@@ -149,11 +149,12 @@ public final class Retirement {
                     "a deployment that was interrupted may have put " + unsettled + " in " + Topology.groupName(group)
                             + ", so start that group. Deploy again first, once it runs");
         }
-        if (!dropMessages && PossibleKeepers.has(state, group)) {
+        // A group that has lost updates may have lost its note of the other's loss, and new groups copy its notes.
+        if (!dropMessages && (catalog.isApart() || !PossibleKeepers.all(state).isEmpty())) {
             throw new Refusal(
                     Code.BAD_REQUEST,
-                    Topology.groupName(group)
-                            + " once lost updates, and may still keep messages that have not run, so start that group. If it is gone for good, add --drop-messages");
+                    "the cluster has once lost updates, and " + Topology.groupName(group)
+                            + " may keep messages that have not run, so start that group. If it is gone for good, add --drop-messages");
         }
         if (epoch == ANY_EPOCH) {
             return List.of();
