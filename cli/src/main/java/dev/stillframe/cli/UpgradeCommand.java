@@ -37,6 +37,11 @@ final class UpgradeCommand implements Runnable {
     boolean declareLater;
 
     @Option(
+            names = "--never-grew",
+            description = "For groups of one replica from 0.3.0 or earlier: confirms that they were never given more.")
+    boolean neverGrew;
+
+    @Option(
             names = "--check",
             description =
                     "Change nothing, and list what must be done first. For a cluster that still runs the earlier release.")
@@ -66,7 +71,7 @@ final class UpgradeCommand implements Runnable {
 
     private void upgrade() {
         System.out.println(
-                Upgrade.run(cluster.open(), new Upgrade.Consent(empty, declareLater), wait.watch())
+                Upgrade.run(cluster.open(), new Upgrade.Consent(empty, declareLater, neverGrew), wait.watch())
                         ? "The cluster is now at version " + Version.CURRENT + ", and every node is ready."
                                 + " Copy cluster.toml to every host."
                         : "The cluster is at version " + Version.CURRENT + " already.");

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * prepared its new files. The decision is the new version in {@code cluster.toml}, and all that follows can be repeated.
  */
 public final class Upgrade {
+    private static final int LAST_VERSION_THAT_GREW_FROM_ONE = 3;
     private static final Duration TELLING = Duration.ofSeconds(3);
     private static final String EARLIER = " (on an earlier release: restart it on " + Version.release() + ")";
 
@@ -28,8 +29,13 @@ public final class Upgrade {
      *
      * @param empty the shards that have no rows, which only data of 0.1.0 leaves in doubt
      * @param declareLater that updates may be refused until a jar declares its tables, and has every stored field
+     * @param neverGrew that groups of one replica have not been given more since the file was written
      */
-    public record Consent(Set<String> empty, boolean declareLater) {}
+    public record Consent(Set<String> empty, boolean declareLater, boolean neverGrew) {
+        public Consent(Set<String> empty, boolean declareLater) {
+            this(empty, declareLater, false);
+        }
+    }
 
     private Upgrade(ClusterFolder folder, AdminClient admin, Watch watch) {
         this.folder = folder;
@@ -61,6 +67,11 @@ public final class Upgrade {
         long lastFrame = nodes.stream().mapToLong(NodeStatus::clockMicros).max().orElseThrow();
         if (nodes.stream().noneMatch(Upgrade::hasGoneOn)) {
             requireFit(config.topology(), nodes, consent);
+            if (mayHaveGrown(folder) && !consent.neverGrew()) {
+                throw refusal("this cluster.toml gives each group one replica, and its release let such groups grow. If they did, these"
+                        + " disks are old copies, and would serve in place of the true ones: use the present cluster.toml."
+                        + " If `stillframe replicas` was never run, add --never-grew");
+            }
         } else {
             // Nodes that are restarting no longer say how far their logs went, and do not know the time yet.
             lastFrame = Math.max(
@@ -74,6 +85,12 @@ public final class Upgrade {
         watch.progress()
                 .accept("cluster.toml now has version " + Version.CURRENT + ", and there is no way back. If this"
                         + " command is interrupted, run it again.");
+    }
+
+    /** An old copy of the file and the disks looks just like a cluster that has not grown. */
+    private static boolean mayHaveGrown(ClusterFolder folder) {
+        return folder.recordedVersion() <= LAST_VERSION_THAT_GREW_FROM_ONE
+                && folder.config().topology().replicas() == 1;
     }
 
     /** Only a decision, from this folder or another, can have let it. */

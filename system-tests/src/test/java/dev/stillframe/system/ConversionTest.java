@@ -158,6 +158,9 @@ class ConversionTest {
             startAndAwaitPrepared(cluster, 0);
             startAndAwaitPrepared(cluster, 1);
             assertThat(Cli.run("upgrade", "--declare-later", "--wait-s", 60, "--cluster", folder.path())
+                            .complaint())
+                    .contains("nothing was changed", "--never-grew");
+            assertThat(Cli.run("upgrade", "--declare-later", "--never-grew", "--wait-s", 60, "--cluster", folder.path())
                             .output())
                     .contains("now at version " + Version.CURRENT);
             assertThat(Cli.run("upgrade", "--wait-s", 60, "--cluster", folder.path())

@@ -103,7 +103,7 @@ final class TestCluster implements AutoCloseable {
             old.config().members().forEach(member -> cluster.nodes.start(member.node()));
             Upgrade.run(
                     old,
-                    new Upgrade.Consent(Set.of(), true),
+                    new Upgrade.Consent(Set.of(), true, true),
                     new Watch(PATIENCE, _ -> cluster.nodes.requireNoUnplannedExit()));
             return cluster;
         } catch (RuntimeException e) {
