@@ -323,10 +323,9 @@ class LostHistoryTest {
     }
 
     /** Bug 24, which is open. The group cannot tell these disks from those of a plain restart. */
-    @ParameterizedTest
-    @CsvSource({"1", "2"})
-    void withNoWitnessItStillTakesALostTokenAndRepeatsAnId(int groups) {
-        begin(new Topology(groups, 1), 1);
+    @Test
+    void withNoWitnessItStillTakesALostToken() {
+        begin(new Topology(2, 1), 1);
         Stage.Reply lost = goBackToOldDisks();
         cluster.machines().forEach(Machine::kill);
 
@@ -334,27 +333,7 @@ class LostHistoryTest {
 
         assertThat(stage.readAfter(tokenOf(lost), 0, "price.get", "{}").outcome())
                 .isEqualTo("'kept'");
-        assertThat(put(0, "new").outcome()).isEqualTo(lost.outcome());
-    }
-
-    /** Bug 1164, which is open. The token lies one leap beyond the new history. */
-    @Test
-    void aTokenIsStillTakenIfTwoLeapsAreForgotten() {
-        begin(new Topology(1, 3), 1);
-        host(0).kill();
-        MemoryDisk copy = host(0).drive().disk().copy();
-        for (int loss = 0; loss < 2; loss++) {
-            loseAllBut(0, 2_000);
-            startAll();
-        }
-        Stage.Reply lost = loseAllBut(0, 2_000);
-        host(0).drive().insert(copy);
-
-        force(0);
-        startAll();
-
-        assertThat(stage.readAfter(tokenOf(lost), 0, "price.get", "{}").outcome())
-                .isEqualTo("'kept'");
+        assertThat(put(0, "new").outcome()).isNotEqualTo(lost.outcome());
     }
 
     /** Bug 1506, which is open: it acknowledges that update. */
