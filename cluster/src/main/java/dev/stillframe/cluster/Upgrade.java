@@ -68,9 +68,10 @@ public final class Upgrade {
         if (nodes.stream().noneMatch(Upgrade::hasGoneOn)) {
             requireFit(config.topology(), nodes, consent);
             if (mayHaveGrown(folder) && !consent.neverGrew()) {
-                throw refusal("this cluster.toml gives each group one replica, and its release let such groups grow. If they did, these"
-                        + " disks are old copies, and would serve in place of the true ones: use the present cluster.toml."
-                        + " If `stillframe replicas` was never run, add --never-grew");
+                throw refusal(
+                        "this cluster.toml gives each group one replica, and its release let such groups grow. If they did, these"
+                                + " disks are old copies, and would serve in place of the true ones: use the present cluster.toml."
+                                + " If `stillframe replicas` was never run, add --never-grew");
             }
         } else {
             // Nodes that are restarting no longer say how far their logs went, and do not know the time yet.

@@ -49,6 +49,9 @@ class FinalBackupTest {
             assertThat(refused.code()).isEqualTo("stopped");
             assertThat(resultOf(cluster.succeed(0, APPEND, ENTRY, KEY, "first")))
                     .isEqualTo("x");
+            Cli.run("export", "cell.values", "--to", dir.resolve("rows"), "--cluster", old)
+                    .output();
+            assertThat(dir.resolve("rows/cell.values.jsonl")).content().contains("\"x\"");
             assertThat(Cli.run("status", "--cluster", old).output()).contains("g0: STOPPED for good");
             assertThat(TestCluster.Result.of(cluster.get(0, "/v1/survey"))
                             .body()

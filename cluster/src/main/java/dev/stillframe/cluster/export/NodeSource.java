@@ -67,6 +67,9 @@ final class NodeSource implements TableSource {
         if (code.equals(Code.BAD_TOKEN.label())) {
             throw new BadToken(message);
         }
+        if (code.equals(Code.STOPPED.label())) {
+            throw new Stopped();
+        }
         if (Stream.of(Code.values())
                 .noneMatch(known -> known.isPassing() && known.label().equals(code))) {
             throw new ClusterException(code + ": " + message);

@@ -73,7 +73,14 @@ final class TableCopy {
     /** Reads the changes that are at hand, but stops once it has those up to a frame. */
     void catchUp(long enoughFrame) throws IOException, TableSource.BadToken {
         for (boolean more = true; more && frame < enoughFrame; ) {
-            Map<String, String> answer = source.get(table, "changes?token=" + token);
+            Map<String, String> answer;
+            try {
+                answer = source.get(table, "changes?token=" + token);
+            } catch (TableSource.Stopped _) {
+                // The table is the same at every later frame.
+                reach(source.get(table, "changes"));
+                return;
+            }
             String since = answer.get("since");
             requireHeeded(frameOf(answer) >= frame && (since == null || Long.parseLong(RawJson.text(since)) == frame));
             List<String> changes = RawJson.parts(RawJson.required(answer, "changes"));

@@ -11,6 +11,9 @@ interface TableSource {
         }
     }
 
+    /** The cluster has stopped for good, and has no changes after a token. */
+    final class Stopped extends RuntimeException {}
+
     /**
      * Returns the JSON of each of the answer's fields.
      *

@@ -138,9 +138,11 @@ final class VoterStatuses {
 
     private static Stream<String> leftovers(Rows state) {
         return Stream.of(
-                Leftovers.of(state).tables().stream().map(VoterStatuses::describe),
-                Condemned.tables(state).stream().map(table -> halfDeleted("table", table)),
-                Condemned.all(state).stream().map(service -> halfDeleted("service", service))).flatMap(warnings -> warnings).distinct();
+                        Leftovers.of(state).tables().stream().map(VoterStatuses::describe),
+                        Condemned.tables(state).stream().map(table -> halfDeleted("table", table)),
+                        Condemned.all(state).stream().map(service -> halfDeleted("service", service)))
+                .flatMap(warnings -> warnings)
+                .distinct();
     }
 
     private static String describe(Leftovers.Table table) {

@@ -3,10 +3,10 @@ package dev.stillframe.core.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.stillframe.core.app.TestJars;
 import dev.stillframe.api.Read;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.run.Budget;
 import java.lang.reflect.Proxy;
@@ -38,7 +38,9 @@ class BrokenInvariantTest {
     @ParameterizedTest
     @ValueSource(strings = {"catches", "ignores", "wraps"})
     void p7ServiceCodeCannotAnswerInSpiteOfIt(String method) {
-        assertThatThrownBy(() -> run(method)).isInstanceOf(IllegalStateException.class).hasMessage("broken");
+        assertThatThrownBy(() -> run(method))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessage("broken");
     }
 
     @ParameterizedTest
@@ -51,6 +53,9 @@ class BrokenInvariantTest {
         var cx = (Read) Proxy.newProxyInstance(Read.class.getClassLoader(), new Class<?>[] {Read.class}, (_, _, _) -> {
             throw new IllegalStateException("broken");
         });
-        return Program.load(JAR, 1).service("sums").method(method).run(cx, 0, null, Budget.of(Limits.DEFAULTS).allowance());
+        return Program.load(JAR, 1)
+                .service("sums")
+                .method(method)
+                .run(cx, 0, null, Budget.of(Limits.DEFAULTS).allowance());
     }
 }

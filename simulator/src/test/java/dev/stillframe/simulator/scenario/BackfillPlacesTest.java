@@ -2,11 +2,11 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.group.catalog.Leftovers;
-import dev.stillframe.core.group.catalog.Reservation;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.across.backfill.BackfillDriver;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.group.catalog.Leftovers;
+import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.SimulatedBackfills;
 import java.util.List;
@@ -146,12 +146,15 @@ class BackfillPlacesTest {
             two.update(0, "users.open", user).result();
         }
         for (String shard : List.of("users-0", "users-1")) {
-            two.update(0, shard + ".bonus", "{'pass':1,'rows':12,'onlyLook':false}").result();
+            two.update(0, shard + ".bonus", "{'pass':1,'rows':12,'onlyLook':false}")
+                    .result();
             two.update(0, shard + ".empty", 0).result();
         }
         two.cluster.deploy(NO_TABLE, 1);
-        two.administer(0, 1, new Command.Reserve(Reservation.holderOfDrop("users.points"))).code();
-        two.administer(0, 1, new Command.Condemn("users.points", new Leftovers(List.of(), List.of()))).code();
+        two.administer(0, 1, new Command.Reserve(Reservation.holderOfDrop("users.points")))
+                .code();
+        two.administer(0, 1, new Command.Condemn("users.points", new Leftovers(List.of(), List.of())))
+                .code();
         two.runFor(40_000);
 
         assertThat(String.valueOf(two.cluster.tryDeploy(0, BY_USER, 1))).contains("`stillframe drop users.points`");

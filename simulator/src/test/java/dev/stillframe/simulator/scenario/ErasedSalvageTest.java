@@ -1,13 +1,13 @@
 package dev.stillframe.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import dev.stillframe.core.group.ledger.PlatformRow;
-import dev.stillframe.simulator.Machine;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.group.catalog.Consent;
+import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.Machine;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +31,8 @@ class ErasedSalvageTest {
             """;
     private static final byte[] NOTED =
             TestJars.compile(SOURCE.replace("FIELD", ", String note").replace("VALUE", ", \"secret\""));
-    private static final byte[] BARE = TestJars.compile(SOURCE.replace("FIELD", "").replace("VALUE", ""));
+    private static final byte[] BARE =
+            TestJars.compile(SOURCE.replace("FIELD", "").replace("VALUE", ""));
 
     private final Stage stage = new Stage(NOTED, 2);
 

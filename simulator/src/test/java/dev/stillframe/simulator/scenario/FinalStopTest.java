@@ -1,36 +1,36 @@
 package dev.stillframe.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.stillframe.simulator.SimulatedWatch;
-import dev.stillframe.core.runtime.call.Consistency;
-import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.core.reads.watch.WatchRequest;
-import dev.stillframe.core.reads.watch.WatchEvent;
-import dev.stillframe.core.reads.watch.Watcher;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.reads.watch.WatchEvent;
+import dev.stillframe.core.reads.watch.WatchRequest;
+import dev.stillframe.core.reads.watch.Watcher;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedBackup;
+import dev.stillframe.simulator.SimulatedWatch;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a group does, and no longer does, once it has stopped for a final backup. {@code front} is in g0, {@code back} in g1. */
 class FinalStopTest {
@@ -98,15 +98,18 @@ class FinalStopTest {
         String before = changesAfter(old, node, null).body().get("token").asText();
         assertThat(take(old, "a")).isEqualTo("'a'");
         old.runFor(500);
-        List.of(0, 1).forEach(group -> old.administer(0, group, new Command.Stop()).body());
+        List.of(0, 1)
+                .forEach(group -> old.administer(0, group, new Command.Stop()).body());
 
-        assertThat(old.read(node, "back.taken", "{}", Consistency.FRESH, false).code()).isEqualTo("stopped");
+        assertThat(old.read(node, "back.taken", "{}", Consistency.FRESH, false).code())
+                .isEqualTo("stopped");
         old.runFor(Limits.DEFAULTS.get(Limit.STALENESS_MS));
         assertThat(old.read(node, "back.taken", "{}").code()).isEqualTo("stopped");
         assertThat(ends).map(Failure::code).containsExactly(Code.STOPPED);
         Stage.Reply last = changesAfter(old, node, before);
         assertThat(last.body().toString()).contains("\"a\"");
-        assertThat(changesAfter(old, node, last.body().get("token").asText()).code()).isEqualTo("stopped");
+        assertThat(changesAfter(old, node, last.body().get("token").asText()).code())
+                .isEqualTo("stopped");
     }
 
     private static Stage.Reply changesAfter(Stage stage, int node, String token) {
@@ -138,7 +141,9 @@ class FinalStopTest {
 
         assertThat(take(restored, "a")).isEqualTo("'a'");
         assertThat(take(restored, "b")).isIn("'amtb'", "'atmb'");
-        assertThat(restored.read(0, "back.taken", "{}", Consistency.FRESH, false).outcome()).isIn("'amtb'", "'atmb'");
+        assertThat(restored.read(0, "back.taken", "{}", Consistency.FRESH, false)
+                        .outcome())
+                .isIn("'amtb'", "'atmb'");
     }
 
     @Test

@@ -2,10 +2,10 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import dev.stillframe.simulator.SimulatedBackup;
-import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.group.ledger.PlatformRow;
+import dev.stillframe.simulator.SimulatedBackup;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

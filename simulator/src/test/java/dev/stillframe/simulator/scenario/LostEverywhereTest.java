@@ -69,6 +69,7 @@ class LostEverywhereTest {
     }
 
     private String follow() {
-        return stage.export(0, (exports, done) -> exports.changes("cells", "more", lost, done)).code();
+        return stage.export(0, (exports, done) -> exports.changes("cells", "more", lost, done))
+                .code();
     }
 }

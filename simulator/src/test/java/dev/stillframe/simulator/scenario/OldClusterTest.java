@@ -2,15 +2,15 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
-import dev.stillframe.core.runtime.host.MemoryDisk;
-import dev.stillframe.simulator.Machine;
-import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -182,7 +182,9 @@ class OldClusterTest {
                 .distinct()
                 .toList();
         assertThat(tokens).isNotEmpty();
-        assertThat(tokens).map(token -> stage.readAfter(token, 0, "price.get", "{}").code()).containsOnly("ok");
+        assertThat(tokens)
+                .map(token -> stage.readAfter(token, 0, "price.get", "{}").code())
+                .containsOnly("ok");
     }
 
     @Test
@@ -217,7 +219,9 @@ class OldClusterTest {
     }
 
     private List<MemoryDisk> copyDisks() {
-        return cluster.machines().stream().map(each -> each.drive().disk().copy()).toList();
+        return cluster.machines().stream()
+                .map(each -> each.drive().disk().copy())
+                .toList();
     }
 
     private void putBack(List<MemoryDisk> copies) {
@@ -250,7 +254,8 @@ class OldClusterTest {
 
     private void assertTaken(Stage.Reply reply) {
         assertThat(cluster.machines())
-                .map(each -> stage.readAfter(tokenOf(reply), each.node(), "price.get", "{}").code())
+                .map(each -> stage.readAfter(tokenOf(reply), each.node(), "price.get", "{}")
+                        .code())
                 .containsOnly("ok");
     }
 

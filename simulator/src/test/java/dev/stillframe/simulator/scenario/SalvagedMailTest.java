@@ -188,7 +188,9 @@ class SalvagedMailTest {
         cluster.machine(2).replica().forceElection();
         stage.runFor(5_000);
 
-        assertThat(stage.administer(0, 0, new Command.WriteOff(1, cluster.topology().epoch())).message())
+        assertThat(stage.administer(
+                                0, 0, new Command.WriteOff(1, cluster.topology().epoch()))
+                        .message())
                 .contains("--drop-messages");
     }
 

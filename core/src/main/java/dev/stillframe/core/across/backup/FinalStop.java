@@ -1,14 +1,12 @@
 package dev.stillframe.core.across.backup;
 
 import dev.stillframe.core.group.catalog.Deployment;
-import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.group.ledger.PlatformRow;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
-import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Refusal;
 

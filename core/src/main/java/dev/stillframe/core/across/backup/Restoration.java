@@ -70,7 +70,9 @@ public final class Restoration {
         // The new cluster lacks all that came after the backup. It takes no token of the old one, so this lost time has
         // no frame.
         Deployment saved = Deployment.of(state.get(Deployment.key()));
-        draft.put(Deployment.key(), saved.stopped(false).lost(List.of(LostTime.OF_RESTORE)).toBytes());
+        draft.put(
+                Deployment.key(),
+                saved.stopped(false).lost(List.of(LostTime.OF_RESTORE)).toBytes());
         return draft.commit();
     }
 

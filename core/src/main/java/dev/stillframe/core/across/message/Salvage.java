@@ -1,11 +1,11 @@
 package dev.stillframe.core.across.message;
 
-import dev.stillframe.core.group.catalog.Sweep;
-import dev.stillframe.core.group.catalog.Erasures;
-import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Erasures;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.group.catalog.Sweep;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;

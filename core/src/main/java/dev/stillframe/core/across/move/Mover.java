@@ -231,7 +231,8 @@ public final class Mover {
                                 + table + "`");
             }
         }
-        List<String> halfDropped = Stream.concat(Condemned.all(state).stream(), Condemned.tables(state).stream()).toList();
+        List<String> halfDropped = Stream.concat(Condemned.all(state).stream(), Condemned.tables(state).stream())
+                .toList();
         // A group that is apart only gathers a lost merge, and its target has the same marks by then.
         if (!halfDropped.isEmpty() && !catalog.isApart()) {
             throw staysHere(

@@ -27,7 +27,10 @@ public final class Outages {
                 .toList();
         state.put(
                 KEY,
-                new Encoder().varint(removedGroups(topology)).list(all, Outage::write).toBytes());
+                new Encoder()
+                        .varint(removedGroups(topology))
+                        .list(all, Outage::write)
+                        .toBytes());
     }
 
     /** Takes the state and the stamp of the block that is being made. */

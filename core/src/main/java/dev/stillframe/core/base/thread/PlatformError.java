@@ -27,9 +27,12 @@ public abstract class PlatformError extends Error {
     /** The core asserts with this exception. Only its stand-ins for the JDK's classes throw it for a service's own mistake. */
     private static boolean isInvariant(IllegalStateException thrown) {
         // A subclass may be a service's, whose code must not run here.
-        StackTraceElement[] stack = thrown.getClass() == IllegalStateException.class ? thrown.getStackTrace() : NO_FRAMES;
+        StackTraceElement[] stack =
+                thrown.getClass() == IllegalStateException.class ? thrown.getStackTrace() : NO_FRAMES;
         return stack.length > 0
-                && Objects.equals(stack[0].getClassLoaderName(), PlatformError.class.getClassLoader().getName())
+                && Objects.equals(
+                        stack[0].getClassLoaderName(),
+                        PlatformError.class.getClassLoader().getName())
                 && stack[0].getClassName().startsWith("dev.stillframe.core.")
                 && !stack[0].getClassName().startsWith("dev.stillframe.core.sandbox.guest.");
     }

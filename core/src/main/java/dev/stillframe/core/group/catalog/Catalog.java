@@ -28,7 +28,13 @@ public final class Catalog {
         this(releases, homes, false, false, false, List.of());
     }
 
-    Catalog(List<Placement> releases, Homes homes, boolean unconfirmed, boolean apart, boolean stopped, List<LostTime> lost) {
+    Catalog(
+            List<Placement> releases,
+            Homes homes,
+            boolean unconfirmed,
+            boolean apart,
+            boolean stopped,
+            List<LostTime> lost) {
         this.stopped = stopped;
         this.apart = apart;
         this.lost = lost;

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param stopped whether the group has stopped for a final backup, so that another cluster may have later rows
  * @param lost one for each time that it has been apart, and those of the groups from which it has had shards
  */
-public record Deployment(List<Release> releases, Homes homes, boolean unconfirmed, boolean apart, boolean stopped, List<LostTime> lost) {
+public record Deployment(
+        List<Release> releases, Homes homes, boolean unconfirmed, boolean apart, boolean stopped, List<LostTime> lost) {
     private static final int FORMAT = 2;
     private static final int UNCONFIRMED_FORMAT = 3;
     private static final int SETBACK_FORMAT = 4;
@@ -84,7 +85,8 @@ public record Deployment(List<Release> releases, Homes homes, boolean unconfirme
         }
         Homes homes = Homes.read(in);
         return format >= SETBACK_FORMAT
-                ? new Deployment(releases, homes, in.bool(), in.bool(), format == STOPPED_FORMAT, in.list(LostTime::read))
+                ? new Deployment(
+                        releases, homes, in.bool(), in.bool(), format == STOPPED_FORMAT, in.list(LostTime::read))
                 : new Deployment(releases, homes).unconfirmed(format == UNCONFIRMED_FORMAT);
     }
 

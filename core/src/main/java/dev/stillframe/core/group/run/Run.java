@@ -1,6 +1,5 @@
 package dev.stillframe.core.group.run;
 
-import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.api.IndexPage;
 import dev.stillframe.api.IndexRange;
 import dev.stillframe.api.Pending;
@@ -19,6 +18,7 @@ import dev.stillframe.core.codec.Version4;
 import dev.stillframe.core.codec.Version5;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.MisleadingRange;
@@ -238,7 +238,8 @@ public abstract class Run implements GapRead.Scanner {
     protected final Instant refuseTime() {
         refuse(new Failure(
                 Code.UNAVAILABLE,
-                path() + " asks for the time, and no majority of wall clocks has confirmed its node's since that started:"
+                path()
+                        + " asks for the time, and no majority of wall clocks has confirmed its node's since that started:"
                         + " start the other groups' nodes, or set the clocks right"));
         return halt();
     }

@@ -120,7 +120,10 @@ final class Export {
         }
         try {
             Gathering.Whole found = whole == null ? take(gathering.advance()) : whole;
-            if (found != null && changes.isEmpty() && found.parts().stream().allMatch(Export::isLast)) {
+            if (found != null
+                    && !judged
+                    && changes.isEmpty()
+                    && found.parts().stream().allMatch(Export::isLast)) {
                 return Deployment.onceStopped(found.groups().getFirst());
             }
             return found == null ? null : ask.page() == null ? judgeChanges(found.upTo()) : judgeRows(found);

@@ -164,7 +164,11 @@ public final class ExportServer {
         long upTo = end;
         boolean more = upTo < log.reached();
         var custody = new Exported.Custody(
-                table.since(), table.tenures(from, log.reached()), table.borrowersAfter(from), List.of(), code.isStopped());
+                table.since(),
+                table.tenures(from, log.reached()),
+                table.borrowersAfter(from),
+                List.of(),
+                code.isStopped());
         TableType type = Objects.requireNonNull(Extract.tableOf(code, ask.service(), ask.table()));
         int group = node.group();
         Limits limits = node.limits();

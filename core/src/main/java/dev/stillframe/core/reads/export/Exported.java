@@ -163,7 +163,7 @@ public record Exported(
                                 in.list(Tenure::read),
                                 in.list(_ -> new Writer(in.below(Topology.MOST_GROUPS), in.i64())),
                                 in.list(Decoder::string),
- in.bool())
+                                in.bool())
                         : null,
                 in.below(Integer.MAX_VALUE));
     }
@@ -199,7 +199,8 @@ public record Exported(
                     .list(
                             custody.writers(),
                             (writer, to) -> to.varint(writer.group()).i64(writer.after()))
-                    .list(custody.columns(), (column, to) -> to.string(column)).bool(custody.stopped());
+                    .list(custody.columns(), (column, to) -> to.string(column))
+                    .bool(custody.stopped());
         }
         out.varint(firstRow);
     }

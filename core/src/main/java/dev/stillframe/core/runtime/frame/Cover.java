@@ -55,7 +55,16 @@ record Cover(
             from = completeFrom;
             upTo = newWords.length == words.length ? completeUpTo : 0;
         }
-        return new Cover(newWords, newAll, table.newest(), table.steadyFrom(), newBar, newLive, upTo >= newBar ? upTo : least, from, upTo);
+        return new Cover(
+                newWords,
+                newAll,
+                table.newest(),
+                table.steadyFrom(),
+                newBar,
+                newLive,
+                upTo >= newBar ? upTo : least,
+                from,
+                upTo);
     }
 
     OrderReport wordOf(int group) {

@@ -40,7 +40,11 @@ public record Testimony(long stamp, long epoch, List<Outage> outages) {
     }
 
     public byte[] toBytes() {
-        return new Encoder().i64(stamp).varint(epoch).list(outages, Outage::write).toBytes();
+        return new Encoder()
+                .i64(stamp)
+                .varint(epoch)
+                .list(outages, Outage::write)
+                .toBytes();
     }
 
     /** The time around a frame in which the group had made no block when it said this. */

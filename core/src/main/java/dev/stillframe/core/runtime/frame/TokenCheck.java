@@ -1,6 +1,5 @@
 package dev.stillframe.core.runtime.frame;
 
-import java.util.function.LongPredicate;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +109,8 @@ public final class TokenCheck {
         if (takes(frame)) {
             done.accept(null);
         } else if (waiting.size() >= MOST_WAITING) {
-            done.accept(Overload.WAITING_CALLS.failure("this node has too many calls whose tokens it has yet to check"));
+            done.accept(
+                    Overload.WAITING_CALLS.failure("this node has too many calls whose tokens it has yet to check"));
         } else {
             review(new Waiting(frame, node.now(), untilMicros, done));
         }
@@ -145,7 +146,8 @@ public final class TokenCheck {
             return;
         }
         List<Integer> groups = node.topology().groupNumbers();
-        List<Integer> unheard = groups.stream().filter(group -> !hasSpokenTo(call, group)).toList();
+        List<Integer> unheard =
+                groups.stream().filter(group -> !hasSpokenTo(call, group)).toList();
         if (unheard.isEmpty()) {
             end(call, LOST);
         } else if (node.timers().isDue(call.untilMicros())) {
@@ -180,7 +182,8 @@ public final class TokenCheck {
 
     private void ask(int group) {
         long now = node.now();
-        if (awaited.contains(group) || !node.timers().isDue(askedAt.getOrDefault(group, Long.MIN_VALUE) + RETRY_MICROS)) {
+        if (awaited.contains(group)
+                || !node.timers().isDue(askedAt.getOrDefault(group, Long.MIN_VALUE) + RETRY_MICROS)) {
             return;
         }
         awaited.add(group);

@@ -1,6 +1,5 @@
 package dev.stillframe.core.updates.block;
 
-import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.api.Callback;
 import dev.stillframe.api.Caller;
 import dev.stillframe.api.Context;
@@ -31,6 +30,7 @@ import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
+import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.run.Budget;
@@ -426,7 +426,8 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
     @Override
     public Instant now() {
         proceed();
-        if (settings.topology().voting() == 1 && !Skew.of(transaction.base().get(Skew.key())).isConfirmed()) {
+        if (settings.topology().voting() == 1
+                && !Skew.of(transaction.base().get(Skew.key())).isConfirmed()) {
             return refuseTime();
         }
         transaction.noteTimeIn(firstShard().name());

@@ -1,7 +1,7 @@
 package dev.stillframe.core.updates.deploy;
 
-import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.across.backfill.Backfills;
+import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Holdings;
 import dev.stillframe.core.group.catalog.Reservation;
 import dev.stillframe.core.runtime.call.Answer;
@@ -27,7 +27,8 @@ public record ReserveJob(Ticket ticket, String holder, TurnWait turn) implements
             new Reservation(holder, cut.stamp() + Reservation.LEASE_MICROS, false, List.of()).store(cut.writes());
             Holdings held = Holdings.of(cut.run().state());
             String name = Reservation.nameDroppedBy(holder);
-            boolean remembered = Backfills.remember(cut.run().state(), cut.run().catalog(), name) || Condemned.tables(cut.run().state()).contains(name);
+            boolean remembered = Backfills.remember(cut.run().state(), cut.run().catalog(), name)
+                    || Condemned.tables(cut.run().state()).contains(name);
             cut.reply(ticket, new Answer((remembered ? held.withTable(name) : held).toBytes()));
         } catch (Refusal e) {
             cut.refuse(ticket, e.failure());

@@ -1,6 +1,5 @@
 package dev.stillframe.core.updates.deploy;
 
-import java.util.stream.Stream;
 import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
@@ -21,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds every reason why one group must refuse a release. */
@@ -102,10 +102,13 @@ final class Review {
         }
         for (ServiceType service : next.program().services()) {
             service.declaredTables().forEach(table -> checkFindsRows(table, leftovers));
-            Stream.concat(Stream.of(service.name()), service.declaredTables().stream().map(TableType::toString))
+            Stream.concat(
+                            Stream.of(service.name()),
+                            service.declaredTables().stream().map(TableType::toString))
                     .filter(name -> Condemned.has(state, name))
                     .forEach(name -> obstacles.add(
-                            name + ": was dropped, but not in every group; first finish with `stillframe drop " + name + "`"));
+                            name + ": was dropped, but not in every group; first finish with `stillframe drop " + name
+                                    + "`"));
             var placed = Leftovers.Service.of(next.shardsOf(service));
             for (Leftovers.Service removed : leftovers.services()) {
                 boolean namesake = removed.name().equals(placed.name())

@@ -160,7 +160,8 @@ public final class SweepJob implements Job {
     private static void strip(FailedMessage failed, ErasedLetters letters, WritableRows state) {
         String shard = failed.message().channel().to();
         Letter stripped = letters.strip(shard, failed.message().letter());
-        if (stripped.bytes() < failed.message().letter().bytes() && (failed.isSalvaged() || !Move.isPaused(state, shard))) {
+        if (stripped.bytes() < failed.message().letter().bytes()
+                && (failed.isSalvaged() || !Move.isPaused(state, shard))) {
             FailedMessages.remove(state, failed);
             FailedMessages.keep(state, failed.with(stripped), Long.MAX_VALUE);
         }

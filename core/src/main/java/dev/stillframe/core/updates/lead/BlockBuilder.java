@@ -1,24 +1,22 @@
 package dev.stillframe.core.updates.lead;
 
 import dev.stillframe.core.across.backup.FinalStop;
-import dev.stillframe.core.group.ledger.Tally;
-import dev.stillframe.core.runtime.time.ClusterClock;
-import dev.stillframe.core.group.catalog.Deployment;
-import dev.stillframe.core.across.rejoin.Outages;
-import dev.stillframe.core.runtime.frame.Testimony;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.rejoin.Lineage;
+import dev.stillframe.core.across.rejoin.Outages;
 import dev.stillframe.core.across.rejoin.StampGaps;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Regime;
+import dev.stillframe.core.group.ledger.Tally;
 import dev.stillframe.core.group.run.Logged;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.group.state.WritableRows;
@@ -29,7 +27,9 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.call.Result;
+import dev.stillframe.core.runtime.frame.Testimony;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.runtime.time.ClusterClock;
 import dev.stillframe.core.updates.block.AtomicRows;
 import dev.stillframe.core.updates.block.Block;
 import dev.stillframe.core.updates.block.BlockRun;
@@ -165,7 +165,8 @@ public final class BlockBuilder {
         }
         if (startStamp > previousStamp && Deployment.runsAny(run.state())) {
             long micros = ClusterClock.elapsedMicros(previousStamp, stamp());
-            add(new Item.RaiseIds(Tally.idsAfterOutage(run.ids(), micros, node.host().random())));
+            add(new Item.RaiseIds(
+                    Tally.idsAfterOutage(run.ids(), micros, node.host().random())));
         }
     }
 
@@ -424,7 +425,9 @@ public final class BlockBuilder {
 
     /** The same, with the group's {@link Testimony}. */
     public void testify(Ticket ticket) {
-        passBarrier(ticket, Outages.testimonyOf(run.state(), stamp(), node.topology()).toBytes());
+        passBarrier(
+                ticket,
+                Outages.testimonyOf(run.state(), stamp(), node.topology()).toBytes());
     }
 
     private void passBarrier(Ticket ticket, byte[] answer) {

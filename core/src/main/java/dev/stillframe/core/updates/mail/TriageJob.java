@@ -63,7 +63,10 @@ final class TriageJob implements Job {
         } else {
             began = began == 0 ? cut.stamp() : began;
             List<FailedMessage> page = FailedMessages.after(state, last, MESSAGES_PER_BLOCK);
-            page.stream().filter(failed -> failed.stamp() < began && !(triage.verb() == Triage.Verb.RETRY && Salvage.isLaterTimer(failed))).forEach(failed -> settle(cut, failed));
+            page.stream()
+                    .filter(failed -> failed.stamp() < began
+                            && !(triage.verb() == Triage.Verb.RETRY && Salvage.isLaterTimer(failed)))
+                    .forEach(failed -> settle(cut, failed));
             if (!page.isEmpty()) {
                 last = page.getLast();
                 return false;

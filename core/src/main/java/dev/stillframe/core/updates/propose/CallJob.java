@@ -1,12 +1,11 @@
 package dev.stillframe.core.updates.propose;
 
-import dev.stillframe.core.group.catalog.Deployment;
-import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.work.Subject;

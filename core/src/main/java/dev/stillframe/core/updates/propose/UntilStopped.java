@@ -1,7 +1,7 @@
 package dev.stillframe.core.updates.propose;
 
-import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.across.backup.FinalStop;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.host.KeyRights;
