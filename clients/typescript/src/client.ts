@@ -24,6 +24,7 @@ const LOAD_KEY_PREFIX = "stillframe-load-";
 const UPDATES = "/v1/update/";
 const TABLES = "/v1/tables/";
 const OF_JSON = { "Content-Type": "application/json" };
+const OF_CALLS = { deadlineMs: "number", traceparent: "string" } as const;
 const HALF_A_PAIR = /\p{Surrogate}/u;
 
 /** A cluster on loopback needs only its nodes. Any other needs a key and its authority too. */
@@ -43,7 +44,6 @@ export interface ClientOptions {
 export interface CallOptions {
   /** The time for all attempts together. The default is 10 s. */
   readonly deadlineMs?: number;
-  readonly trace?: boolean;
   /** The W3C trace context that the call belongs to. */
   readonly traceparent?: string;
 }
@@ -51,6 +51,7 @@ export interface CallOptions {
 export interface ReadOptions extends CallOptions {
   readonly consistency?: "frame" | "fresh" | "replicated";
   readonly proof?: boolean;
+  readonly trace?: boolean;
 }
 
 export interface UpdateOptions extends CallOptions {
@@ -89,7 +90,15 @@ export class Client {
   #closed = false;
   #underWay = 0;
 
-  constructor({ nodes, key, userToken, onlyGivenNodes }: ClientOptions, transport: Transport) {
+  constructor(options: ClientOptions, transport: Transport) {
+    requireKnown("a client", options, {
+      nodes: "object",
+      key: "string",
+      userToken: "function",
+      authority: "string object",
+      onlyGivenNodes: "boolean",
+    });
+    const { nodes, key, userToken, onlyGivenNodes } = options;
     if (nodes.length === 0) {
       throw new RangeError("a client needs the URL of at least one node");
     }
@@ -117,7 +126,9 @@ export class Client {
     argument?: unknown,
     options: ReadOptions = {},
   ): Promise<Answer<R>> {
+    requireKnown("a read", options, { ...OF_CALLS, consistency: "string", proof: "boolean", trace: "boolean" });
     return this.#call(["read", service, method], stringify(argument), options, {
+      "Stillframe-Trace": options.trace ? "true" : undefined,
       "Stillframe-Consistency": options.consistency,
       "Stillframe-Proof": options.proof ? "true" : undefined,
     });
@@ -129,6 +140,7 @@ export class Client {
     argument?: unknown,
     options: UpdateOptions = {},
   ): Promise<Answer<R>> {
+    requireKnown("an update", options, { ...OF_CALLS, idempotencyKey: "string" });
     if (HALF_A_PAIR.test(options.idempotencyKey ?? "")) {
       throw new RangeError("the idempotency key has half a surrogate pair");
     }
@@ -186,6 +198,8 @@ export class Client {
     // Pages take longer than reads, and must not teach those to wait.
     const pace = new Pace();
     return new Follower(
+      service,
+      table,
       (rest) =>
         this.#run(undefined, () =>
           call({ ...this.#sender(pace, path + rest, {}), patient: true }, false, DEFAULT_DEADLINE_MS),
@@ -228,6 +242,7 @@ export class Client {
     if (reads.length === 0 || reads.length > MOST_READS) {
       throw new RangeError(`1 to ${MOST_READS} reads can be watched as one, not ${reads.length}`);
     }
+    requireKnown("a watch", options, { deadlineMs: "number", signal: "object" });
     const deadlineMs = deadlineOf(options);
     const { signal } = options;
     const watch = new Watch(reads);
@@ -273,7 +288,6 @@ export class Client {
     const headers = defined({
       ...named,
       "Stillframe-Token": this.#tokens.header,
-      "Stillframe-Trace": options.trace ? "true" : undefined,
       traceparent: options.traceparent && forHeader(options.traceparent),
     });
     const sender = this.#sender(this.#pace, `/v1/${kind}/${target}`, headers, text, this.#tokens.span);
@@ -356,6 +370,18 @@ export class Client {
       if (this.#closed) {
         this.close();
       }
+    }
+  }
+}
+
+/** Types bind no JavaScript, and no object that is passed by name. `known` has what `typeof` may give for each option. */
+function requireKnown<T extends object>(taker: string, options: T, known: Record<keyof T, string>): void {
+  for (const [name, value] of Object.entries(options).filter(([, it]) => it !== undefined && it !== null)) {
+    if (!Object.hasOwn(known, name)) {
+      throw new RangeError(`${taker} has no option ${name}. It takes ${Object.keys(known).join(", ")}`);
+    }
+    if (!known[name as keyof T].includes(typeof value)) {
+      throw new RangeError(`the option ${name} cannot be of the type ${typeof value}`);
     }
   }
 }

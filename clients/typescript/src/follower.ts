@@ -7,8 +7,8 @@ const PAUSE_MS = 100;
 /** How long a batch waits for the next page to be asked for. Nothing can be sent while its rows are parsed. */
 const HEAD_START_MS = 20;
 
-/** A token, and after it the next page while there is one. */
-const POSITION = /^[\w-]+(\.[\w-]+)?$/;
+/** Its table, a token, and the next page while there is one. Up to release 0.5.0, it had no table. */
+const POSITION = /^([^/]+\/[^/]+\/)?[\w-]+(\.[\w-]+)?$/;
 
 /** A page's frame may leave the window while a node is slow, and that need not cost the pages before it. */
 const TRIES_OF_A_PAGE = 2;
@@ -49,18 +49,22 @@ type Step<K, V> = Batch<K, V> & { readonly page?: Answered };
  */
 export class Follower<K, V> {
   readonly #get: (rest: string) => Promise<Answered>;
+  readonly #prefix: string;
+  /** Without the prefix. */
   #position: string | undefined;
   #idle = false;
   /** The step from the position, if that is being fetched already. */
   #ahead: Promise<Step<K, V>> | undefined;
 
   /** @param get takes what follows the table's path in a URL */
-  constructor(get: (rest: string) => Promise<Answered>, position: string | undefined) {
+  constructor(service: string, table: string, get: (rest: string) => Promise<Answered>, position: string | undefined) {
     if (position !== undefined && !POSITION.test(position)) {
       throw new RangeError(`this is not the position of a batch: ${position}`);
     }
     this.#get = get;
-    this.#position = position;
+    this.#prefix = `${service}/${table}/`;
+    // Another table's token would be taken, and the rows from before it would never come.
+    this.#position = position?.startsWith(this.#prefix) ? position.slice(this.#prefix.length) : undefined;
   }
 
   /**
@@ -74,8 +78,9 @@ export class Follower<K, V> {
     }
     const fetching = this.#ahead ?? this.#fetch(() => {});
     this.#ahead = undefined;
-    const { page, ...batch } = await fetching;
-    this.#position = batch.position;
+    const { page, ...step } = await fetching;
+    const batch = { ...step, position: this.#prefix + step.position };
+    this.#position = step.position;
     this.#idle = !batch.more;
     if (!batch.exact) {
       await this.#fetchAhead();

@@ -15,6 +15,24 @@ function clientOf(...nodes: MockNode[]): StillframeClient {
   return new StillframeClient({ nodes: nodes.map((node) => node.url) });
 }
 
+test("an option that would be ignored is refused", async (t) => {
+  const node = await mockNode(t, [answer(1, "7")]);
+  const client = clientOf(node);
+  const loose = (options: object) => options;
+
+  await assert.rejects(client.read("a", "b", {}, loose({ deadlineMS: 5 })), /no option deadlineMS/);
+  await assert.rejects(client.read("a", "b", {}, loose({ idempotencyKey: "k" })), /no option idempotencyKey/);
+  await assert.rejects(client.read("a", "b", {}, loose({ proof: "false" })), /proof cannot be of the type string/);
+  await assert.rejects(client.update("a", "b", {}, loose({ trace: true })), /no option trace/);
+  assert.throws(() => client.watch("a", "b", {}, loose({ consistency: "fresh" })), /no option consistency/);
+  assert.throws(() => new StillframeClient({ nodes: [node.url], ...loose({ ca: "text" }) }), /no option ca/);
+  assert.throws(
+    () => new StillframeClient({ nodes: [node.url], authority: pathToFileURL("ca.pem") }),
+    /only for https/,
+  );
+  assert.equal(node.seen.length, 0);
+});
+
 test("a read sends its options and gives a typed answer", async (t) => {
   const json = '{"result":{"value":"é"},"heights":{"g0":812},"frame":"5","token":"t5","trace":[]}';
   const node = await mockNode(t, [reply(200, json)]);

@@ -31,9 +31,9 @@ test("a follower follows the changes between pages, and reads each page at their
   }
 
   assert.deepEqual(batches, [
-    [true, [row(10)], false, "t1.p2"],
-    [false, [deleted(10)], false, "t2.p2"],
-    [false, [deleted(11), row(12)], true, "t3"],
+    [true, [row(10)], false, "shop/all items/t1.p2"],
+    [false, [deleted(10)], false, "shop/all items/t2.p2"],
+    [false, [deleted(11), row(12)], true, "shop/all items/t3"],
   ]);
   assert.deepEqual(asked(), ["rows", "changes?token=t1", "changes?token=t2", "rows?token=t3&page=p2"]);
   assert.equal(client.token?.text, "t3");
@@ -41,18 +41,18 @@ test("a follower follows the changes between pages, and reads each page at their
 
 test("a follower resumes among the pages, and keeps them if one frame is lost", async (t) => {
   const script = [hangUp, deletion(2, 10, false), refuse("bad_token"), deletion(3, 10, false), rows(3, 12, null)];
-  const { follower, asked } = await follow(t, "t1.p2", script);
+  const { follower, asked } = await follow(t, "shop/all items/t1.p2", script);
 
-  assert.deepEqual(brief(await follower.next()), [false, [deleted(10), row(12)], true, "t3"]);
+  assert.deepEqual(brief(await follower.next()), [false, [deleted(10), row(12)], true, "shop/all items/t3"]);
   assert.deepEqual(asked().slice(-2), ["changes?token=t1", "rows?token=t3&page=p2"]);
 });
 
 test("a follower begins again when told to, also after a failure", async (t) => {
   const script = [refuse("bad_token"), refuse("not_found"), refuse("bad_token"), rows(5, 10, null)];
-  const { follower } = await follow(t, "t1", script);
+  const { follower } = await follow(t, "shop/all items/t1", script);
 
   await assert.rejects(follower.next(), { code: "not_found" });
-  assert.deepEqual(brief(await follower.next()), [true, [row(10)], true, "t5"]);
+  assert.deepEqual(brief(await follower.next()), [true, [row(10)], true, "shop/all items/t5"]);
 });
 
 test("a position that was never stored begins with the rows", async (t) => {
@@ -60,6 +60,15 @@ test("a position that was never stored begins with the rows", async (t) => {
   await follower.next();
 
   assert.deepEqual(asked(), ["rows"]);
+});
+
+test("a position that does not name its table begins again", async (t) => {
+  for (const position of ["shop/orders/t1", "depot/all items/t1.p2", "t1", "t1.p2"]) {
+    const { follower, asked } = await follow(t, position, [rows(5, 10, null)]);
+
+    assert.equal((await follower.next()).beginsAgain, true);
+    assert.deepEqual(asked(), ["rows"]);
+  }
 });
 
 test("text that is no position is refused", async (t) => {
@@ -76,7 +85,7 @@ test("a page that was fetched ahead in vain fails the next call, and loses nothi
   ];
   const { follower } = await follow(t, undefined, script);
 
-  assert.deepEqual(brief(await follower.next()), [true, [row(10)], false, "t1.p2"]);
+  assert.deepEqual(brief(await follower.next()), [true, [row(10)], false, "shop/all items/t1.p2"]);
   await assert.rejects(follower.next(), { code: "not_found" });
-  assert.deepEqual(brief(await follower.next()), [false, [deleted(10), row(12)], true, "t3"]);
+  assert.deepEqual(brief(await follower.next()), [false, [deleted(10), row(12)], true, "shop/all items/t3"]);
 });

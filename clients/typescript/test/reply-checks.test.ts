@@ -55,6 +55,6 @@ test("a follower takes only the changes and the page that it asked for", async (
     at(6, 6, { rows: [], next: null }),
   ]);
 
-  assert.equal((await client.follow("shop", "items", `${tokenOf(5)}.p2`).next()).token.frame, "6");
+  assert.equal((await client.follow("shop", "items", `shop/items/${tokenOf(5)}.p2`).next()).token.frame, "6");
   assert.equal(node.seen.length, 5);
 });

@@ -61,7 +61,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             PrepareCommand.class,
         })
 public final class Main {
-    private Main() {}
+    Main() {}
 
     static final class Release implements CommandLine.IVersionProvider {
         @Override
@@ -91,9 +91,13 @@ public final class Main {
         System.exit(status);
     }
 
-    private static int execute(CommandLine command, String[] arguments) {
+    static int execute(CommandLine command, String[] arguments) {
         return command.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setExecutionStrategy(parsed -> {
+                    IdleOptions.refuse(parsed);
+                    return new CommandLine.RunLast().execute(parsed);
+                })
                 .setParameterExceptionHandler((mistake, _) -> explain(mistake))
                 .setExecutionExceptionHandler((failure, _, _) -> explain(failure))
                 .execute(arguments);

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class Follower<K, V> {
     private static final Duration PAUSE = Duration.ofMillis(100);
 
-    /** A token, and after it the next page while there is one. */
-    private static final Pattern POSITION = Pattern.compile("[\\w-]+(\\.[\\w-]+)?");
+    /** Its table, a token, and the next page while there is one. Up to release 0.5.0, it had no table. */
+    private static final Pattern POSITION = Pattern.compile("([^/]+/[^/]+/)?[\\w-]+(\\.[\\w-]+)?");
 
     /** A page's frame may leave the window while a node is slow, and that need not cost the pages before it. */
     private static final int TRIES_OF_A_PAGE = 2;
@@ -48,14 +48,18 @@ public final class Follower<K, V> {
 
     private final Function<String, Attempt.Answered> get;
     private final JavaType changesType;
+    private final String prefix;
+
+    /** Without the prefix. */
     private @Nullable String position;
+
     private boolean idle;
 
     /** The step from the position, if that is being fetched already. */
     private @Nullable Future<Step> ahead;
 
     /** @param get takes what follows the table's path in a URL */
-    Follower(Function<String, Attempt.Answered> get, Class<K> key, Class<V> value, @Nullable String position) {
+    Follower(String service, String table, Function<String, Attempt.Answered> get, Class<K> key, Class<V> value, @Nullable String position) {
         if (position != null && !POSITION.matcher(position).matches()) {
             throw new IllegalArgumentException("this is not the position of a batch: " + position);
         }
@@ -63,7 +67,9 @@ public final class Follower<K, V> {
         this.get = get;
         this.changesType =
                 types.constructCollectionType(List.class, types.constructParametricType(Change.class, key, value));
-        this.position = position;
+        this.prefix = service + "/" + table + "/";
+        // Another table's token would be taken, and the rows from before it would never come.
+        this.position = position != null && position.startsWith(prefix) ? position.substring(prefix.length()) : null;
     }
 
     /**
@@ -86,7 +92,7 @@ public final class Follower<K, V> {
         position = step.position();
         idle = !step.more();
         return new Batch<>(
-                step.beginsAgain(), changes, step.nextPage() == null, step.more(), step.token(), step.position());
+                step.beginsAgain(), changes, step.nextPage() == null, step.more(), step.token(), prefix + step.position());
     }
 
     private Step await(Future<Step> fetching) {

@@ -34,6 +34,15 @@ public record Options(
         }
     }
 
+    void requireFit(boolean update) {
+        if (update && (proof || trace || consistency == Consistency.REPLICATED)) {
+            throw new IllegalArgumentException("a proof, a trace and REPLICATED are for reads only");
+        }
+        if (!update && idempotencyKey != null) {
+            throw new IllegalArgumentException("an idempotency key is for updates only");
+        }
+    }
+
     public Options withDeadline(Duration deadline) {
         return new Options(deadline, consistency, idempotencyKey, proof, trace, traceparent);
     }
@@ -53,6 +62,7 @@ public record Options(
         return new Options(deadline, consistency, idempotencyKey, true, trace, traceparent);
     }
 
+    /** For reads only. */
     public Options withTrace() {
         return new Options(deadline, consistency, idempotencyKey, proof, true, traceparent);
     }

@@ -146,6 +146,8 @@ public final class StillframeClient implements AutoCloseable {
         // Pages take longer than reads, and must not teach those to wait.
         Pace own = new Pace(System::nanoTime);
         return new Follower<>(
+                service,
+                table,
                 rest -> underWay.during(
                         new Call(nodes, own, sender(authorized(), path + rest, null), null, Options.DEFAULT.deadline())
                                 ::runPatiently),
@@ -198,6 +200,7 @@ public final class StillframeClient implements AutoCloseable {
 
     private Attempt.Answered call(
             boolean update, String service, String method, @Nullable Object argument, Options options) {
+        options.requireFit(update);
         String target = escape(service) + "/" + escape(method);
         byte[] body = Json.write(argument);
         SeenTokens.Span sent = tokens.span().orElse(null);
@@ -382,6 +385,9 @@ public final class StillframeClient implements AutoCloseable {
 
         /** The cluster folder's {@code ca.pem}. Nodes must then show a certificate from it, and no other will do. A change of the file takes effect within a second. */
         public Builder authority(Path pem) throws IOException {
+            if (urls.stream().anyMatch(url -> !url.getScheme().equals("https"))) {
+                throw new IllegalArgumentException("an authority vouches only for https, so give no http URL with it");
+            }
             this.tls = new Authority(pem);
             return this;
         }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -14,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class FollowerTest {
+    private static final String TABLE = "shop/all items/";
+
     private static final String PRICE = "0.10000000000000000001";
 
     record Item(BigDecimal price) {}
@@ -39,10 +43,10 @@ class FollowerTest {
 
         assertThat(List.of(follower.next(), follower.next(), follower.next(), follower.next()))
                 .containsExactly(
-                        new Batch<>(true, List.of(row(10)), false, true, new Token(1, "t1"), "t1.p2"),
-                        new Batch<>(false, List.of(deleted(10)), false, true, new Token(2, "t2"), "t2.p2"),
-                        new Batch<>(false, List.of(deleted(11), row(12)), true, false, new Token(3, "t3"), "t3"),
-                        new Batch<>(false, List.of(deleted(12)), true, false, new Token(4, "t4"), "t4"));
+                        new Batch<>(true, List.of(row(10)), false, true, new Token(1, "t1"), TABLE + "t1.p2"),
+                        new Batch<>(false, List.of(deleted(10)), false, true, new Token(2, "t2"), TABLE + "t2.p2"),
+                        new Batch<>(false, List.of(deleted(11), row(12)), true, false, new Token(3, "t3"), TABLE + "t3"),
+                        new Batch<>(false, List.of(deleted(12)), true, false, new Token(4, "t4"), TABLE + "t4"));
         assertThat(asked())
                 .containsExactly(
                         "rows", "changes?token=t1", "changes?token=t2", "rows?token=t3&page=p2", "changes?token=t3");
@@ -52,7 +56,7 @@ class FollowerTest {
     @Test
     void itResumesAmongThePagesAndKeepsThemIfOneFrameIsLost() throws IOException {
         var follower = follow(
-                "t1.p2",
+                TABLE + "t1.p2",
                 HANG_UP,
                 deletion(2, 10, false),
                 refuse("bad_token"),
@@ -60,17 +64,17 @@ class FollowerTest {
                 rows(3, 12, null));
 
         assertThat(follower.next())
-                .isEqualTo(new Batch<>(false, List.of(deleted(10), row(12)), true, false, new Token(3, "t3"), "t3"));
+                .isEqualTo(new Batch<>(false, List.of(deleted(10), row(12)), true, false, new Token(3, "t3"), TABLE + "t3"));
         assertThat(asked()).endsWith("changes?token=t1", "rows?token=t3&page=p2");
     }
 
     @Test
     void itBeginsAgainWhenToldToAlsoAfterAFailure() throws IOException {
-        var follower = follow("t1", refuse("bad_token"), refuse("not_found"), refuse("bad_token"), rows(5, 10, null));
+        var follower = follow(TABLE + "t1", refuse("bad_token"), refuse("not_found"), refuse("bad_token"), rows(5, 10, null));
 
         assertThatThrownBy(follower::next).hasMessageStartingWith("not_found");
         assertThat(follower.next())
-                .isEqualTo(new Batch<>(true, List.of(row(10)), true, false, new Token(5, "t5"), "t5"));
+                .isEqualTo(new Batch<>(true, List.of(row(10)), true, false, new Token(5, "t5"), TABLE + "t5"));
     }
 
     @Test
@@ -83,9 +87,16 @@ class FollowerTest {
                 deletion(3, 10, false),
                 rows(3, 12, null));
 
-        assertThat(follower.next().position()).isEqualTo("t1.p2");
+        assertThat(follower.next().position()).isEqualTo(TABLE + "t1.p2");
         assertThatThrownBy(follower::next).hasMessageStartingWith("not_found");
         assertThat(follower.next().changes()).containsExactly(deleted(10), row(12));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shop/orders/t1", "depot/all items/t1.p2", "t1", "t1.p2"})
+    void itBeginsAgainFromAPositionThatDoesNotNameItsTable(String position) throws IOException {
+        assertThat(follow(position, rows(5, 10, null)).next().beginsAgain()).isTrue();
+        assertThat(asked()).containsExactly("rows");
     }
 
     @Test

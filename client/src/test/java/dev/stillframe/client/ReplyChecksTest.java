@@ -63,7 +63,7 @@ class ReplyChecksTest {
                 at(7, 7, "\"rows\":[],\"next\":null"),
                 at(6, 6, "\"rows\":[],\"next\":null"));
 
-        var batch = client.follow("shop", "items", Integer.class, String.class, tokenOf(5) + ".p2")
+        var batch = client.follow("shop", "items", Integer.class, String.class, "shop/items/" + tokenOf(5) + ".p2")
                 .next();
 
         assertThat(batch.token()).isEqualTo(new Token(6, tokenOf(6)));

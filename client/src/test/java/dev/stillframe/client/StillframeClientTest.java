@@ -81,6 +81,22 @@ class StillframeClientTest {
     }
 
     @Test
+    void anOptionThatWouldBeIgnoredIsRefused() throws IOException {
+        MockNode node = node(reply(200, "{}"));
+        StillframeClient client = client(node.url());
+        Options plain = Options.DEFAULT;
+
+        for (Options ofRead : List.of(plain.withTrace(), plain.withProof(), plain.withConsistency(Consistency.REPLICATED))) {
+            assertThatThrownBy(() -> client.update("a", "b", null, Object.class, ofRead)).hasMessageContaining("for reads only");
+        }
+        assertThatThrownBy(() -> client.read("a", "b", null, Object.class, plain.withIdempotencyKey("k")))
+                .hasMessageContaining("for updates only");
+        assertThatThrownBy(() -> StillframeClient.builder(node.url()).authority(Path.of("ca.pem")))
+                .hasMessageContaining("only for https");
+        assertThat(node.seen).isEmpty();
+    }
+
+    @Test
     void aReadSendsItsOptionsAndGivesATypedAnswer() throws IOException {
         String json = "{\"result\":[{\"key\":\"a\",\"value\":\"é\",\"newer\":1}],\"heights\":{\"g0\":812,\"g3\":790},"
                 + "\"frame\":\"5\",\"token\":\"t5\",\"trace\":{\"calls\":[]}}";

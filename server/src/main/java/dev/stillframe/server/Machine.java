@@ -1,5 +1,6 @@
 package dev.stillframe.server;
 
+import dev.stillframe.cluster.ClusterException;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
@@ -30,7 +31,11 @@ final class Machine {
         // It is unset because a node gathers its clients on as few lanes as their load needs, which saves as much
         // CPU. Set it if the cores that the JVM sees are not the node's to use. See "Few lanes, and fewer wake-ups"
         // in journal/lanes.md.
-        return Math.max(1, Integer.getInteger("stillframe.lanes", suited));
+        String fixed = System.getProperty("stillframe.lanes");
+        if (fixed != null && !fixed.matches("[1-9][0-9]{0,3}")) {
+            throw new ClusterException("stillframe.lanes must be a whole number from 1 to 9999, not '" + fixed + "'");
+        }
+        return fixed == null ? Math.max(1, suited) : Integer.parseInt(fixed);
     }
 
     /** Zero where the system does not say. */
