@@ -54,20 +54,25 @@ final class IdleOptions {
         String next = parsed.subcommand().commandSpec().name();
         for (OptionSpec option : parsed.matchedOptions()) {
             String name = option.longestName();
-            if (!option.usageHelp() && !option.versionHelp() && !HANDED_DOWN.contains(command + " " + name + " " + next)) {
+            if (!option.usageHelp()
+                    && !option.versionHelp()
+                    && !HANDED_DOWN.contains(command + " " + name + " " + next)) {
                 throw mistake(parsed.subcommand(), name + " has no effect before `" + next + "`");
             }
         }
     }
 
     private static void refuse(Rule rule, ParseResult parsed) {
-        List<String> given = rule.others().stream().filter(parsed::hasMatchedOption).toList();
+        List<String> given =
+                rule.others().stream().filter(parsed::hasMatchedOption).toList();
         for (String option : rule.idle()) {
             if (parsed.hasMatchedOption(option) && given.isEmpty() != rule.ifGiven()) {
                 throw mistake(
                         parsed,
                         option + " has no effect "
-                                + (rule.ifGiven() ? "with " + given.getFirst() : "without " + String.join(" or ", rule.others())));
+                                + (rule.ifGiven()
+                                        ? "with " + given.getFirst()
+                                        : "without " + String.join(" or ", rule.others())));
             }
         }
     }

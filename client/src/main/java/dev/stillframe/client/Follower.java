@@ -59,7 +59,13 @@ public final class Follower<K, V> {
     private @Nullable Future<Step> ahead;
 
     /** @param get takes what follows the table's path in a URL */
-    Follower(String service, String table, Function<String, Attempt.Answered> get, Class<K> key, Class<V> value, @Nullable String position) {
+    Follower(
+            String service,
+            String table,
+            Function<String, Attempt.Answered> get,
+            Class<K> key,
+            Class<V> value,
+            @Nullable String position) {
         if (position != null && !POSITION.matcher(position).matches()) {
             throw new IllegalArgumentException("this is not the position of a batch: " + position);
         }
@@ -92,7 +98,12 @@ public final class Follower<K, V> {
         position = step.position();
         idle = !step.more();
         return new Batch<>(
-                step.beginsAgain(), changes, step.nextPage() == null, step.more(), step.token(), prefix + step.position());
+                step.beginsAgain(),
+                changes,
+                step.nextPage() == null,
+                step.more(),
+                step.token(),
+                prefix + step.position());
     }
 
     private Step await(Future<Step> fetching) {

@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FollowerTest {
     private static final String TABLE = "shop/all items/";
@@ -45,7 +45,8 @@ class FollowerTest {
                 .containsExactly(
                         new Batch<>(true, List.of(row(10)), false, true, new Token(1, "t1"), TABLE + "t1.p2"),
                         new Batch<>(false, List.of(deleted(10)), false, true, new Token(2, "t2"), TABLE + "t2.p2"),
-                        new Batch<>(false, List.of(deleted(11), row(12)), true, false, new Token(3, "t3"), TABLE + "t3"),
+                        new Batch<>(
+                                false, List.of(deleted(11), row(12)), true, false, new Token(3, "t3"), TABLE + "t3"),
                         new Batch<>(false, List.of(deleted(12)), true, false, new Token(4, "t4"), TABLE + "t4"));
         assertThat(asked())
                 .containsExactly(
@@ -64,13 +65,15 @@ class FollowerTest {
                 rows(3, 12, null));
 
         assertThat(follower.next())
-                .isEqualTo(new Batch<>(false, List.of(deleted(10), row(12)), true, false, new Token(3, "t3"), TABLE + "t3"));
+                .isEqualTo(new Batch<>(
+                        false, List.of(deleted(10), row(12)), true, false, new Token(3, "t3"), TABLE + "t3"));
         assertThat(asked()).endsWith("changes?token=t1", "rows?token=t3&page=p2");
     }
 
     @Test
     void itBeginsAgainWhenToldToAlsoAfterAFailure() throws IOException {
-        var follower = follow(TABLE + "t1", refuse("bad_token"), refuse("not_found"), refuse("bad_token"), rows(5, 10, null));
+        var follower =
+                follow(TABLE + "t1", refuse("bad_token"), refuse("not_found"), refuse("bad_token"), rows(5, 10, null));
 
         assertThatThrownBy(follower::next).hasMessageStartingWith("not_found");
         assertThat(follower.next())

@@ -86,8 +86,10 @@ class StillframeClientTest {
         StillframeClient client = client(node.url());
         Options plain = Options.DEFAULT;
 
-        for (Options ofRead : List.of(plain.withTrace(), plain.withProof(), plain.withConsistency(Consistency.REPLICATED))) {
-            assertThatThrownBy(() -> client.update("a", "b", null, Object.class, ofRead)).hasMessageContaining("for reads only");
+        for (Options ofRead :
+                List.of(plain.withTrace(), plain.withProof(), plain.withConsistency(Consistency.REPLICATED))) {
+            assertThatThrownBy(() -> client.update("a", "b", null, Object.class, ofRead))
+                    .hasMessageContaining("for reads only");
         }
         assertThatThrownBy(() -> client.read("a", "b", null, Object.class, plain.withIdempotencyKey("k")))
                 .hasMessageContaining("for updates only");

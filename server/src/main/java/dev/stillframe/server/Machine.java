@@ -1,8 +1,8 @@
 package dev.stillframe.server;
 
-import dev.stillframe.cluster.ClusterException;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.server.http.HttpListener;

@@ -22,7 +22,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An index that a service declares. It is two hidden tables and four hidden methods of that service, so to all that stores, copies,
+ * An index that a service declares. It is two hidden tables and five hidden methods of that service, so to all that stores, copies,
  * lends, proves or calls, it is nothing new.
  *
  * <p>The invariant: in a shard whose {@link IndexFill} calls it whole, the entries are exactly those that the running release's function
@@ -39,6 +39,7 @@ public final class IndexType {
 
     private static final int MOST_SHOWN_BYTES = 200;
     private static final byte[] FILL_KEY = {0};
+    private static final byte[] ORIGIN_KEY = "origin of the index".getBytes(StandardCharsets.US_ASCII);
 
     /** The context of an update, as {@link #fillStep} uses it. */
     public interface Filler {
@@ -55,6 +56,7 @@ public final class IndexType {
     private final ServiceMethod entriesRead;
     private final ServiceMethod rowRead;
     private final ServiceMethod rivalRead;
+    private final ServiceMethod originRead;
     private final ServiceMethod fillStep;
 
     /** Its tables have two places from {@code firstTable} on, and its reads take their numbers from {@code reads}. */
@@ -72,6 +74,13 @@ public final class IndexType {
         this.entriesRead = hidden("entries", Kind.READ, reads.getAsInt(), bytes, bytes, code::entries);
         this.rowRead = hidden("row", Kind.READ, reads.getAsInt(), table.key().asValue(), table.value(), code::row);
         this.rivalRead = hidden("rival", Kind.READ, reads.getAsInt(), bytes, number, code::rival);
+        this.originRead = hidden(
+                "origin",
+                Kind.READ,
+                reads.getAsInt(),
+                number,
+                bytes,
+                (cx, _) -> Objects.requireNonNullElse(IndexReads.get(cx, fills, ORIGIN_KEY), new byte[0]));
         this.fillStep = hidden("fill", Kind.UPDATE, 0, number, codecs.of(Void.class), (cx, rows) -> {
             ((Filler) cx).fill(this, (Integer) rows);
             return null;
@@ -111,7 +120,7 @@ public final class IndexType {
         return entries;
     }
 
-    /** The table whose only row is a shard's {@link IndexFill}. */
+    /** The table of a shard's {@link IndexFill}, and of the row that {@link #originRead} gives. */
     public TableType fills() {
         return fills;
     }
@@ -131,13 +140,21 @@ public final class IndexType {
         return rivalRead;
     }
 
+    /**
+     * Gives the version of the jar that added this index, which tells it from an earlier one of the same name. That is empty for an index
+     * from before cluster version 6. Only cursors need it.
+     */
+    public ServiceMethod originRead() {
+        return originRead;
+    }
+
     /** The update that calls {@link Filler#fill} with its argument. */
     public ServiceMethod fillStep() {
         return fillStep;
     }
 
     List<ServiceMethod> methods() {
-        return List.of(entriesRead, rowRead, rivalRead, fillStep);
+        return List.of(entriesRead, rowRead, rivalRead, originRead, fillStep);
     }
 
     /** The index that has the same entries in another version, if there is one. */
@@ -204,6 +221,15 @@ public final class IndexType {
     /** Where the state holds a fill, if {@link #fills} has this prefix. */
     public static byte[] fillKey(long prefix) {
         return new Encoder().i64(prefix).raw(FILL_KEY).toBytes();
+    }
+
+    /** The same for the row of {@link #originRead}. */
+    public static byte[] originKey(long prefix) {
+        return new Encoder().i64(prefix).raw(ORIGIN_KEY).toBytes();
+    }
+
+    public static boolean isOriginKey(byte[] key) {
+        return key.length > Long.BYTES && Arrays.equals(key, Long.BYTES, key.length, ORIGIN_KEY, 0, ORIGIN_KEY.length);
     }
 
     public IndexFill readFill(byte @Nullable [] value) {

@@ -40,10 +40,11 @@ class IndexScanTest {
         JsonNode ofFirst = find("A", false, 1, "null").result().get("next");
         JsonNode ofLast = find("C", true, 1, "null").result().get("next");
 
-        assertThat(find("B", false, 9, ofFirst).result().findValuesAsText("key"))
-                .containsExactly("2", "3");
-        assertThat(find("B", true, 9, ofLast).result().findValuesAsText("key")).containsExactly("3", "2");
-        assertThat(find("B", false, 9, ofLast).result().get("rows")).isEmpty();
+        assertThat(find("B", false, 9, ofFirst).code()).isEqualTo("rejected");
+        assertThat(find("B", true, 9, ofLast).code()).isEqualTo("rejected");
+        assertThat(find("A", false, 9, ofFirst).result().findValuesAsText("key"))
+                .containsExactly("1");
+        assertThat(find("C", true, 9, ofLast).result().findValuesAsText("key")).containsExactly("4");
         assertThat(find("B", false, 2, "null").result().hasNonNull("next")).isFalse();
     }
 

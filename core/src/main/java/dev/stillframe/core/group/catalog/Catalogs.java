@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.catalog;
 
+import dev.stillframe.core.app.Cursors;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.HeapShare;
@@ -252,7 +253,11 @@ public final class Catalogs {
     private Loaded load(Release release, byte[] jar) {
         try {
             Program program = loadAccepted(jar, release.spread());
-            return new Loaded(new Placement(release, program, node.topology().foundingGroups()), "", program.outline());
+            var cursors = new Cursors(Cursors.keyOf(node.settings().foundingSecret()));
+            return new Loaded(
+                    new Placement(release, program, node.topology().foundingGroups()).with(cursors),
+                    "",
+                    program.outline());
         } catch (InvalidApplication e) {
             String problem = "application " + release.application() + UNLOADABLE + e.getMessage();
             LOG.error("{}", problem);

@@ -7,6 +7,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,8 @@ public final class IndexFills {
             for (IndexType index : shard.service().indexes()) {
                 if (index.counterpartIn(deployed == null ? null : deployed.program()) == null) {
                     begin(state, shard, index);
+                    byte[] origin = Release.shortened(next.release().version()).getBytes(StandardCharsets.US_ASCII);
+                    state.put(originKeyOf(shard, index), index.fills().value().toBytes(origin));
                 } else if (index.isUnique() && find(state, shard, index).stage().hasSkipped()) {
                     // The new function may give keys to the rows that were passed over.
                     store(state, shard, index, IndexFill.beginning(Stage.FILLING));
@@ -74,6 +77,10 @@ public final class IndexFills {
             var share = new IndexFill(fill.stage(), fill.next(), fill.rows() * old.count() / heir.count());
             byte[] other = state.get(keyOf(heir, index));
             store(state, heir, index, other == null ? share : share.mergedWith(index.readFill(other)));
+            byte[] origin = state.get(originKeyOf(old, index));
+            if (origin != null && other == null) {
+                state.put(originKeyOf(heir, index), origin);
+            }
         }
     }
 
@@ -87,6 +94,10 @@ public final class IndexFills {
 
     private static byte[] keyOf(Shard shard, IndexType index) {
         return IndexType.fillKey(shard.prefixOf(index.fills()));
+    }
+
+    private static byte[] originKeyOf(Shard shard, IndexType index) {
+        return IndexType.originKey(shard.prefixOf(index.fills()));
     }
 
     private static boolean hasRows(Rows state, Shard shard, TableType table) {

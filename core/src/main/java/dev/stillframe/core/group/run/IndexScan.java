@@ -2,20 +2,17 @@ package dev.stillframe.core.group.run;
 
 import dev.stillframe.api.IndexPage;
 import dev.stillframe.api.IndexRange;
-import dev.stillframe.api.Rejected;
 import dev.stillframe.api.Row;
 import dev.stillframe.core.app.IndexEntry;
 import dev.stillframe.core.app.IndexReads;
 import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.sandbox.Meter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -100,6 +97,7 @@ final class IndexScan {
     private final boolean backward;
     private final byte[] low;
     private final byte @Nullable [] high;
+    private final CursorText cursors;
     private final List<Part> parts = new ArrayList<>();
 
     IndexScan(Run run, IndexRange<?, ?> range) {
@@ -134,6 +132,7 @@ final class IndexScan {
         for (Shard shard : calls.shards()) {
             parts.add(new Part(shard));
         }
+        this.cursors = new CursorText(run, type, range, low);
         String cursor = range.cursor();
         if (cursor != null) {
             skipPast(cursor);
@@ -192,28 +191,15 @@ final class IndexScan {
 
     /** Only where each shard keeps the table for itself can two have the same entry. Elsewhere a cursor outlasts a resharding. */
     private String cursorOf(Shard holder, byte[] keys) {
-        int shard = index.table().owner() == null ? holder.index() : 0;
-        return Base64.getUrlEncoder()
-                .withoutPadding()
-                .encodeToString(new Encoder().varint(shard).bytes(keys).toBytes());
+        return cursors.write(new CursorText.Place(index.table().owner() == null ? holder.index() : 0, keys));
     }
 
-    /** A cursor may come from a client, so it can only narrow the range. */
+    /** A cursor can only narrow the range. */
     private void skipPast(String cursor) {
-        Meter.charge(cursor.length(), cursor.length());
-        try {
-            var in = new Decoder(Base64.getUrlDecoder().decode(cursor));
-            int shard = in.below(Integer.MAX_VALUE);
-            byte[] keys = in.bytes();
-            if (in.remaining() > 0 || keys.length > IndexType.MOST_ENTRY_BYTES) {
-                throw new MalformedException("a cursor is too long");
-            }
-            for (Part part : parts) {
-                boolean later = backward ? part.shard.index() < shard : part.shard.index() > shard;
-                part.skipTo(keys, later && index.table().owner() == null);
-            }
-        } catch (IllegalArgumentException | MalformedException _) {
-            throw new Rejected("this cursor is not one that a page of " + index + " has given");
+        CursorText.Place last = cursors.read(cursor);
+        for (Part part : parts) {
+            boolean later = backward ? part.shard.index() < last.shard() : part.shard.index() > last.shard();
+            part.skipTo(last.keys(), later && index.table().owner() == null);
         }
     }
 }

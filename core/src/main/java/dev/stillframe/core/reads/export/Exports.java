@@ -57,7 +57,7 @@ public final class Exports {
     public void rows(
             String service, String table, @Nullable String token, @Nullable String page, Consumer<Response> done) {
         try {
-            Page.Named named = Page.parse(page);
+            Page.Named named = Page.parse(page, service, table);
             begin(service, table, token, named.page(), named.earlierToken(), done);
         } catch (Refusal refusal) {
             done.accept(refusal.failure());

@@ -25,13 +25,21 @@ record Page(long generation, int shard, byte[] from) {
     record Named(Page page, @Nullable String earlierToken) {}
 
     /** No text means the first. */
-    static Named parse(@Nullable String text) throws Refusal {
+    static Named parse(@Nullable String text, String service, String table) throws Refusal {
         if (text == null) {
             return new Named(FIRST, null);
         }
         try {
             Decoder in = new Decoder(Base64.getUrlDecoder().decode(text));
-            return new Named(read(in), in.remaining() > 0 ? in.string() : null);
+            var named = new Named(read(in), in.remaining() > 0 ? in.string() : null);
+            if (in.remaining() == 0
+                    || !in.string().equals(service)
+                    || !in.string().equals(table)) {
+                throw new Refusal(
+                        Code.BAD_TOKEN,
+                        "this page is of another table, or of an earlier release: begin again with the table's rows");
+            }
+            return named;
         } catch (IllegalArgumentException | MalformedException _) {
             throw new Refusal(Code.BAD_REQUEST, "this is not a page: send back the \"next\" of an answer, unchanged");
         }
@@ -41,9 +49,14 @@ record Page(long generation, int shard, byte[] from) {
         return out.varint(generation + 1).varint(shard).bytes(from);
     }
 
-    String text(String earlierToken) {
+    /** It names its table, and through the token its cluster. */
+    String text(String earlierToken, String service, String table) {
         return Base64.getUrlEncoder()
                 .withoutPadding()
-                .encodeToString(write(new Encoder()).string(earlierToken).toBytes());
+                .encodeToString(write(new Encoder())
+                        .string(earlierToken)
+                        .string(service)
+                        .string(table)
+                        .toBytes());
     }
 }

@@ -34,7 +34,8 @@ final class Pages {
                 out.writeString(column);
             }
             out.writeEndArray();
-            out.writeStringField("next", next == null ? null : next.text(tokens.issue(ask.frame())));
+            out.writeStringField(
+                    "next", next == null ? null : next.text(tokens.issue(ask.frame()), ask.service(), ask.table()));
         });
     }
 
