@@ -13,7 +13,6 @@ import dev.stillframe.core.runtime.host.FolderHangs;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.runtime.link.Bundles;
-import dev.stillframe.core.runtime.link.LateReplicas;
 import dev.stillframe.core.runtime.node.Precedence;
 import dev.stillframe.core.runtime.time.ClusterClock;
 import dev.stillframe.core.runtime.time.Load;

@@ -1,6 +1,7 @@
-package dev.stillframe.core.runtime.link;
+package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.runtime.link.Bundles;
 import dev.stillframe.core.runtime.time.Timers;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -22,7 +23,7 @@ public final class LateReplicas implements Bundles.Receiver {
     private long roomBytes;
     private long heldBytes;
 
-    public LateReplicas(Settings settings, Timers timers, Bundles.Receiver receiver) {
+    LateReplicas(Settings settings, Timers timers, Bundles.Receiver receiver) {
         this.settings = settings;
         this.timers = timers;
         this.receiver = receiver;
@@ -55,7 +56,7 @@ public final class LateReplicas implements Bundles.Receiver {
     }
 
     /** Hands over what is due. */
-    public void turn() {
+    void turn() {
         if (held.isEmpty()) {
             return;
         }

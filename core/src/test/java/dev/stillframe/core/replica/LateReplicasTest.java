@@ -1,4 +1,4 @@
-package dev.stillframe.core.runtime.link;
+package dev.stillframe.core.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
