@@ -8,8 +8,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not answer. Start it again, or replace it."
+      - alert: StillframeClusterDown
+        expr: absent(up{job="stillframe"} == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "No node answers. Start the nodes, or check that Prometheus can reach them."
       - alert: StillframeGroupHasNoLeader
-        expr: sum(stillframe_leader) < max(stillframe_groups)
+        expr: (sum(stillframe_leader) or vector(0)) < max(stillframe_groups)
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -2,7 +2,7 @@
 import { bar, count, el, show } from "./dom.js";
 
 /** An idle group seals every 250 ms, so a lag of about that is no trouble. */
-const TROUBLING_LAG_MS = 1000;
+export const TROUBLING_LAG_MS = 1000;
 
 /** @param {Survey} survey */
 export function showGroups({ groups, readers, shared_nodes }) {
@@ -33,7 +33,6 @@ function card(group) {
   const term = termOf(group.nodes);
   const [health, tone] = healthOf(group);
   const shards = el("p", "shards", group.shards.join(", ") || "No services");
-  shards.title = shards.textContent;
   const title = el("h2", "", group.name, el("span", `health ${tone}`, health), el("small", "", `term ${term}`));
   return el("article", "panel", title, ...group.nodes.map(row), ...warningsOf(group.nodes), shards);
 }

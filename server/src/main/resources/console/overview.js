@@ -1,6 +1,7 @@
 /** @import {Survey} from "./api.js" */
 import { nodesOf } from "./api.js";
 import { bar, count, el, show } from "./dom.js";
+import { TROUBLING_LAG_MS } from "./groups.js";
 import { Traffic } from "./traffic.js";
 
 const SVG = "http://www.w3.org/2000/svg";
@@ -29,7 +30,7 @@ export function showOverview(survey) {
     tile("Reads a second", answered.get("reads") ?? 0, "", "blue"),
     tile("Updates a second", answered.get("updates") ?? 0, "", "violet"),
     tile("Refusals a second", refused, "", refused > 0 ? "warn" : "quiet"),
-    tile("Worst lag", lag, " ms", "good"),
+    tile("Worst lag", lag, " ms", lag < TROUBLING_LAG_MS ? "good" : "warn"),
   );
   show(
     "services",

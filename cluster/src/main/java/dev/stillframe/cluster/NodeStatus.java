@@ -189,9 +189,10 @@ public record NodeStatus(Member member, JsonNode json) {
         return json.path("gauges").path("shard_moves").asLong(-1);
     }
 
-    /** Its cluster clock, to the millisecond. */
+    /** Its cluster clock. A node that waits for an upgrade, or runs an earlier release, tells it only by its stamp and its lag. */
     public long clockMicros() {
-        return json.path("stamp").asLong() + json.path("lag_ms").asLong() * 1000;
+        return json.path("clock")
+                .asLong(json.path("stamp").asLong() + json.path("lag_ms").asLong() * 1000);
     }
 
     long lastLoggedStamp() {

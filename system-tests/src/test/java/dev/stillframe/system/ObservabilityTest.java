@@ -153,6 +153,25 @@ class ObservabilityTest {
         assertThat(new Shell(dir).run("promtool check rules " + rules)).contains("SUCCESS");
     }
 
+    @Test
+    void anOutageOfEveryNodeIsCritical() throws IOException {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/promtool")), "promtool is not installed");
+        Files.writeString(dir.resolve("outage.yml"), """
+                rule_files: ["%s"]
+                tests:
+                  - interval: 1m
+                    input_series: [{ series: 'up{job="stillframe"}', values: 1x5 0x5 }]
+                    promql_expr_test:
+                      - { eval_time: 4m, expr: 'count(ALERTS)', exp_samples: [] }
+                      - eval_time: 9m
+                        expr: count(ALERTS{alertstate="firing",severity="critical"})
+                        exp_samples: [{ labels: "{}", value: 1 }]
+                """.formatted(
+                        Installation.current().home().resolve("alerts.yml")));
+
+        assertThat(new Shell(dir).run("promtool test rules outage.yml")).contains("SUCCESS");
+    }
+
     private static String metrics(int node) {
         return new String(cluster.get(node, "/metrics").body(), UTF_8);
     }

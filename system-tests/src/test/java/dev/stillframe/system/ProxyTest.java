@@ -125,6 +125,11 @@ class ProxyTest {
                     .header("Stillframe-Deadline-Ms", "30000")
                     .POST(BodyPublishers.ofString(PUT))
                     .build();
+            var large = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/shop/v1/health"))
+                    .header("Cookie", "x".repeat(12_000));
+            assertThat(http.send(large.build(), BodyHandlers.ofString()).statusCode())
+                    .as("a header as large as a user's token may be")
+                    .isEqualTo(200);
             var restarts = CompletableFuture.runAsync(ProxyTest::restartEach);
 
             while (!restarts.isDone()) {

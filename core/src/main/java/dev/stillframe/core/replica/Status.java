@@ -11,7 +11,8 @@ import java.util.Map;
  * @param height its newest certified height
  * @param stamp that height's stamp
  * @param digest that height's digest, in hex
- * @param lagMs how far that stamp is behind the cluster clock
+ * @param clock the cluster clock, in microseconds
+ * @param lagMs how far that stamp is behind the clock, or, while there is no stamp, how long the seat has run
  * @param ready whether it can serve calls by itself
  * @param services each deployed shard's group
  * @param serviceCalls how many calls this node has run for each service
@@ -26,6 +27,7 @@ public record Status(
         long height,
         long stamp,
         String digest,
+        long clock,
         long lagMs,
         boolean ready,
         Map<String, Integer> services,

@@ -36,6 +36,9 @@ final class Statuses {
         catalog.placements()
                 .forEach(placement -> applications.put(
                         placement.release().application(), placement.release().version()));
+        long clock = Math.max(node.clock().now(), place.stamp());
+        long lagMicros =
+                place.stamp() > 0 ? clock - place.stamp() : node.timers().ranMicros();
         return new Status(
                 place.role(),
                 place.term(),
@@ -43,7 +46,8 @@ final class Statuses {
                 place.height(),
                 place.stamp(),
                 place.digest(),
-                Math.max(0, node.clock().now() - place.stamp()) / 1000,
+                clock,
+                lagMicros / 1000,
                 isReady(protocols),
                 services,
                 calls,
@@ -65,7 +69,7 @@ final class Statuses {
                 status.lagMs(),
                 status.ready(),
                 status.gauges().getOrDefault("stopped", 0L) > 0,
-                node.counters().get(Counter.READS),
+                node.counters().get(Counter.READS) + node.counters().get(Counter.WATCH_RUNS),
                 node.counters().get(Counter.UPDATES),
                 Vitals.Count.of(status.serviceCalls()),
                 Vitals.Count.of(failures),

@@ -47,6 +47,7 @@ record Reading(
                 live.height(),
                 live.stamp(),
                 live.digest(),
+                live.clock(),
                 live.lagMs(),
                 ready,
                 new TreeMap<>(live.services()),

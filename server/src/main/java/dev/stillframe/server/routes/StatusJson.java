@@ -43,6 +43,7 @@ final class StatusJson {
             out.writeNumberField("height", status.height());
             out.writeStringField("stamp", Long.toString(status.stamp()));
             out.writeStringField("digest", status.digest());
+            out.writeStringField("clock", Long.toString(status.clock()));
             out.writeNumberField("lag_ms", status.lagMs());
             out.writeBooleanField("ready", status.ready());
             write(out, "services", status.services(), Function.identity());

@@ -66,6 +66,17 @@ class FaultyReaderTest {
     }
 
     @Test
+    void aReaderThatHasHeardNobodyLagsByTheTimeSinceItsStart() {
+        stage.cluster.isolate(node -> node == VICTIM);
+        stage.cluster.machine(VICTIM).kill();
+        stage.cluster.machine(VICTIM).start();
+
+        stage.runFor(3_000);
+
+        assertThat(stage.cluster.machine(VICTIM).replica().status().lagMs()).isBetween(2_000L, 4_000L);
+    }
+
+    @Test
     void aReaderThatHearsNoAnswersSetsFewVotersRunningPages() {
         stage.cluster.network().add(LinkFault.lag(others, Set.of(VICTIM), 3_000_000));
         play(5_000);

@@ -9,6 +9,7 @@ public final class Timers {
 
     private final Owner owner = Owner.current();
     private final Host host;
+    private final long startedAt;
     private long now;
     private long wakeAt;
     private boolean hurried;
@@ -19,6 +20,12 @@ public final class Timers {
         this.host = host;
         this.load = new Load();
         this.now = host.monotonicMicros();
+        this.startedAt = now;
+    }
+
+    /** How long its seat has run. */
+    public long ranMicros() {
+        return now - startedAt;
     }
 
     /** Reads the monotonic clock for an onlooker. No turn need follow, so the time until the next is not work. */
