@@ -249,7 +249,7 @@ class LostMajorityTest {
         force(0);
 
         assertThat(stage.administer(
-                                0, 0, new Command.WriteOff(2, cluster.topology().epoch()))
+                                0, 0, new Command.WriteOff(2, cluster.topology().epoch(), true))
                         .body()
                         .get("waiting"))
                 .isEmpty();
@@ -427,7 +427,11 @@ class LostMajorityTest {
 
         assertThat(stage.administer(0, 0, new Command.WriteOff(1, epoch)).message())
                 .contains("g1 holds");
-        assertThat(stage.administer(0, 0, new Command.WriteOff(2, epoch)).body().get("waiting"))
+        assertThat(stage.administer(0, 0, new Command.WriteOff(2, epoch)).message())
+                .contains("--drop-messages");
+        assertThat(stage.administer(0, 0, new Command.WriteOff(2, epoch, true))
+                        .body()
+                        .get("waiting"))
                 .isEmpty();
     }
 
