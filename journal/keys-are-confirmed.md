@@ -32,8 +32,25 @@ never reached a host, or a file that a node could not parse, gave the same silen
 | | Search for the hash with a pattern | That was bug 501 |
 | | Find the entries' places with a scanner, and check by parsing | Chosen. Jackson's parser gives no positions |
 
+## A call that is on its way, and a node that starts alone
+
+Bugs 2107 and 1413 had one cause: a key was judged once, by one node, on what that node happened to know.
+
+| Question | Option | Verdict |
+|---|---|---|
+| A call that a link or a leader holds | Wait out the longest deadline | It took 8 s, and a slow link outlasted it. Removed |
+| | The leader takes only keys that it has | A new key would fail until its file had reached every leader |
+| | Send a hash of the key with all its terms, and refuse one that the leader has dropped | Editing a user's rate would fail updates until the file was on every host |
+| | Send 8 bytes of the secret's hash. The leader refuses a key that it knows to be gone, or to lack the right | Chosen, in `KnownKeys` |
+| Who vouches for a starting node | Any peer | Two nodes with old or empty disks would vouch for each other |
+| | All peers, a peer that is vouched for, or a ready replica | Chosen, in `Membership`. Consensus already decides when a group can have forgotten nothing |
+| How an operator reaches such a node | Restart it with a flag | `status` would fail just when it is needed, and the flag would let every caller in. Kept as `--trust-own-keys`, for groups of one |
+| | Commands show that they hold `cluster.key` | Chosen, in `OperatorProof`. Whoever has that can act as a node anyway |
+
 ## Limits
 
+- A majority of a group with old disks and old files, which the group takes for sound, vouches for those files' keys.
+- A key whose table is deleted by hand is unknown to a leader that has restarted since, which would run a call of it that was still on its way.
 - A copy of the folder from which nothing has ever reached a node looks like one that was never started. If every node is out of its reach, a key
   command there succeeds. It says that the cluster is not running, and names the nodes.
 - After a loss of power in the middle of a write in place, only the name that the command used has the copy beside it.

@@ -89,12 +89,6 @@ while the other two are down. The copy holds no address of theirs, so the node a
 
 If each message sends two, no disk holds the queues for ever, and P10 forbids dropping one. This says nothing of a queue that would shrink in the end.
 
-## 1509: `replace` beside a lone survivor from before a loss
-
-A lone survivor whose disk predates a loss shows `replace` exactly what it would show had nothing been lost. Without the loss, the old key must end now. With it, true proofs need
-an end 1,000 days later. A later end lets a retired key sign later frames, which cannot be mended. An early one only refuses true proofs until `signed_until` is raised, so it is the one taken.
-A flag whenever no node is ready would also be safe, but would refuse the documented recovery of every cluster of one group. So this is a choice by cost, as the second reader noted.
-
 # Suspects that break no promise
 
 | | Why |

@@ -28,10 +28,8 @@ pass with it.
 
 A node that starts while all its peers are down opens its port 2 s later.
 
-## What is left
+## The third fix
 
-A node whose disk and file are both from before a revocation, and which reaches no peer, sees exactly what it would have seen
-after a plain restart at that time. To refuse the key it would have to refuse all keys after every restart, until it reached a
-peer. Then no group of one could start alone, and no last survivor could be administered. An empty node that is alone still shows
-its status to a revoked admin key, and stops or forces an election when that key says so.
-Refusing the election was tried and undone, since `bootstrap` forces one on just such nodes.
+That left a node with an old disk and an old file, which reached no peer or only one like itself, and a node that waits for `upgrade`.
+Such a node now [takes no key](../keys-are-confirmed.md), except from a command that also holds `cluster.key`. That replaces the refusals above.
+The tests are `EndedAccessTest.nodesThatReachOnlyEachOtherTakeNoKeyButTheOperators` and the script `lone-old-disk-takes-revoked-key`.

@@ -29,3 +29,8 @@ A second reader (a model) undid the fix, and all three tests failed: the key's e
 ## Cost
 
 `replace --force` needs one running node, local data or the flag.
+
+## The second fix
+
+A survivor from before a loss still hid the leap (`stale-survivor-hides-leap-from-replace`). While no node is ready, `replace` now asks for
+`--latest-data`, and then takes the latest stamp of running and stopped nodes alike. `LeaptStampsTest` checks the refusal.

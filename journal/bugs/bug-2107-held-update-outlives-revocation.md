@@ -31,10 +31,8 @@ its group. So such a read sees the update, or the update is lost for good.
 With the default limits, `key revoke` and `rotate key --finish` take 8 s longer, and so does `key check` once a key has been revoked. New calls
 are refused as early as before.
 
-## What is left
+## The second fix
 
-All this is by the code, and none was shown.
-
-- A leader that answers the command, but whose replica thread reads the update more than 3 s after that, can still give it too late a deadline.
-- The wait goes by the limits in the command's `cluster.toml`. It is too short if they have been lowered, and the nodes have not restarted.
-- An admin command that a leader holds for a node that has restarted may have a longer deadline than any update.
+The wait was too short for a link that crawls, which the scripts `slow-update-outlives-revocation` and `slow-link-update-outlives-revocation`
+showed. Each update and command now carries its key's mark, and the leader [judges that before each try](../keys-are-confirmed.md). The wait is gone.
+`RevokedKeysTest` fails without the check, and both scripts pass.

@@ -24,7 +24,9 @@ A node with no group signs its first group, and the verifier runs the read only 
 The statement of proof format 4, which no release has had, ends with that group's number unless it is 0. The verifier checks one more signature
 for each removed first group.
 
-## What is left
+## The second fix
 
-An earlier release's proof names no first group. After that group's removal, its result can be edited to what the code gives on another shard,
-from the same proven rows.
+An earlier release's proof names no first group, so its result could still be edited. The verifier now runs such a read in every way that the node
+may have begun it, and refuses the proof if two give different answers. It also runs it under the later rules, and refuses it if those do not give
+the same, since the read may have missed rows. `--allow-incomplete` takes both kinds. Asking for that with every old proof was the other option, and
+would have taught people to always give it. `RemovedGroupTest` and `RefusedReadsTest` check both.

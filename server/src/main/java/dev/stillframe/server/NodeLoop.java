@@ -192,7 +192,7 @@ final class NodeLoop {
                 links::announce,
                 options.allowFaults() ? this::inject : null,
                 this::stop,
-                () -> false);
+                membership::vouch);
         Function<HostedReplica, Shared> routesOf = life -> {
             ReplicaGuard guard = use -> Halt.onFailure(() -> life.run(use));
             boolean isOwn = life.seat() == self.node();

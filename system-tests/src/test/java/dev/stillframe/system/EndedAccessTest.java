@@ -171,6 +171,18 @@ class EndedAccessTest {
     }
 
     @Test
+    void anOutageIsNotBlamedOnAKey() {
+        try (TestCluster cluster = TestCluster.start(TestCluster.plan(1, 3), dir)) {
+            List.of(0, 1).forEach(cluster.nodes::kill);
+            eventually("the last node is not ready", () -> !cluster.admin().isReady(2));
+
+            assertThat(Cli.run("call", "read", "cell-0", "get", "\"a\"", "--cluster", dir)
+                            .complaint())
+                    .contains("no node is ready");
+        }
+    }
+
+    @Test
     void aClusterThatHasHadUsersStaysClosedAndSoDoesItsBackup() throws IOException {
         Path first = dir.resolve("first");
         Path backup = dir.resolve("backup");

@@ -233,14 +233,6 @@ public final class Replica {
         }
     }
 
-    public void submit(Request request, @Nullable Parsed parsed, Consumer<Response> done) {
-        submit(request, parsed, KeyRights.NO_MARK, done);
-    }
-
-    public void deploy(byte[] jar, int spread, Consent consent, boolean keepCallers, Consumer<Response> done) {
-        deploy(jar, spread, consent, keepCallers, KeyRights.NO_MARK, done);
-    }
-
     /** The same as the first, for an update that a lane has parsed if {@code parsed} is not null. See {@link KeyRights} for the mark. */
     public void submit(Request request, @Nullable Parsed parsed, long keyMark, Consumer<Response> done) {
         node.timers().refresh();

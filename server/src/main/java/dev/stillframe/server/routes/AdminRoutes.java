@@ -28,10 +28,6 @@ import java.util.function.Function;
 
 /** The paths under {@code /v1/admin/}. {@link Routes} has checked the key. */
 public final class AdminRoutes {
-    static final Reply OUT_OF_TOUCH = Reply.of(ReplicaGuard.OUT_OF_TOUCH);
-    private static final Reply UNVOUCHED = Reply.failure(
-            Code.UNAVAILABLE,
-            "this node has no data and has reached no other, so it cannot tell which keys are revoked. Start another node");
     private static final int LOG_PAGE_BYTES = 1 << 20;
     private static final int ROSTER_BYTES = 4 << 20;
 
@@ -48,37 +44,38 @@ public final class AdminRoutes {
     }
 
     Route route(String path, Head head, Access access) {
+        long key = access.principal(head.headers()).mark();
         return switch (path) {
             case "/v1/admin/status" -> head.get((_, done) -> reports.status(done));
             case "/v1/admin/log" -> ofVoter(log(head));
-            case "/v1/admin/deploy" -> head.post(deploy(head));
+            case "/v1/admin/deploy" -> head.post(deploy(head, key));
             case "/v1/admin/equip" -> ofVoter(head.post(equip(head)));
-            case "/v1/admin/drop" -> head.post(Route.withSmallBody(this::drop));
-            case "/v1/admin/messages/list" -> triage(head, Triage.Verb.LIST);
-            case "/v1/admin/messages/retry" -> triage(head, Triage.Verb.RETRY);
-            case "/v1/admin/messages/drop" -> triage(head, Triage.Verb.DROP);
-            case "/v1/admin/messages/skip" -> triage(head, Triage.Verb.SKIP);
-            case "/v1/admin/messages/list_timers" -> triage(head, Triage.Verb.LIST_TIMERS);
-            case "/v1/admin/messages/cancel_timers" -> triage(head, Triage.Verb.CANCEL_TIMERS);
+            case "/v1/admin/drop" -> head.post(Route.withSmallBody((name, done) -> drop(name, key, done)));
+            case "/v1/admin/messages/list" -> triage(head, key, Triage.Verb.LIST);
+            case "/v1/admin/messages/retry" -> triage(head, key, Triage.Verb.RETRY);
+            case "/v1/admin/messages/drop" -> triage(head, key, Triage.Verb.DROP);
+            case "/v1/admin/messages/skip" -> triage(head, key, Triage.Verb.SKIP);
+            case "/v1/admin/messages/list_timers" -> triage(head, key, Triage.Verb.LIST_TIMERS);
+            case "/v1/admin/messages/cancel_timers" -> triage(head, key, Triage.Verb.CANCEL_TIMERS);
             case "/v1/admin/pin" -> ofVoter(pin(head));
             case "/v1/admin/pinned" -> ofVoter(pinned(head));
             case "/v1/admin/archive" -> ofVoter(ArchiveRoute.of(head, replica, access));
-            case "/v1/admin/stop" -> toLeader(head, new Command.Stop());
-            case "/v1/admin/move" -> move(head);
-            case "/v1/admin/shards" -> toLeader(head, Command.DescribeShards::new);
-            case "/v1/admin/reshard" -> reshard(head);
-            case "/v1/admin/retire" -> retire(head);
-            case "/v1/admin/write-off" -> writeOff(head);
-            case "/v1/admin/epoch" -> proposeEpoch(head);
+            case "/v1/admin/stop" -> toLeader(head, key, new Command.Stop());
+            case "/v1/admin/move" -> move(head, key);
+            case "/v1/admin/shards" -> toLeader(head, key, Command.DescribeShards::new);
+            case "/v1/admin/reshard" -> reshard(head, key);
+            case "/v1/admin/retire" -> retire(head, key);
+            case "/v1/admin/write-off" -> writeOff(head, key);
+            case "/v1/admin/epoch" -> proposeEpoch(head, key);
             case "/v1/admin/roster" ->
-                lasting(head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body)))));
+                head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
             case "/v1/admin/known-roster" ->
                 head.get((_, done) -> done.accept(new Reply(
                         200,
                         "application/toml",
                         node.folder().get().config().roster().toBytes())));
             case "/v1/admin/founding" -> ofVoter(head.get((_, done) -> replica.run(it -> done.accept(founding(it)))));
-            case "/v1/admin/found" -> lasting(head.post(found(head)));
+            case "/v1/admin/found" -> head.post(found(head));
             case "/v1/admin/shut-down" -> head.post(Route.withNoBody((_, done) -> shutDown(done)));
             case "/v1/admin/force-election" -> ofVoter(head.post(Route.withNoBody((_, done) -> forceElection(done))));
             case "/v1/admin/lost" ->
@@ -88,17 +85,6 @@ public final class AdminRoutes {
             case "/v1/admin/faults" -> head.post(Route.withSmallBody((body, done) -> done.accept(inject(body))));
             default -> throw Routes.notFound(path);
         };
-    }
-
-    /** For a command that needs no peer, and would bind the node's peers later. */
-    private Route lasting(Route route) {
-        return route.handledBy((body, done) -> {
-            if (node.hasOnlyItsFile().getAsBoolean()) {
-                done.accept(UNVOUCHED);
-            } else {
-                route.handler().handle(body, done);
-            }
-        });
     }
 
     private Route ofVoter(Route route) {
@@ -151,70 +137,69 @@ public final class AdminRoutes {
                 replica.run(it -> it.equip(group, response -> done.accept(Reply.of(response)))));
     }
 
-    private Route deploy(Head head) {
+    private Route deploy(Head head, long key) {
         int spread = (int) head.parameter("spread", 1, Release.MAX_SPREAD, Release.SAME_SPREAD);
         var consent = new Consent(head.texts("erase"), head.texts("expire"));
         boolean keepCallers = head.parameter("keep_callers", 0, 1, 0) == 1;
         return new Route(
                 Limits.MAX_JAR_BYTES,
                 (Limits.MAX_JAR_BYTES >> 20) + " MiB for a jar",
-                (jar, done) -> command(done, (it, then) -> it.deploy(jar, spread, consent, keepCallers, then)));
+                (jar, done) -> command(done, (it, then) -> it.deploy(jar, spread, consent, keepCallers, key, then)));
     }
 
-    private void drop(byte[] name, Consumer<Reply> done) {
-        command(done, (it, then) -> it.drop(new String(name, StandardCharsets.UTF_8), then));
+    private void drop(byte[] name, long key, Consumer<Reply> done) {
+        command(done, (it, then) -> it.drop(new String(name, StandardCharsets.UTF_8), key, then));
     }
 
     private void command(Consumer<Reply> done, BiConsumer<Replica, Consumer<Response>> use) {
-        replica.runInTouch(
-                response -> done.accept(response.equals(ReplicaGuard.OUT_OF_TOUCH) ? OUT_OF_TOUCH : Reply.of(response)),
-                use);
+        replica.run(it -> use.accept(it, response -> done.accept(Reply.of(response))));
     }
 
-    private Route triage(Head head, Triage.Verb verb) {
-        return toLeader(head, name -> new Command.Messages(new Triage(verb, name)));
+    private Route triage(Head head, long key, Triage.Verb verb) {
+        return toLeader(head, key, name -> new Command.Messages(new Triage(verb, name)));
     }
 
-    private Route move(Head head) {
+    private Route move(Head head, long key) {
         int to = (int) head.parameter("to", 0, Topology.MOST_GROUPS - 1);
         boolean follows = head.parameter("follow", 0, 1, 0) == 1;
-        return toLeader(head, shard -> new Command.MoveShard(shard, to, follows));
+        return toLeader(head, key, shard -> new Command.MoveShard(shard, to, follows));
     }
 
-    private Route reshard(Head head) {
+    private Route reshard(Head head, long key) {
         int shards = (int) head.parameter("shards", 1, Homes.MOST_SHARDS);
-        return toLeader(head, service -> new Command.ReshardService(service, shards));
+        return toLeader(head, key, service -> new Command.ReshardService(service, shards));
     }
 
-    private Route retire(Head head) {
+    private Route retire(Head head, long key) {
         long epoch = head.parameter("epoch", 0, Long.MAX_VALUE - 1);
-        return toLeader(head, new Command.RetireGroup(epoch));
+        return toLeader(head, key, new Command.RetireGroup(epoch));
     }
 
-    private Route writeOff(Head head) {
+    private Route writeOff(Head head, long key) {
         long epoch = head.parameter("epoch", 0, Long.MAX_VALUE - 1, Retirement.ANY_EPOCH);
         int silent = (int) head.parameter("silent", 0, Topology.MOST_GROUPS - 1);
         boolean dropMessages = head.parameter("drop_messages", 0, 1, 0) == 1;
-        return toLeader(head, new Command.WriteOff(silent, epoch, dropMessages));
+        return toLeader(head, key, new Command.WriteOff(silent, epoch, dropMessages));
     }
 
-    private Route proposeEpoch(Head head) {
+    private Route proposeEpoch(Head head, long key) {
         long epoch = head.parameter("epoch", 0, Long.MAX_VALUE);
-        Route route = toLeader(head, change -> new Command.ProposeEpoch(epoch, change));
+        Route route = toLeader(head, key, change -> new Command.ProposeEpoch(epoch, change));
         return new Route(ROSTER_BYTES, "4 MiB", route.handler());
     }
 
     /** Makes a command of the body, for the leader of the group that the query names. */
-    private Route toLeader(Head head, Function<String, Command> command) {
+    private Route toLeader(Head head, long key, Function<String, Command> command) {
         int group = (int) head.parameter("group", 0, Topology.MOST_GROUPS - 1);
         return head.post(Route.withSmallBody((body, done) -> command(
                 done,
-                (it, then) -> it.administer(group, command.apply(new String(body, StandardCharsets.UTF_8)), then))));
+                (it, then) ->
+                        it.administer(group, command.apply(new String(body, StandardCharsets.UTF_8)), key, then))));
     }
 
     /** The same for a command that has no body. */
-    private Route toLeader(Head head, Command command) {
-        return Route.withNoBody(toLeader(head, _ -> command).handler());
+    private Route toLeader(Head head, long key, Command command) {
+        return Route.withNoBody(toLeader(head, key, _ -> command).handler());
     }
 
     private Route torn(Head head) {
@@ -251,6 +236,7 @@ public final class AdminRoutes {
     }
 
     private void forceElection(Consumer<Reply> done) {
+        node.trustOwnKeys().run();
         replica.run(it -> it.forceElection());
         done.accept(Reply.OK);
     }

@@ -24,11 +24,6 @@ public final class Routes implements Function<HttpRequest, Route> {
     private static final String ADMIN = "/v1/admin/";
     private static final String CONSOLE = "/console/";
 
-    /** An operator's command waits here for a starting node's first leader, so that its key is judged again. */
-    private static final int OUT_OF_TOUCH_TRIES = 80;
-
-    private static final int OUT_OF_TOUCH_PAUSE_MS = 50;
-
     private final Crossing crossing;
     private final Access access;
     private final CallRoute calls;
@@ -74,8 +69,8 @@ public final class Routes implements Function<HttpRequest, Route> {
         }
         Route route = report(path, head);
         int deadlineMs = path.startsWith(TableRoutes.PATH) ? TableRoutes.earlyDeadlineMs(head) : 0;
-        return route.handledBy((body, done) ->
-                serve(path, head, body, deadlineMs == 0 ? done : within(deadlineMs, done), OUT_OF_TOUCH_TRIES));
+        return route.handledBy(
+                (body, done) -> serve(path, head, body, deadlineMs == 0 ? done : within(deadlineMs, done)));
     }
 
     /** Replies in time, while the work goes on to its own end. */
@@ -92,16 +87,8 @@ public final class Routes implements Function<HttpRequest, Route> {
     }
 
     /** A body may come long after its head, so the caller's rights are those of this moment. */
-    @SuppressWarnings("ReferenceEquality")
-    private void serve(String path, Head head, byte[] body, Consumer<Reply> done, int triesLeft) {
-        Consumer<Reply> answered = reply -> {
-            if (reply == AdminRoutes.OUT_OF_TOUCH && triesLeft > 0) {
-                CompletableFuture.delayedExecutor(OUT_OF_TOUCH_PAUSE_MS, TimeUnit.MILLISECONDS, crossing.lane())
-                        .execute(() -> serve(path, head, body, done, triesLeft - 1));
-            } else {
-                done.accept(reply);
-            }
-        };
+    private void serve(String path, Head head, byte[] body, Consumer<Reply> done) {
+        Consumer<Reply> answered = done;
         Route route;
         try {
             if (path.startsWith(ADMIN) && head.method().equals(HttpMethod.POST)) {

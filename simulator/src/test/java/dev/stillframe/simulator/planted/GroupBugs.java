@@ -23,9 +23,25 @@ final class GroupBugs {
                     "updatesAreRefusedAcrossRestartsAndRetriesGetTheirReplies"),
             new ScriptedBug(
                     new PlantedBug(
+                            "Keys: a leader runs a revoked key's update",
+                            "updates/propose/CallJob.java",
+                            "requireRight(cut);",
+                            ""),
+                    "RevokedKeysTest",
+                    "anUpdateThatIsOnItsWayDoesNotRunButAnotherKeysDoes"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Keys: a leader runs a revoked key's command",
+                            "updates/propose/UntilStopped.java",
+                            "changes || endsWithKey(ticket)\n",
+                            "false\n"),
+                    "RevokedKeysTest",
+                    "aCommandDoesNotRunThoughItsNodeIsGone"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Stop: a stopped group handles messages",
                             "updates/propose/UntilStopped.java",
-                            "return new UntilStopped(job, null, leading.node().group(), false);",
+                            "return new UntilStopped(job, null, leading.node(), true, false);",
                             "return job;"),
                     "FinalStopTest",
                     "messagesAndTimersWaitForTheRestoredClusterAndRunOnceThere"),
@@ -41,8 +57,8 @@ final class GroupBugs {
                     new PlantedBug(
                             "Stop: a stopped group takes a new release",
                             "updates/propose/UntilStopped.java",
-                            " || repeatsDeployment(cut)",
-                            " || ticket != null"),
+                            " && !repeatsDeployment(cut)",
+                            " && ticket == null"),
                     "FinalStopTest",
                     "anOperatorsChangesAreRefusedToo"),
             new ScriptedBug(
