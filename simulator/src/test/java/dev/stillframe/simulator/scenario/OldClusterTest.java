@@ -246,7 +246,8 @@ class OldClusterTest {
             assertThat(List.of(
                             stage.readAfter(token, node, "price.get", "{}"),
                             stage.readAfter(both, node, "price.get", "{}"),
-                            stage.updateAfter(token, node, "price.put", "'no'", null)))
+                            stage.updateAfter(token, node, "price.put", "'no'", null),
+ stage.export(node, (exports, done) -> exports.changes("price", "text", token, done))))
                     .map(Stage.Reply::code)
                     .containsOnly("bad_token");
         }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.export;
 
+import dev.stillframe.core.runtime.call.TokenMark;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -189,7 +190,13 @@ public final class Exports {
         if (token == null) {
             new WholeFrame(node, frames, deadlineAt, start, counted).seekFresh(frame);
         } else {
-            start.accept(frame);
+            frames.tokenCheck().check(frame, TokenMark.NONE, deadlineAt, refusal -> {
+                if (refusal == null) {
+                    start.accept(frame);
+                } else {
+                    counted.accept(refusal);
+                }
+            });
         }
     }
 

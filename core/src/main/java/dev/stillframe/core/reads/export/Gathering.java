@@ -99,7 +99,13 @@ final class Gathering {
                 return;
             }
             long middle = stamps.getMin() + (stamps.getMax() - stamps.getMin() + 1) / 2;
-            parts.values().forEach(part -> part.dropFrom(middle));
+            // The token must lie beside a block, and not in an outage, where it would look lost.
+            long first = parts.values().stream()
+                    .flatMapToLong(GroupPart::stamps)
+                    .filter(stamp -> stamp >= middle)
+                    .min()
+                    .orElseThrow();
+            parts.values().forEach(part -> part.dropFrom(first));
         }
     }
 

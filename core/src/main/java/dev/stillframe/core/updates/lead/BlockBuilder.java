@@ -159,7 +159,8 @@ public final class BlockBuilder {
     /** Nothing here can tell a restart from one on old disks, so it allows for what the group may have done meanwhile. */
     private void noteOutage() {
         long startStamp = node.clock().offset() + node.clock().startedAt();
-        var outage = new Testimony.Outage(previousStamp, Math.min(startStamp, stamp()));
+        // A follower's token may name the frame just before a block.
+        var outage = new Testimony.Outage(previousStamp, Math.min(startStamp, stamp() - 1));
         if (outage.isLong()) {
             Outages.note(run.state(), outage, node.topology());
         }
