@@ -29,9 +29,6 @@ A name beside each stamp was the other way. It would have changed tokens, proofs
 comparison of two stamps would have had to remember it. A leap of random length was rejected too, since two leaps from one block
 would then lie in either order.
 
-What is left: if the whole cluster goes back to before an earlier loss, so that no disk and no running node remembers that leap,
-only the wall clocks put the new history past the forgotten one. That needs one right clock, and fails if two leaps are forgotten.
-
 ## Test
 
 `LostHistoryTest` forces elections in seeded clusters of both layouts, with a wrong clock and a reader that is cut off. 13 of its
@@ -43,3 +40,7 @@ caught by it. `slow-clock-hides-lost-updates` and `slow-clock-makes-lost-value-f
 After a loss, a frame is no longer near the time of day. Every group drops its window of snapshots at the leap, and leases that
 count in stamps end, as after an outage. Frames pass 2^53 after about 80 losses, and are strings in JSON. They reach the
 verifier's 18 digits after about 11,000.
+
+## If the whole cluster forgets
+
+See [Tokens and ids after the whole cluster went back](../forgotten-histories.md).

@@ -24,5 +24,9 @@ One more row for each such left table, since cluster version 5.
 
 ## What is left
 
-A table that 0.4.0 left has no note, so any jar that has run before may take it back unchecked, as under 0.4.0.
 The timers and messages of a removed method have no such note.
+
+## A table that 0.4.0 left
+
+It has no note, and any jar that had run could take it back unchecked. Now every jar is checked. A jar that tells the members apart can still bring it back, so there is no flag.
+`LookalikesTest.soWithNoSuchNoteEveryJarIsChecked` shows it.

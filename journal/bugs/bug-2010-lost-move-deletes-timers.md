@@ -25,4 +25,9 @@ Both cases of `SalvagedMailTest.aLostMoveKeepsTheTimersThatMayHaveFired` fail wi
 ## Cost
 
 The operator must judge each such timer. That includes those which fired in the shard's new group before the old one rejoined, and
-those which were cancelled. If the clocks are set back between the firing and the rejoining, a timer may still count as a later one.
+those which were cancelled.
+
+## With clocks that were set back
+
+A timer that had fired then counted as a later one, and was deleted. Nothing records how far the lost history's time went, so all of the copy's timers are now kept.
+Those whose time has not come say to drop them, and a retry of all passes them over. `SalvagedMailTest.alsoIfTheClocksHaveBeenSetBackSince` shows it.

@@ -25,5 +25,9 @@ The script is `down-group-is-removed-with-kept-messages`.
 ## Cost
 
 A group that has ever lost updates needs the flag to be removed while it is down, even if it keeps nothing. Each group has a row for it,
-and two messages of cluster version 5 have a new field. If every running group has lost the note with its own updates, and has not
-reached the group since, nobody knows, and the removal is not refused.
+and two messages of cluster version 5 have a new field.
+
+## If every group has lost the note
+
+The removal was then not refused. But such a group knows of its own loss, so the flag is now needed once any group has lost updates. To need it for every group that is down
+would have broken the removals of clusters that never lost anything. `SalvagedMailTest.aGroupThatHasLostUpdatesCannotVouchThatAnotherKeepsNone` shows it.

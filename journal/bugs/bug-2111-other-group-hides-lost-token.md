@@ -21,5 +21,9 @@ A group that rejoins marks the part of its lost time whose tokens all other grou
 
 ## Cost
 
-Eight bytes for such a time. A group that was added later, or that rejoined before another on old disks learned of its own loss, has no
-such mark. Its nodes still say `not_found`, and the client is told by its next call that touches a group with the loss.
+Eight bytes for such a time.
+
+## A group that is added later
+
+It now copies the mark. A node also asks the groups about [a token from before its start](../forgotten-histories.md), which mostly refuses it first. `LostEverywhereTest` shows it,
+and that a follower of the lost table gets `bad_token`.

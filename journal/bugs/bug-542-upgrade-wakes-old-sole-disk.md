@@ -15,13 +15,15 @@ The command told every waiting node to go on. The word carries no list of nodes,
 ## Fix
 
 The command tells no node whose epoch is earlier than the file's, and says to copy the file to its host. Such a node also goes on if it reaches
-a peer, which tells it the present epoch. Running `upgrade` on the old file still lets it serve, since nothing there shows that the group grew.
+a peer, which tells it the present epoch.
 
 ## Tests
 
 The script `upgrade-wakes-old-sole-disk` failed before the fix. It also follows the advice, and counts 4.
 
-`old-file-wakes-old-sole-disk` shows what is left, which [has no fix](../no-fix.md).
-
 An old copy of the file was also thought to let `upgrade` miss an unfinished command. `old-copy-upgrades-amid-change` found no harm in that.
 Amid `replicas`, the nodes had heard of the change, and `upgrade` refused the copy. Amid `group add` they had not, and that command was finished afterwards.
+
+## On the old file
+
+Nothing there shows that the group grew. So `upgrade` takes groups of one from 0.3.0 or earlier only with `--never-grew`. `old-file-wakes-old-sole-disk` failed before that.

@@ -247,7 +247,7 @@ class OldClusterTest {
                             stage.readAfter(token, node, "price.get", "{}"),
                             stage.readAfter(both, node, "price.get", "{}"),
                             stage.updateAfter(token, node, "price.put", "'no'", null),
- stage.export(node, (exports, done) -> exports.changes("price", "text", token, done))))
+                            stage.export(node, (exports, done) -> exports.changes("price", "text", token, done))))
                     .map(Stage.Reply::code)
                     .containsOnly("bad_token");
         }

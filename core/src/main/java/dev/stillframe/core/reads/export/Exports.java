@@ -1,12 +1,12 @@
 package dev.stillframe.core.reads.export;
 
-import dev.stillframe.core.runtime.call.TokenMark;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.call.TokenMark;
 import dev.stillframe.core.runtime.frame.Frames;
 import dev.stillframe.core.runtime.frame.Tokens;
 import dev.stillframe.core.runtime.frame.WholeFrame;

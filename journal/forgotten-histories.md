@@ -1,0 +1,47 @@
+# Tokens and ids after the whole cluster went back
+
+## The problem
+
+All of a cluster's disks are put back from a snapshot, and every node restarts. Nothing remembers the later updates, so the cluster took
+their tokens and gave their ids again (bugs 24 and 1164). Three shared nodes showed both on real processes.
+
+## The rule for tokens
+
+A true token names a frame at which some group ran. So a token is lost if, by their logs, all groups were down at its frame, or none has reached it.
+
+- Each group stores its *outages* (`Outages`): from a block to the start of the node that made the next.
+- A node takes a token from while it has been running. For any other it asks one group, and the rest if need be (`TokenCheck`). One group that ran
+  settles it, and the answers are kept. Only if all were down is the token refused. If some are silent, the call is `unavailable`.
+- A token that is ahead of the clock by less than a leap is taken after 200 ms of silence. Some clock is wrong then, which the rule cannot survive anyway,
+  and a cut-off group should serve a client that comes from a group with a fast clock.
+- No read may invent a frame inside an outage (`Cover.isSteadyAt`). A read that asks for the time used to take "now less the staleness limit". With that left
+  as it was, 4 of the 10 seeds of `OldClusterTest.noTrueTokenIsRefused` refused a true token.
+- The removal of a group voids the outages, since it may have been the only one that ran. Without that, `andOutlivesIt` fails.
+
+| Option | Why not |
+|---|---|
+| Groups agree on their common outages, and store them as lost times | Clients return in the first moments, before the groups have agreed. Every restart would also change the row that readers' catalogs depend on |
+| Leave a margin at the end of an outage for invented frames | It would have to be the staleness limit plus the longest deadline, 7 s. That is longer than a restart, and holds the tokens of the most active clients |
+| A token names its history | Clients choose among tokens by frame, and the format is public |
+| Use `StampGaps` | It has every election of over a second, so a cut-off group would refuse true tokens as `unavailable` without any restart |
+
+## The rule for ids
+
+After an outage a group skips 65,536 counts for each second of it. A lost history that drew fewer on average, with its own skips, stays below that.
+Four years of outages use up the 2^43 counts whose ids JavaScript holds exactly. So that one wrong clock cannot, a skip of over a 64th of the room
+that is left (24 days at first) gives way to a random one of that size, which makes a repeat unlikely but not impossible.
+
+A floor by the time of day was the other way. It uses up room while the cluster runs, so it could allow only about 8,000 ids a second for 34 years.
+It would also do nothing for years after a restore, whose leap lies far above it.
+
+## What is left
+
+- Wall clocks that are set back together with the disks let the new history use the lost stamps again. Its tokens are refused only until the clock reaches them.
+- A machine that is put back with its memory has no outage.
+- A client that holds tokens from before and after the outage sends only its oldest and newest, so a lost one between them goes unseen.
+- The outages are the last 64, since the last removal of a group.
+
+## Cost
+
+A node's first call with an older token waits for one block. Ids jump at each restart of a whole group. After a restart, a token from a time when only
+groups that are still down ran is `unavailable`.
