@@ -93,6 +93,7 @@ class StrictRequestsTest {
         var page = cluster.get(0, ROWS, "Authorization", key, "Stillframe-Deadline-Ms", "4500");
         assertThat(page.statusCode()).isEqualTo(200);
         assertThat(page.headers().allValues("cache-control")).containsExactly("no-store");
+        assertThat(page.headers().firstValue("date").orElseThrow()).endsWith(" GMT");
 
         cluster.succeed(0, "update/cell-0/put", "{\"key\": \"wide\", \"value\": \"" + "x".repeat(900_000) + "\"}");
         eventually(
@@ -100,6 +101,19 @@ class StrictRequestsTest {
                 () -> TestCluster.Result.of(cluster.get(0, ROWS, "Authorization", key, "Stillframe-Deadline-Ms", "1"))
                         .code()
                         .equals("deadline"));
+    }
+
+    @Test
+    void itKeepsToTheStandards() {
+        var wrongMethod = cluster.admin()
+                .send(0, cluster.admin().request(0, "/v1/settle/cell-0/put").DELETE(), TestCluster.PATIENCE);
+        assertThat(wrongMethod.headers().allValues("allow")).containsExactly("GET, POST");
+
+        String trace = "00-0123456789abcdef0123456789abcdef-";
+        var watch = cluster.post(0, "watch/cell-0/missing", "{}", "traceparent", trace + "0123456789abcdef-03");
+        assertThat(watch.headers().firstValue("traceparent").orElseThrow())
+                .startsWith(trace)
+                .endsWith("-03");
     }
 
     @Test

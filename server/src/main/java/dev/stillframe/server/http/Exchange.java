@@ -5,10 +5,13 @@ import dev.stillframe.core.base.wire.Pieces;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.time.Instant;
+import java.util.Date;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -148,8 +151,13 @@ final class Exchange {
         nextTicket = ticket;
     }
 
+    /** Only caches need a date, and none keeps the reply to a POST. So calls are spared its cost. */
+    String headers() {
+        return posts ? hopHeaders() : hopHeaders() + "date: " + DateFormatter.format(Date.from(Instant.now())) + "\r\n";
+    }
+
     /** A proxy should drop these, and its clients then use no tickets. */
-    String hopHeaders() {
+    private String hopHeaders() {
         String connection = last ? "connection: close\r\n" : oldClient ? "connection: keep-alive\r\n" : "";
         return nextTicket == null ? connection : connection + "keep-alive: ticket=" + nextTicket + "\r\n";
     }

@@ -372,7 +372,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             exchange.makeLast();
             takesRequests = false;
         }
-        ByteBuf bytes = reply.encode(channel.alloc(), exchange.wantsBody(), exchange.hopHeaders());
+        ByteBuf bytes = reply.encode(channel.alloc(), exchange.wantsBody(), exchange.headers());
         write(bytes, exchange.heldBytes());
         if (reply.events() != null) {
             exchanges.clear();
