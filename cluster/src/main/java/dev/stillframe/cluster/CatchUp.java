@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Signers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

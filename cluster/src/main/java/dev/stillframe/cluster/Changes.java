@@ -1,6 +1,7 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Seat;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,7 @@ public record Changes(
         return new Changes(
                 unfinished,
                 moving,
-                Signers.read(file),
+                SignersText.read(file),
                 file.has(FROM) ? earlier(file.table(FROM), roster.topology()) : null);
     }
 
@@ -95,7 +96,7 @@ public record Changes(
         return (unfinished.isEmpty() ? "" : ClusterFileText.quoted("unfinished", unfinished))
                 + (moving.isEmpty() ? "" : nodes)
                 + (from == null ? "" : textOf(from))
-                + signers.toToml();
+                + SignersText.of(signers);
     }
 
     private static String textOf(Topology earlier) {

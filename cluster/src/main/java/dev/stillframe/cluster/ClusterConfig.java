@@ -1,6 +1,7 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import java.net.URI;
 import java.util.List;

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;

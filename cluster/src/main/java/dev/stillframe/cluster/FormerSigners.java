@@ -1,6 +1,7 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.time.ClusterClock;
 import java.time.Duration;

@@ -1,8 +1,6 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.NextEpoch;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /** Refuses a size at which the old disks of an earlier one could serve as a minority, and says how else to get there. */
 final class GrowthLimit {
@@ -11,15 +9,7 @@ final class GrowthLimit {
     private GrowthLimit() {}
 
     static void require(ClusterConfig config, int wanted) {
-        Signers history = config.changes().signers();
-        int voting = config.topology().voting();
-        // A size that an earlier release has outgrown already is beyond help.
-        int smallest = Stream.concat(
-                        history.votersUpTo(config.topology()).stream().map(Signers.Voters::voting),
-                        history.formerSizes().stream().map(Signers.FormerSize::voting))
-                .filter(size -> voting <= NextEpoch.mostReplicasAfter(size))
-                .min(Comparator.naturalOrder())
-                .orElse(voting);
+        int smallest = config.changes().signers().fewestVotes(config.topology());
         if (wanted > NextEpoch.mostReplicasAfter(smallest)) {
             throw new ClusterException(
                     "nothing was changed. " + reason(smallest) + stepsToANewCluster(config, "--replicas " + wanted));

@@ -1,6 +1,7 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.NodeSets;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.ledger.EpochRegister;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Signers;
 import java.util.Arrays;
 import java.util.List;
 

@@ -80,7 +80,7 @@ public final class Upgrade {
         }
         ClusterFileText.upgrade(
                 folder,
-                folder.recordedVersion() < Signers.FIRST_VERSION_WITH_EPOCHS
+                folder.recordedVersion() < SignersText.FIRST_VERSION_WITH_EPOCHS
                         ? config.with(config.changes().withOldProofsUntil(lastFrame))
                         : config);
         watch.progress()

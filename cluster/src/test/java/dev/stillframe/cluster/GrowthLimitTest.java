@@ -3,8 +3,9 @@ package dev.stillframe.cluster;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.stillframe.cluster.Signers.FormerSize;
 import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Signers.FormerSize;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import java.util.Map;

@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,9 +1,10 @@
 package dev.stillframe.cluster;
 
-import static dev.stillframe.cluster.Signers.OPEN;
+import static dev.stillframe.core.base.cluster.Signers.OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.stillframe.cluster.Signers.Voters;
+import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Signers.Voters;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.core.base.cluster.Signers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package dev.stillframe.simulator;
 
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.replica.HostedReplica;
 import dev.stillframe.core.replica.NodeReplicas;
@@ -12,6 +13,7 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +55,11 @@ public final class Machine {
 
     /** What its disk says, which a running process has too, unless it has left. */
     private Topology known;
+
+    private Signers signers = Signers.NONE;
+
+    /** By group, the first state that it was given for its replica of a new one. */
+    private final Map<Integer, byte[]> foundings = new HashMap<>();
 
     private final SplittableRandom random;
     private final Drive drive;
@@ -115,6 +122,15 @@ public final class Machine {
         return holder.known.epoch();
     }
 
+    /** Who could sign which frames, as far as its disk says. */
+    public Signers signers() {
+        return holder.signers;
+    }
+
+    Map<Integer, byte[]> foundings() {
+        return foundings;
+    }
+
     /** What its cluster file says, which is never brought up to date. */
     public Topology given() {
         return given;
@@ -123,16 +139,20 @@ public final class Machine {
     /** Its disk has lost the later topologies, so that it starts again from its cluster file's. */
     public void forgetEpochs() {
         known = given;
+        signers = Signers.NONE;
     }
 
     /** Tells a running process of a topology. If that leaves it out, it stops for good. */
     public void hear(Topology heard) {
         if (holder.process != null) {
-            holder.process.post(replica -> holder.learn(heard, replica));
+            holder.process.post(replica -> holder.learn(heard, Signers.NONE, replica));
         }
     }
 
-    private void learn(Topology heard, Replica replica) {
+    void learn(Topology heard, Signers dates, Replica replica) {
+        if (!dates.equals(signers)) {
+            signers = signers.and(dates);
+        }
         if (heard.epoch() <= known.epoch() || !known.hasNode(node())) {
             return;
         }
@@ -322,14 +342,14 @@ public final class Machine {
     }
 
     /** As on a real link, the sender's topology comes first, and a node that nobody has announced is turned away. */
-    void receive(int from, Topology theirs, byte[] batch) {
+    void receive(int from, Topology theirs, Signers dates, byte[] batch) {
         if (process != null) {
             traffic = traffic.received(batch.length);
             NodeReplicas replicas = process.replicas();
             process.postBatch(replica -> {
                 processor.received(from, batch.length);
                 if (known.admits(from, theirs.epoch())) {
-                    learn(theirs, replica);
+                    learn(theirs, dates, replica);
                     if (theirs.epoch() <= settings.topology().epoch()) {
                         replicas.receive(from, batch, batch.length);
                     }

@@ -1,5 +1,6 @@
 package dev.stillframe.simulator;
 
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,6 +90,7 @@ public final class Network {
     void send(Machine sender, int to, byte[] batch, long afterMicros) {
         int from = sender.node();
         Topology topology = sender.settings().topology();
+        Signers signers = sender.signers();
         long lagMicros = 0;
         long jitterMicros = 0;
         int copies = 1;
@@ -107,7 +109,7 @@ public final class Network {
         lastArrivalMicros[from][to] = inOrderMicros;
         for (int copy = 0; copy < copies; copy++) {
             long arrivalMicros = inOrderMicros + lagMicros + random.nextLong(jitterMicros + 1);
-            cluster.timeline().at(arrivalMicros, () -> arrive(sender, topology, to, batch));
+            cluster.timeline().at(arrivalMicros, () -> arrive(sender, topology, signers, to, batch));
         }
     }
 
@@ -126,14 +128,14 @@ public final class Network {
         return random.nextLong(LEAST_LATENCY_MICROS, MOST_LATENCY_MICROS);
     }
 
-    private void arrive(Machine sender, Topology topology, int to, byte[] batch) {
+    private void arrive(Machine sender, Topology topology, Signers signers, int to, byte[] batch) {
         int from = sender.node();
         if (!cluster.holdsSeat(sender)) {
             return;
         }
         Machine receiver = cluster.machine(to);
         if (receiver.isUp()) {
-            receiver.receive(from, topology, batch);
+            receiver.receive(from, topology, signers, batch);
         } else if (random.nextDouble() < HINT_CHANCE / 10) {
             hint(from, to);
         }

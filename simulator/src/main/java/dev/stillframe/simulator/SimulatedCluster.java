@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.reads.export.Exports;
@@ -17,6 +18,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.KeyRights;
+import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.updates.submit.Command;
 import java.io.IOException;
@@ -73,6 +75,7 @@ public final class SimulatedCluster {
     private final Map<Integer, Machine> machines = new HashMap<>();
 
     private final List<Observer> observers = new ArrayList<>();
+    private final Map<Long, Topology> reached = new HashMap<>();
     private Topology topology;
     private List<Machine> present = List.of();
     private @Nullable Checkpoint founding;
@@ -118,6 +121,36 @@ public final class SimulatedCluster {
                 group -> !before.hasGroup(group));
     }
 
+    /**
+     * The same for an epoch that the controller has agreed on, unless the cluster has come so far. A running node's replica of a new
+     * group has only what the controller has had that node write.
+     */
+    void reach(Topology next) {
+        Topology before = topology;
+        Topology earlier = reached.putIfAbsent(next.epoch(), next);
+        if (earlier != null && !new Transition(earlier, next).keepsSeats()) {
+            throw new IllegalStateException("two epochs have one number: " + earlier + ", and " + next);
+        }
+        if (next.epoch() <= before.epoch()) {
+            return;
+        }
+        String danger = new Transition(before, next).whyUnsafe();
+        if (danger != null) {
+            throw new IllegalStateException("the cluster went from " + before + " to " + next + ", but " + danger);
+        }
+        List<Machine> added = begin(next);
+        for (Machine machine : added) {
+            if (before.hasNode(next.holderOf(machine.node())) && !before.hasGroup(machine.group())) {
+                machine.drive().insert(new MemoryDisk());
+                byte[] written = machine.holder().foundings().get(machine.group());
+                if (written != null) {
+                    format(machine, Founding.checkpointOf(written));
+                }
+            }
+        }
+        List.copyOf(observers).forEach(observer -> observer.reached(before, added));
+    }
+
     private List<Machine> seat(List<Integer> nodes, IntPredicate isNewGroup) {
         network.makeRoomFor(topology.nodes());
         for (int node :
@@ -130,7 +163,7 @@ public final class SimulatedCluster {
                 former.kill();
             }
             if (settings.hasGroup() && isNewGroup.test(machine.group())) {
-                format(machine);
+                format(machine, founding);
             }
         }
         present = topology.nodeNumbers().stream().map(this::machine).toList();
@@ -138,12 +171,12 @@ public final class SimulatedCluster {
     }
 
     /** The operator makes a new folder elsewhere, so it meets no fault of a shared node's drive. */
-    private void format(Machine machine) {
+    private static void format(Machine machine, @Nullable Checkpoint first) {
         try {
-            if (founding == null) {
+            if (first == null) {
                 Replica.format(machine.drive().disk());
             } else {
-                Replica.format(machine.drive().disk(), founding);
+                Replica.format(machine.drive().disk(), first);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

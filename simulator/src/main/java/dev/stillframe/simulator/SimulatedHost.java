@@ -3,6 +3,7 @@ package dev.stillframe.simulator;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.KeyRights;
@@ -10,6 +11,7 @@ import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.host.StepCost;
 import dev.stillframe.core.runtime.host.Worker;
+import dev.stillframe.core.updates.lead.Job;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -86,6 +88,11 @@ final class SimulatedHost implements Host {
     @Override
     public String machineOf(int node) {
         return cluster.hostOf(node);
+    }
+
+    @Override
+    public Directory directory() {
+        return new SimulatedDirectory(cluster, process, machine.holder());
     }
 
     @Override

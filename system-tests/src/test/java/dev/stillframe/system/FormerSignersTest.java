@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Member;
-import dev.stillframe.cluster.Signers;
+import dev.stillframe.core.base.cluster.Signers;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;

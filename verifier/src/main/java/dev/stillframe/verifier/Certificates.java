@@ -1,8 +1,8 @@
 package dev.stillframe.verifier;
 
-import dev.stillframe.cluster.Signers;
-import dev.stillframe.cluster.Signers.FormerSize;
-import dev.stillframe.cluster.Signers.Voters;
+import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Signers.FormerSize;
+import dev.stillframe.core.base.cluster.Signers.Voters;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.reads.proof.Evidence;
 import dev.stillframe.core.reads.proof.Excerpt;

@@ -2,7 +2,7 @@ package dev.stillframe.verifier;
 
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
-import dev.stillframe.cluster.Signers;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;

@@ -2,7 +2,7 @@ package dev.stillframe.verifier;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stillframe.cluster.Signers;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.reads.proof.Evidence;
 import dev.stillframe.core.reads.proof.Signature;

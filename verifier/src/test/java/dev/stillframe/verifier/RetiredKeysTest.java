@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.stillframe.cluster.Signers;
-import dev.stillframe.cluster.Signers.FormerSize;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Signers.FormerSize;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -24,6 +24,7 @@ import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.link.Via;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.survey.Vitals;
+import dev.stillframe.core.updates.control.ControlNote;
 import dev.stillframe.core.updates.submit.Redirect;
 import dev.stillframe.core.updates.submit.Settled;
 
@@ -91,6 +92,7 @@ final class Dispatcher {
                     protocols.borrowed.receive(from, CodeRow.read(in));
                 }
             }
+            case CONTROL -> protocols.control.receive(from, ControlNote.read(in));
             case POLL -> node.send(from, vitals());
             case VITALS -> protocols.survey.receive(from, Vitals.read(in));
             case PROBE -> node.outbox().routes().receive(from, Probe.read(in, topology));

@@ -49,6 +49,7 @@ final class Protocols {
     final Exports exports;
 
     final Survey survey;
+    final Control control;
     final boolean startedAsReader;
 
     Protocols(Node node, Worker.Job<Recovered> recovery) throws IOException {
@@ -79,6 +80,7 @@ final class Protocols {
             knowsCodeAt = voter.replication.applier::knowsCodeAt;
         }
         this.updates = new Updates(node, serviceJobs, knowsCodeAt, catalogs, frames, tokens, submissions);
+        this.control = new Control(node, this);
         this.exports = new Exports(node, frames, tokens);
         this.proofs = new Proofs(node, own, tokens);
         this.reads = new Reads(

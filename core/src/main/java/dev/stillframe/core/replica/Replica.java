@@ -2,6 +2,7 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.across.backup.Pins;
+import dev.stillframe.core.across.change.Progress;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
@@ -46,9 +47,9 @@ import dev.stillframe.core.runtime.survey.Survey;
 import dev.stillframe.core.runtime.time.Load;
 import dev.stillframe.core.updates.archive.BlockSource;
 import dev.stillframe.core.updates.block.Block;
+import dev.stillframe.core.updates.control.Controller;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Deployer;
-import dev.stillframe.core.updates.submit.Outfitter;
 import dev.stillframe.core.updates.submit.Parsed;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ public final class Replica {
     private final Node node;
     private final List<CodeGrowth.Jar> deploying = new ArrayList<>();
     private final Protocols protocols;
-    private final Outfitter outfitter;
+
     private final @Nullable Voter voter;
     private final Lull lull;
     private final Dispatcher dispatcher;
@@ -80,8 +81,6 @@ public final class Replica {
         this.node = node;
         this.protocols = new Protocols(node, recovery);
         this.voter = protocols.voter;
-        this.outfitter = new Outfitter(
-                node, protocols.submissions, () -> voter().ledger.certified().state());
         this.lull = new Lull(node, protocols);
         this.dispatcher = new Dispatcher(node, protocols, lull);
     }
@@ -285,7 +284,18 @@ public final class Replica {
             return;
         }
         node.timers().refresh();
-        outfitter.equip(group, done);
+        protocols.control.outfitter().equip(group, done);
+    }
+
+    /**
+     * How far the latest change of the cluster's nodes has come, or null unless this replica leads.
+     *
+     * @param attending whether the asker is a command that will have new nodes started
+     */
+    public @Nullable Progress progress(boolean attending) {
+        node.timers().refresh();
+        Controller controller = protocols.control.controller();
+        return controller == null ? null : controller.progress(attending);
     }
 
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */
@@ -378,9 +388,7 @@ public final class Replica {
             protocols.reads.rehearsal().turn(Statuses.hasRows(protocols));
         }
         protocols.updates.turn();
-        if (voter != null && voter.replication.proposer() != null) {
-            outfitter.turn();
-        }
+        protocols.control.turn();
         protocols.survey.turn();
         protocols.submissions.turn();
     }

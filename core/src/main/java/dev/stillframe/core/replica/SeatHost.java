@@ -7,6 +7,7 @@ import dev.stillframe.core.group.ledger.DiskLedger;
 import dev.stillframe.core.group.log.LogWriter;
 import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.DiskLease;
 import dev.stillframe.core.runtime.host.Host;
@@ -18,9 +19,11 @@ import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.node.Precedence;
 import dev.stillframe.core.runtime.time.ClusterClock;
+import dev.stillframe.core.updates.lead.Job;
 import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The host that one life of a node's seat sees. Its batches and its code go through the node, and the end or failure of
@@ -117,6 +120,11 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
     @Override
     public String machineOf(int peer) {
         return node.host.machineOf(peer);
+    }
+
+    @Override
+    public @Nullable Directory directory() {
+        return node.host.directory();
     }
 
     @Override

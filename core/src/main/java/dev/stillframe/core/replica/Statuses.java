@@ -10,11 +10,13 @@ import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.survey.CodeRoom;
 import dev.stillframe.core.runtime.survey.Vitals;
+import dev.stillframe.core.updates.control.Controller;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Describes a node for {@code status}, metrics and the console. */
 final class Statuses {
@@ -151,6 +153,9 @@ final class Statuses {
             warnings.add(
                     "it has become a reader since it started: restart it, to give it a reader's threads and memory");
         }
+        Stream.ofNullable(protocols.control.controller())
+                .flatMap(Controller::warnings)
+                .forEach(warnings::add);
         protocols.catalogs.problems().forEach(warnings::add);
         protocols.catalogs.latest().placements().stream()
                 .map(Placement::program)

@@ -1,25 +1,29 @@
 package dev.stillframe.simulator.run;
 
+import dev.stillframe.core.across.change.Change;
+import dev.stillframe.core.across.change.Goal;
+import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.updates.submit.Command;
-import dev.stillframe.history.Json;
 import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.Observer;
 import dev.stillframe.simulator.SimulatedCluster;
+import dev.stillframe.simulator.SimulatedCommand;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Changes readers, groups and replicas as the commands do, at times against a rival, but waits only for what safety needs. It
- * tells one node of each epoch at a time, and the links have to do the rest.
+ * Wishes for other readers, groups and replicas, at times against a rival, and starts the nodes that the controller brings.
  */
-final class Operator {
+final class Operator implements Observer {
     private static final long POLL_MICROS = 30_000;
+    private static final long RESIZING_MICROS = 12_000_000;
     private static final int MOST_NODES = 28;
 
     private final SimulatedCluster cluster;
@@ -27,7 +31,8 @@ final class Operator {
     private final DiskDamage damage;
     private final Coverage coverage;
     private final Dice dice;
-    private final Proposals register;
+
+    private @Nullable SimulatedCommand resizing;
     private boolean busy;
     private boolean deploying;
     private int mostReplicas = Topology.MOST_REPLICAS;
@@ -38,11 +43,17 @@ final class Operator {
         this.damage = damage;
         this.coverage = coverage;
         this.dice = dice;
-        this.register = new Proposals(cluster, dice);
+        cluster.observe(this);
     }
 
     boolean isIdle() {
         return !busy;
+    }
+
+    /** For the end of a storm. A shrinking first waits for reads, so its changes of votes would otherwise meet no fault. */
+    void awaitResizing() {
+        SimulatedCommand begun = resizing;
+        var _ = cluster.timeline().runUntil(() -> begun == null || begun.isOver(), RESIZING_MICROS);
     }
 
     void changeReaders() {
@@ -51,8 +62,11 @@ final class Operator {
         if (!busy) {
             boolean apart = dice.chance(0.4) && now.nodeNumbers().size() < MOST_NODES;
             race(
-                    apart ? NextEpoch.addReadersApart(now, 1) : NextEpoch.setReader(now, node, !now.isReader(node)),
-                    this::finish);
+                    apart ? Wish.ADD_READERS : "reader",
+                    new Goal.OneEpoch(
+                            apart
+                                    ? NextEpoch.addReadersApart(now, 1)
+                                    : NextEpoch.setReader(now, node, !now.isReader(node))));
         }
     }
 
@@ -74,32 +88,8 @@ final class Operator {
         } else if (now.nodeNumbers().size() + now.replicas() <= MOST_NODES) {
             cluster.foundGroupsFrom(dice.pick(ready));
             health.expectNothingOf(now.groupBound());
-            race(NextEpoch.addGroups(now, 1), () -> equip(now.groupBound()));
+            race(Wish.ADD_GROUPS, new Goal.OneEpoch(NextEpoch.addGroups(now, 1)));
         }
-    }
-
-    /** Deployments that did not know of the group have left it out. */
-    private void equip(int group) {
-        when(() -> isInformed(cluster.leader(0)) && isInformed(cluster.leader(group)), () -> {
-            Machine source = cluster.leader(0).orElseThrow();
-            boolean alike = applicationsOf(source)
-                    .equals(applicationsOf(cluster.leader(group).orElseThrow()));
-            coverage.add("groups_equipped", alike ? 0 : 1);
-            cluster.submitEquipment(source.node(), group, response -> {
-                if (response instanceof Answer) {
-                    health.expectNothingOf(Topology.NO_GROUP);
-                    finish();
-                } else {
-                    equip(group);
-                }
-            });
-        });
-    }
-
-    private boolean isInformed(Optional<Machine> leader) {
-        return leader.filter(machine -> machine.epoch() == cluster.topology().epoch()
-                        && machine.replica().isReady())
-                .isPresent();
     }
 
     private static Map<String, String> applicationsOf(Machine machine) {
@@ -108,11 +98,25 @@ final class Operator {
 
     void remove(int group) {
         busy = true;
-        retire(group);
+        empty(group);
     }
 
-    /** Moves a group's shards away, and asks it again and again whether it may go. */
-    private void retire(int group) {
+    /** Moves a group's shards away, and wishes for its removal until that is no longer refused. */
+    private void empty(int group) {
+        if (!cluster.topology().hasGroup(group)) {
+            coverage.add("groups_removed", 1);
+            finish();
+            return;
+        }
+        var removal = command("group remove " + Topology.groupName(group), new Goal.WithoutGroup(group, false));
+        moveShardsFrom(group, removal);
+        when(removal::isOver, () -> empty(group));
+    }
+
+    private void moveShardsFrom(int group, SimulatedCommand removal) {
+        if (removal.isOver() || !cluster.topology().hasGroup(group)) {
+            return;
+        }
         Machine by = dice.pick(cluster.machines());
         cluster.leader(group).stream()
                 .flatMap(leader -> leader.replica().catalog().shards().stream())
@@ -122,15 +126,7 @@ final class Operator {
                         group,
                         new Command.MoveShard(shard.name(), 0),
                         response -> deployIfTold(by, group, response)));
-        cluster.administer(by.node(), group, new Command.RetireGroup(register.epochToRetireIn()), response -> {
-            if (response instanceof Answer answer
-                    && Json.parse(answer.json()).path("waiting").isEmpty()) {
-                coverage.add("groups_removed", 1);
-                race(NextEpoch.removeGroup(cluster.topology(), group), this::finish);
-            } else {
-                cluster.timeline().after(POLL_MICROS, () -> retire(group));
-            }
-        });
+        cluster.timeline().after(POLL_MICROS, () -> moveShardsFrom(group, removal));
     }
 
     /** No shard moves between the groups that a half-done deployment has reached and those that it has not. */
@@ -156,90 +152,62 @@ final class Operator {
         if (!busy && wanted * cluster.topology().groupNumbers().size() <= MOST_NODES) {
             busy = true;
             damage.limitTo(wanted);
-            stepToward(wanted);
-        }
-    }
-
-    private void stepToward(int wanted) {
-        Topology now = cluster.topology();
-        boolean done = NextEpoch.hasSize(now, wanted);
-        Topology next = done ? now : NextEpoch.resize(now, wanted);
-        when(() -> isSettled() && (next.voting() == now.voting() || areVotersWhole(next)), () -> {
-            if (done) {
+            // No controller can see damage that has yet to show, and it would use up the losses that the next size can
+            // bear.
+            when(damage::isNone, () -> {
                 coverage.add("resizings", 1);
-                finish();
-            } else {
-                register.agree(List.of(next), _ -> take(next, () -> stepToward(wanted)));
-            }
-        });
+                resizing = command("replicas " + wanted, new Goal.Size(wanted));
+                awaitEnd(List.of(resizing));
+            });
+        }
     }
 
     private void finish() {
         damage.limitTo(Topology.MOST_REPLICAS);
+        health.expectNothingOf(Topology.NO_GROUP);
         busy = false;
     }
 
-    /** Half the time a second operator proposes another change at the same moment, and the loser gives up. */
-    private void race(Topology own, Runnable then) {
+    /** Half the time a second operator wishes for another change at the same moment. */
+    private void race(String name, Goal goal) {
         busy = true;
         Topology now = cluster.topology();
         int node = dice.pick(now.processes());
-        Topology rival = NextEpoch.setReader(now, node, !now.isReader(node));
-        register.agree(dice.chance(0.5) ? List.of(own, rival) : List.of(own), agreed -> {
-            if (agreed.equals(own)) {
-                take(own, then);
-            } else {
-                coverage.add("races_lost", 1);
-                health.expectNothingOf(Topology.NO_GROUP);
-                take(agreed, this::finish);
-            }
+        var rival = new Goal.OneEpoch(NextEpoch.setReader(now, node, !now.isReader(node)));
+        awaitEnd(
+                dice.chance(0.5)
+                        ? List.of(command(name, goal), command("rival", rival))
+                        : List.of(command(name, goal)));
+    }
+
+    private SimulatedCommand command(String name, Goal goal) {
+        cluster.trace().note(() -> "the operator wishes for " + goal);
+        return new SimulatedCommand(cluster, name, goal, dice.random());
+    }
+
+    private void awaitEnd(List<SimulatedCommand> commands) {
+        when(() -> commands.stream().allMatch(SimulatedCommand::isOver) && isControllerIdle(), () -> {
+            coverage.add(
+                    "races_lost",
+                    commands.stream().filter(each -> each.refusal() != null).count());
+            finish();
         });
     }
 
-    private void take(Topology next, Runnable then) {
-        busy = true;
+    private boolean isControllerIdle() {
+        return cluster.leader(Change.groupOf(cluster.topology()))
+                .map(leader -> leader.replica().progress(true))
+                .filter(progress ->
+                        progress.change() == null || !progress.change().running())
+                .isPresent();
+    }
+
+    @Override
+    public void reached(Topology before, List<Machine> added) {
         coverage.add("epochs", 1);
-        List<Machine> leaving = cluster.machines().stream()
-                .filter(machine -> !next.hasNode(machine.node()))
-                .toList();
-        cluster.begin(next).forEach(Machine::start);
-        // One that is not told lingers under its old topology.
-        leaving.stream().filter(_ -> dice.chance(0.5)).forEach(machine -> machine.hear(next));
+        coverage.add("changes_of_votes", before.voting() == cluster.topology().voting() ? 0 : 1);
+        added.stream().filter(machine -> machine.holder().equals(machine)).forEach(Machine::start);
         health.reassess();
-        tell(next);
-        when(
-                () -> cluster.machines().stream()
-                        .anyMatch(machine -> isOld(machine) && machine.epoch() == next.epoch()),
-                then);
-    }
-
-    private boolean isOld(Machine machine) {
-        return machine.given().epoch() < cluster.topology().epoch();
-    }
-
-    private void tell(Topology next) {
-        if (cluster.topology().epoch() == next.epoch()
-                && cluster.machines().stream().anyMatch(machine -> machine.epoch() < next.epoch())) {
-            dice.pick(cluster.machines()).hear(next);
-            cluster.timeline().after(dice.duration(10, 500), () -> tell(next));
-        }
-    }
-
-    private boolean isSettled() {
-        Topology now = cluster.topology();
-        return now.groupNumbers().stream()
-                .allMatch(group -> cluster.group(group).stream()
-                        .anyMatch(machine -> machine.isRunning()
-                                && machine.replica().footing().settledEpoch() == now.epoch()));
-    }
-
-    /** A replica that has never joined, or has lost its disk, would use up the losses that the next size can bear. */
-    private boolean areVotersWhole(Topology next) {
-        return damage.isNone()
-                && cluster.machines().stream()
-                        .filter(machine ->
-                                next.isVoter(machine.node()) && next.replicaOf(machine.node()) < next.voting())
-                        .allMatch(health::hasEverJoined);
     }
 
     private void when(BooleanSupplier condition, Runnable then) {

@@ -26,6 +26,7 @@ class ScriptedBugsTest {
                     AvailabilityBugs.ALL,
                     ChangeBugs.ALL,
                     CompiledBugs.ALL,
+                    ControllerBugs.ALL,
                     ReuseBugs.ALL,
                     WatchBugs.ALL,
                     DeploymentBugs.ALL,

@@ -29,13 +29,9 @@ class OperatorTest {
         upgradeOnlyTheFirstGroup(cluster);
         var health = new Health(cluster);
         var dice = new Dice(new SplittableRandom(1));
-        var coverage = new Coverage();
-        var operator = new Operator(cluster, health, new DiskDamage(cluster, health, dice), coverage, dice);
-        // By chance a rival operator's change comes first.
-        for (long tries = 0; tries == coverage.counts().getOrDefault("races_lost", 0L); tries++) {
-            operator.remove(1);
-            cluster.await("the removal to finish", operator::isIdle);
-        }
+        var operator = new Operator(cluster, health, new DiskDamage(cluster, health, dice), new Coverage(), dice);
+        operator.remove(1);
+        cluster.await("the removal to finish", operator::isIdle);
 
         assertThat(cluster.topology().groupNumbers()).isEqualTo(List.of(0));
     }

@@ -4,6 +4,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Equipment;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
@@ -23,11 +24,23 @@ public final class Founding {
 
     /** What another group's block has to give it. */
     public static byte[] of(AppliedBlock block) {
+        return of(block.header(), Equipment.sharedRows(block.state()), block.state());
+    }
+
+    /** The same without the applications, which the group copies once it runs. It is small enough for a row and a message. */
+    public static byte[] bare(AppliedBlock block) {
+        List<LostTime> lost = Deployment.of(block.state().get(Deployment.key())).lost();
+        Deployment none =
+                lost.isEmpty() ? Deployment.of(null) : Deployment.of(null).lost(LostTime.asHeard(lost));
+        return of(block.header(), List.of(new Entry(Deployment.key(), none.toBytes())), block.state());
+    }
+
+    private static byte[] of(Header header, List<Entry> equipment, Rows state) {
         Encoder out = new Encoder();
-        block.header().write(out);
-        return out.list(
-                        sharedRows(block.state()),
-                        (row, to) -> to.bytes(row.key()).bytes(row.value()))
+        header.write(out);
+        List<Entry> rows = Stream.concat(equipment.stream(), StateKeys.under(state, Skew.key(), 1).stream())
+                .toList();
+        return out.list(rows, (row, to) -> to.bytes(row.key()).bytes(row.value()))
                 .toBytes();
     }
 
@@ -47,10 +60,5 @@ public final class Founding {
                 0,
                 source.tally().ids());
         return Restoration.opening(source, 1, source.stamp(), tally, state);
-    }
-
-    private static List<Entry> sharedRows(Rows state) {
-        return Stream.concat(Equipment.sharedRows(state).stream(), StateKeys.under(state, Skew.key(), 1).stream())
-                .toList();
     }
 }

@@ -1,5 +1,8 @@
 package dev.stillframe.core.base.cluster;
 
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+
 /**
  * What one node number stands for. A number is never given out again, so a seat that is given up stays in the list.
  *
@@ -33,6 +36,18 @@ public record Seat(int group, int index, Kind kind, int holder) {
     /** A node that may hold replicas. It is no reader until it is given the role. */
     public static Seat shared(int index) {
         return new Seat(Topology.NO_GROUP, index, Kind.PLAIN, SHARED);
+    }
+
+    static Seat read(Decoder in) {
+        return new Seat(
+                in.below(Topology.MOST_GROUPS + 1) + Topology.NO_GROUP,
+                in.below(Integer.MAX_VALUE),
+                in.oneOf(Kind.values()),
+                in.below(Integer.MAX_VALUE) + SHARED);
+    }
+
+    void write(Encoder out) {
+        out.varint(group - Topology.NO_GROUP).varint(index).u8(kind.ordinal()).varint(holder - SHARED);
     }
 
     public boolean isShared() {

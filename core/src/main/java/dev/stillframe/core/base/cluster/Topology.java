@@ -1,5 +1,8 @@
 package dev.stillframe.core.base.cluster;
 
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -351,6 +354,23 @@ public final class Topology {
 
     public static String groupName(int group) {
         return "g" + group;
+    }
+
+    public static Topology read(Decoder in) {
+        try {
+            return new Topology(
+                    in.i64(),
+                    in.below(MOST_GROUPS + 1),
+                    in.below(MOST_REPLICAS + 1),
+                    in.below(MOST_REPLICAS + 1),
+                    in.list(Seat::read));
+        } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+            throw new MalformedException("no cluster has this shape: " + e.getMessage());
+        }
+    }
+
+    public void write(Encoder out) {
+        out.i64(epoch).varint(foundingGroups).varint(replicas).varint(voting).list(seats, Seat::write);
     }
 
     private static List<Integer> numbers(int below, IntPredicate test) {

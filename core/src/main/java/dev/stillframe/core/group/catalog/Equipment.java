@@ -65,6 +65,7 @@ public final class Equipment {
                     KEYED_BUNDLES,
                     ATTEMPT_BUNDLES,
                     RETIREMENT,
+                    CHANGE,
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,

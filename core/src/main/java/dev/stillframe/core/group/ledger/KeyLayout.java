@@ -43,7 +43,8 @@ record KeyLayout(Space space, Owner owner, String tagHex, boolean goesOn) {
         SHARED_LOANS,
         BORROWERS,
         BACKFILLS,
-        OUTAGES;
+        OUTAGES,
+        CHANGE;
 
         Encoder key() {
             return new Encoder().u8(0).u8(ordinal());

@@ -77,6 +77,7 @@ public enum PlatformRow {
     LATE_RETURNS(in(Space.SETBACK).tag("returns").andMore()),
 
     // The cluster's nodes and groups.
+    CHANGE(in(Space.CHANGE)),
     RETIREMENT(in(Space.RETIRED)),
     AGREED_EPOCH(in(Space.RETIRED).tag(1)),
     WRITTEN_OFF(in(Space.RETIRED).tag(2)),
@@ -133,6 +134,7 @@ public enum PlatformRow {
                     FAILED_TOTALS,
                     MOVES,
                     RETIREMENT,
+                    CHANGE,
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,
@@ -198,6 +200,7 @@ public enum PlatformRow {
                     CONDEMNED,
                     MOVES,
                     RETIREMENT,
+                    CHANGE,
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,

@@ -43,6 +43,7 @@ public enum ShardState {
                     CONDEMNED,
                     MOVES,
                     RETIREMENT,
+                    CHANGE,
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,

@@ -4,6 +4,7 @@ import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.runtime.call.Request;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's clocks, randomness, links and disk. One thread calls the replica, and the replica calls these. */
 public interface Host {
@@ -20,6 +21,11 @@ public interface Host {
 
     default KeyRights keyRights() {
         return KeyRights.ALL;
+    }
+
+    /** Null for a host whose cluster never changes. */
+    default @Nullable Directory directory() {
+        return null;
     }
 
     /** For a host that has no threads for lanes: what a step of this read takes there. */

@@ -57,4 +57,5 @@ public enum Tag {
     AMENDED,
     PROBE,
     GIVE_WAY,
+    CONTROL,
 }

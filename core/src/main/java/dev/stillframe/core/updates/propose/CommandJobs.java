@@ -1,6 +1,7 @@
 package dev.stillframe.core.updates.propose;
 
 import dev.stillframe.core.across.backup.FinalStop;
+import dev.stillframe.core.across.change.ChangeRow;
 import dev.stillframe.core.across.message.Belongings;
 import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.reshard.Resharder;
@@ -102,6 +103,12 @@ final class CommandJobs {
                 new RequestJob(
                         ticket,
                         cut -> EpochRegister.propose(cut.writes(), node.settings(), next.epoch(), next.change()));
+            case Command.MakeWish make ->
+                new RequestJob(ticket, cut -> ChangeRow.wish(cut.writes(), node.topology(), node.group(), make.wish()));
+            case Command.AdvanceChange advance ->
+                new RequestJob(ticket, cut -> ChangeRow.advance(cut.writes(), advance.wishId(), advance.next()));
+            case Command.InheritChange inherit ->
+                new RequestJob(ticket, cut -> ChangeRow.inherit(cut.writes(), node.topology(), inherit.change()));
             case Command.WriteOff off ->
                 new RequestJob(
                         ticket,

@@ -1,5 +1,7 @@
 package dev.stillframe.core.updates.submit;
 
+import dev.stillframe.core.across.change.Change;
+import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
@@ -129,6 +131,15 @@ public sealed interface Command {
         }
     }
 
+    /** An operator's wish for other nodes, groups or replicas. */
+    record MakeWish(Wish wish) implements Command {}
+
+    /** The controller's next revision of the change for a wish. */
+    record AdvanceChange(long wishId, Change next) implements Command {}
+
+    /** Passes a change that removes the first group to the next. */
+    record InheritChange(Change change) implements Command {}
+
     /** Asks where a service's shards lie. */
     record DescribeShards(String service) implements Command {}
 
@@ -152,6 +163,9 @@ public sealed interface Command {
             case 20 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE), true);
             case 11 -> new RetireGroup(in.i64());
             case 12 -> new ProposeEpoch(in.i64(), in.string());
+            case 24 -> new MakeWish(Wish.read(in));
+            case 25 -> new AdvanceChange(in.i64(), Change.read(in));
+            case 26 -> new InheritChange(Change.read(in));
             case 13 -> new WriteOff(in.below(Topology.MOST_GROUPS), in.i64(), in.bool());
             case 14 -> new Equip(in.list(_ -> new Entry(in.bytes(), in.bytes())), in.bool());
             case 19 -> new Abandon(Release.read(in), in.bool(), in.list(Decoder::i64));
@@ -213,6 +227,9 @@ public sealed interface Command {
                 out.u8(move.follows() ? 20 : 6).string(move.shard()).varint(move.group());
             case RetireGroup retire -> out.u8(11).i64(retire.epoch());
             case ProposeEpoch propose -> out.u8(12).i64(propose.epoch()).string(propose.change());
+            case MakeWish make -> make.wish().write(out.u8(24));
+            case AdvanceChange advance -> advance.next().write(out.u8(25).i64(advance.wishId()));
+            case InheritChange inherit -> inherit.change().write(out.u8(26));
             case WriteOff off -> out.u8(13).varint(off.group()).i64(off.epoch()).bool(off.dropMessages());
             case DescribeShards survey -> out.u8(8).string(survey.service());
             case ReshardService reshard -> out.u8(9).string(reshard.service()).varint(reshard.shards());
@@ -229,7 +246,10 @@ public sealed interface Command {
             case Equip equip ->
                 equip.rows().stream().mapToInt(row -> row.value().length).sum();
             case ProposeEpoch propose -> propose.change().length();
+            case MakeWish make -> make.wish().enrolment().machines().length;
             case Barrier _,
+                    AdvanceChange _,
+                    InheritChange _,
                     Stop _,
                     WriteOff _,
                     Activate _,

@@ -66,6 +66,10 @@ public final class Outfitter {
         }
     }
 
+    public boolean hasEquipped(int group) {
+        return equipped.get(group);
+    }
+
     /** The barrier brings a leader's certified state up to every deployment that was acknowledged. */
     public void equip(int group, Consumer<Response> done) {
         ask(node.group(), new Command.Barrier(), PROMPT_MICROS, done, () -> {

@@ -1,18 +1,18 @@
-package dev.stillframe.cluster;
+package dev.stillframe.core.base.cluster;
 
-import static java.util.stream.Collectors.joining;
-
-import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * What the cluster file says of who could sign which frames. Only the commands that change the nodes write it, and only a
+ * Who could sign which frames. The controller and {@code replace} write it, and only a
  * verifier's verdict depends on it.
  *
  * @param voters one for each number of votes that the groups have had, oldest first, or none if that has never changed
@@ -37,12 +37,11 @@ public record Signers(
 
     public static final Signers NONE = new Signers(List.of(), Map.of(), Map.of(), 0, List.of(), 0, Map.of());
 
-    static final int FIRST_VERSION_WITH_EPOCHS = 4;
-    private static final String KEY_STARTS = "signed_from";
-    private static final String KEY_ENDS = "signed_until";
-    private static final String OLD_PROOFS = "old_proofs_until";
-    private static final String RETIRING = "retiring_until";
-    private static final String KEY_LIMITS = "replacing_until";
+    /** Covers the difference between nodes' clocks, and frames that run ahead of them. */
+    public static final long FRAME_MARGIN_MICROS = 2_000_000;
+
+    /** How long a change may take to come into effect, before a verifier refuses what the old keys go on signing. */
+    public static final long RETIRING_MICROS = 30_000_000;
 
     /** A key that has its end needs no limit. */
     public Signers {
@@ -61,21 +60,6 @@ public record Signers(
         public int majority() {
             return voting / 2 + 1;
         }
-
-        private static Voters read(Fields table) {
-            var voters = new Voters(
-                    table.number("epoch", 0, Long.MAX_VALUE),
-                    (int) table.number("voting", 1, Topology.MOST_REPLICAS),
-                    table.number("from", 0, OPEN),
-                    table.has("until") ? table.number("until", 0, OPEN) : OPEN);
-            table.done();
-            return voters;
-        }
-
-        private String toToml() {
-            return "{epoch = " + epoch + ", voting = " + voting + ", from = " + fromFrame
-                    + (untilFrame == OPEN ? "" : ", until = " + untilFrame) + "}";
-        }
     }
 
     /**
@@ -87,37 +71,85 @@ public record Signers(
         public int majority() {
             return voting / 2 + 1;
         }
-
-        private static FormerSize read(Fields table) {
-            var size = new FormerSize(
-                    (int) table.number("voting", 1, Topology.MOST_REPLICAS),
-                    table.has("after") ? table.number("after", 0, OPEN) : OPEN,
-                    table.number("until", 0, OPEN));
-            table.done();
-            return size;
-        }
-
-        private String toToml() {
-            return "{voting = " + voting + (afterStamp == OPEN ? "" : ", after = " + afterStamp) + ", until = "
-                    + untilStamp + "}";
-        }
     }
 
-    /** A file from before the upgrade cannot know when that came, so it puts no end to old proofs. */
-    static Signers read(Fields file) {
-        boolean upgraded = RosterText.versionOf(file) >= FIRST_VERSION_WITH_EPOCHS;
+    /** The oldest frame that a read can have, when the slowest clock shows this. */
+    public static long oldestFrameInUse(long clockMicros, Limits limits) {
+        return Math.max(
+                0,
+                clockMicros
+                        - limits.micros(Limit.STALENESS_MS)
+                        - limits.micros(Limit.MAX_DEADLINE_MS)
+                        - FRAME_MARGIN_MICROS);
+    }
+
+    /** The smallest size whose old disks could still return. One that an earlier release has outgrown already is beyond help. */
+    public int fewestVotes(Topology now) {
+        return Stream.concat(
+                        votersUpTo(now).stream().map(Voters::voting),
+                        formerSizes.stream().map(FormerSize::voting))
+                .filter(size -> now.voting() <= NextEpoch.mostReplicasAfter(size))
+                .reduce(now.voting(), Math::min);
+    }
+
+    /** These, and whatever else another account has noted. A frame that is noted here stays, and so does what only an upgrade notes. */
+    public Signers and(Signers heard) {
+        var byEpoch = new TreeMap<Long, Voters>();
+        Stream.concat(voters.stream(), heard.voters.stream())
+                .forEach(each -> byEpoch.merge(
+                        each.epoch(),
+                        each,
+                        (own, other) -> own.untilFrame() == OPEN
+                                ? new Voters(own.epoch(), own.voting(), own.fromFrame(), other.untilFrame())
+                                : own));
         return new Signers(
-                file.tables("voters").stream().map(Voters::read).toList(),
-                frames(file.table(KEY_STARTS)),
-                frames(file.table(KEY_ENDS)),
-                file.has(OLD_PROOFS) ? file.number(OLD_PROOFS, 0, OPEN) : upgraded ? 0 : OPEN,
-                file.tables("former_sizes").stream().map(FormerSize::read).toList(),
-                file.has(RETIRING) ? file.number(RETIRING, 0, OPEN) : 0,
-                frames(file.table(KEY_LIMITS)));
+                List.copyOf(byEpoch.values()),
+                union(heard.keyStarts, keyStarts),
+                union(heard.keyEnds, keyEnds),
+                oldProofsUntil,
+                formerSizes,
+                Math.max(retiringUntil, heard.retiringUntil),
+                laterOfEach(keyLimits, heard.keyLimits));
     }
 
-    private static Map<String, Long> frames(Fields table) {
-        return table.keys().stream().collect(Collectors.toMap(key -> key, key -> table.number(key, 0, OPEN)));
+    public static Signers read(Decoder in) {
+        return new Signers(
+                in.list(_ -> new Voters(in.i64(), in.below(Topology.MOST_REPLICAS + 1), in.i64(), in.i64())),
+                readFrames(in),
+                readFrames(in),
+                in.i64(),
+                in.list(_ -> new FormerSize(in.below(Topology.MOST_REPLICAS + 1), in.i64(), in.i64())),
+                in.i64(),
+                readFrames(in));
+    }
+
+    public void write(Encoder out) {
+        out.list(
+                voters,
+                (each, to) -> to.i64(each.epoch())
+                        .varint(each.voting())
+                        .i64(each.fromFrame())
+                        .i64(each.untilFrame()));
+        writeFrames(keyStarts, out);
+        writeFrames(keyEnds, out);
+        out.i64(oldProofsUntil)
+                .list(
+                        formerSizes,
+                        (each, to) ->
+                                to.varint(each.voting()).i64(each.afterStamp()).i64(each.untilStamp()))
+                .i64(retiringUntil);
+        writeFrames(keyLimits, out);
+    }
+
+    private static Map<String, Long> readFrames(Decoder in) {
+        return in.list(_ -> Map.entry(in.string(), in.i64())).stream()
+                .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue, Math::min));
+    }
+
+    private static void writeFrames(Map<String, Long> frames, Encoder out) {
+        out.list(
+                new TreeMap<>(frames).entrySet(),
+                (each, to) -> to.string(each.getKey()).i64(each.getValue()));
     }
 
     /** Every number of votes so far, with the present one last. */
@@ -135,16 +167,16 @@ public record Signers(
         return keyStarts.containsKey(nameOf(key));
     }
 
-    boolean hasEnd(byte[] key) {
+    public boolean hasEnd(byte[] key) {
         return keyEnds.containsKey(nameOf(key));
     }
 
-    boolean hasLimit(byte[] key) {
+    public boolean hasLimit(byte[] key) {
         return keyLimits.containsKey(nameOf(key));
     }
 
     /** Whether an earlier number of votes still lacks its end. */
-    boolean hasOpenVoters() {
+    public boolean hasOpenVoters() {
         return voters.stream().filter(each -> each.untilFrame() == OPEN).count() > 1;
     }
 
@@ -182,7 +214,7 @@ public record Signers(
         return new Signers(voters, keyStarts, keyEnds, oldProofsUntil, formerSizes, frame, keyLimits);
     }
 
-    Signers withKeysLimited(List<byte[]> keys, long frame) {
+    public Signers withKeysLimited(List<byte[]> keys, long frame) {
         return new Signers(
                 voters,
                 keyStarts,
@@ -194,13 +226,13 @@ public record Signers(
     }
 
     /** A replacement that was refused leaves its key in use, with no limit. */
-    Signers withLimitsOnlyFor(List<byte[]> retired) {
+    public Signers withLimitsOnlyFor(List<byte[]> retired) {
         return new Signers(
                 voters, keyStarts, keyEnds, oldProofsUntil, formerSizes, retiringUntil, only(retired, keyLimits));
     }
 
     /** Ends each key that has a limit there. The rest of these keys, and the former voters with no end, get {@link #retiringUntil}. */
-    Signers withProvisionalEnds(List<byte[]> keys) {
+    public Signers withProvisionalEnds(List<byte[]> keys) {
         var limited = new Signers(
                 voters, keyStarts, union(keyLimits, keyEnds), oldProofsUntil, formerSizes, retiringUntil, Map.of());
         if (retiringUntil == 0) {
@@ -218,7 +250,7 @@ public record Signers(
     }
 
     /** For notes that come from another copy of the file, which may have missed a replacement or the upgrade. */
-    Signers keeping(Signers own) {
+    public Signers keeping(Signers own) {
         return new Signers(
                         voters,
                         union(keyStarts, own.keyStarts),
@@ -231,7 +263,7 @@ public record Signers(
     }
 
     /** Adds what another copy of the file says of when these keys began, and those ended. */
-    Signers withDatesOf(Signers other, List<byte[]> begun, List<byte[]> retired) {
+    public Signers withDatesOf(Signers other, List<byte[]> begun, List<byte[]> retired) {
         return new Signers(
                 voters,
                 union(only(begun, other.keyStarts), keyStarts),
@@ -249,7 +281,7 @@ public record Signers(
     }
 
     /** No key that has ended counts again. */
-    Signers keepingEnds(Signers earlier) {
+    public Signers keepingEnds(Signers earlier) {
         return new Signers(
                 voters,
                 keyStarts,
@@ -281,28 +313,5 @@ public record Signers(
 
     private static String nameOf(byte[] key) {
         return HexFormat.of().formatHex(key);
-    }
-
-    String toToml() {
-        return (oldProofsUntil == 0 ? "" : OLD_PROOFS + " = " + oldProofsUntil + " # for checking proofs\n")
-                + (retiringUntil == 0 ? "" : RETIRING + " = " + retiringUntil + " # for checking proofs\n")
-                + listed("former_sizes", formerSizes, FormerSize::toToml)
-                + listed("voters", voters, Voters::toToml)
-                + byKey(KEY_STARTS, keyStarts)
-                + byKey(KEY_ENDS, keyEnds)
-                + byKey(KEY_LIMITS, keyLimits);
-    }
-
-    private static <T> String listed(String name, List<T> items, Function<T, String> text) {
-        return items.isEmpty()
-                ? ""
-                : items.stream().map(text).collect(joining(", ", name + " = [", "] # for checking proofs\n"));
-    }
-
-    private static String byKey(String name, Map<String, Long> frames) {
-        return frames.entrySet().stream()
-                .map(each -> name + "." + each.getKey() + " = " + each.getValue() + "\n")
-                .sorted()
-                .collect(joining());
     }
 }

@@ -1,0 +1,165 @@
+package dev.stillframe.core.across.change;
+
+import dev.stillframe.core.base.cluster.Epoch;
+import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Transition;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest wish, and how far it has come. It is one row in the first group. It never says that an epoch is in effect: the nodes'
+ * own topologies do, which no loss of this row takes back.
+ *
+ * @param revision rises with each write, so that a write which rests on an older row fails
+ * @param epoch the latest that it knows of
+ * @param step the latest that was agreed, for this wish or for one whose place it took
+ * @param joining the seats that those steps have brought, which must be ready before it ends
+ * @param refused the last wish that could not be fulfilled
+ */
+public record Change(
+        Wish wish,
+        long revision,
+        boolean running,
+        long epoch,
+        @Nullable Step step,
+        List<Integer> joining,
+        @Nullable Refused refused) {
+    public record Refused(long wishId, String reason) {}
+
+    /** The group whose leader takes wishes, and is the controller. */
+    public static int groupOf(Topology topology) {
+        return topology.groupNumbers().getFirst();
+    }
+
+    /** The id under which an addition goes on, after the wish with this one has undone a part of it. */
+    static long sequelOf(long wishId) {
+        return ~wishId;
+    }
+
+    public static @Nullable Change of(Rows state) {
+        byte[] row = state.get(key());
+        return row == null ? null : read(new Decoder(row));
+    }
+
+    /** Whether the cluster is part of the way, so that no unrelated wish may take this one's place. */
+    public boolean hasBegun() {
+        return running && step != null;
+    }
+
+    /** The step that is agreed, and not yet in effect under this topology. */
+    public @Nullable Step pendingAt(Topology now) {
+        return step != null && step.epoch().number() > now.epoch() ? step : null;
+    }
+
+    /** What the next step builds on. A command's file may name other readers than the nodes' files do, and it stands. */
+    public Topology baseAt(Topology now) {
+        Step pending = pendingAt(now);
+        return pending != null ? pending.topology() : wish.from().epoch() == now.epoch() ? wish.from() : now;
+    }
+
+    /** Whether the nodes have an epoch that this row knows nothing of, as when it is from an old disk. */
+    public boolean isOvertakenBy(Topology now) {
+        return now.epoch() > epoch
+                || (step != null && now.epoch() == epoch && !new Transition(step.topology(), now).keepsSeats());
+    }
+
+    /** @throws IllegalStateException if the step would be unsafe */
+    public Change agreeing(Topology base, Step next) {
+        var transition = new Transition(base, next.topology());
+        String danger = base.epoch() == epoch ? transition.whyUnsafe() : "it is at epoch " + epoch;
+        if (danger != null) {
+            throw new IllegalStateException(
+                    "`" + wish.command() + "` cannot go on to " + next.topology() + ": " + danger);
+        }
+        List<Integer> joined = Stream.concat(joining.stream(), transition.joining().stream())
+                .distinct()
+                .filter(next.topology()::hasNode)
+                .toList();
+        var agreed = new Change(wish, revision + 1, true, next.epoch().number(), next, joined, refused);
+        return isUndoing() && !joined.isEmpty() ? agreed.backToItsAddition(refused) : agreed;
+    }
+
+    /** For a step whose machines no node can take. */
+    public Change withoutStepAt(Topology now) {
+        var kept = new Step(new Epoch(now, wish.signers(), new byte[0]), new byte[0]);
+        return new Change(
+                wish,
+                revision + 1,
+                true,
+                now.epoch(),
+                kept,
+                joining.stream().filter(now::hasNode).toList(),
+                refused);
+    }
+
+    public Change refusing(String reason) {
+        var refusal = new Refused(wish.id(), reason);
+        return isUndoing()
+                ? new Change(wish, revision + 1, true, epoch, step, joining, refusal).backToItsAddition(refusal)
+                : ended(refusal);
+    }
+
+    public Change overtaken() {
+        return ended(new Refused(wish.id(), "the cluster's nodes have changed meanwhile. Run the command again"));
+    }
+
+    public Change fulfilled() {
+        return ended(refused);
+    }
+
+    private Change ended(@Nullable Refused last) {
+        var bare = new Wish(wish.id(), wish.command(), new Goal.None(), wish.from(), Signers.NONE, Enrolment.NONE);
+        return new Change(bare, revision + 1, false, epoch, null, List.of(), last);
+    }
+
+    private boolean isUndoing() {
+        return !joining.isEmpty() && wish.removesOnly(joining);
+    }
+
+    /** A removal undoes only its own part of an addition. The rest goes on. */
+    private Change backToItsAddition(@Nullable Refused last) {
+        String command = wish.from().isApart(joining.getFirst()) ? Wish.ADD_READERS : Wish.ADD_GROUPS;
+        var rest = new Wish(sequelOf(wish.id()), command, new Goal.None(), wish.from(), wish.signers(), Enrolment.NONE);
+        return new Change(rest, revision, true, epoch, step, joining, last);
+    }
+
+    public void store(WritableRows state) {
+        var out = new Encoder();
+        write(out);
+        state.put(key(), out.toBytes());
+    }
+
+    public static Change read(Decoder in) {
+        return new Change(
+                Wish.read(in),
+                in.varint(),
+                in.bool(),
+                in.i64(),
+                in.bool() ? Step.read(in) : null,
+                in.list(_ -> in.below(Integer.MAX_VALUE)),
+                in.bool() ? new Refused(in.i64(), in.string()) : null);
+    }
+
+    public void write(Encoder out) {
+        wish.write(out);
+        out.varint(revision).bool(running).i64(epoch).bool(step != null);
+        if (step != null) {
+            step.write(out);
+        }
+        out.list(joining, (seat, to) -> to.varint(seat)).bool(refused != null);
+        if (refused != null) {
+            out.i64(refused.wishId()).string(refused.reason());
+        }
+    }
+
+    private static byte[] key() {
+        return PlatformRow.CHANGE.key().toBytes();
+    }
+}

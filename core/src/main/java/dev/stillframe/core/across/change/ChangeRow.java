@@ -1,0 +1,104 @@
+package dev.stillframe.core.across.change;
+
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Transition;
+import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Json;
+import dev.stillframe.core.runtime.call.Refusal;
+import java.util.List;
+
+/** The three ways in which a block may write the row of the {@link Change}. Each may be repeated. */
+public final class ChangeRow {
+    private static final Answer DONE = new Answer(Json.object(out -> out.writeBooleanField("result", true)));
+
+    private ChangeRow() {}
+
+    /** Takes a wish in the place of the last one, or refuses it and changes nothing. */
+    public static Answer wish(WritableRows state, Topology now, int group, Wish wish) throws Refusal {
+        Change last = Change.of(state);
+        if (last != null && (last.wish().id() == wish.id() || last.wish().id() == Change.sequelOf(wish.id()))) {
+            return DONE;
+        }
+        Change begun = last != null && last.hasBegun() && !last.isOvertakenBy(now) ? last : null;
+        if (begun != null && !mayFollow(begun, wish)) {
+            throw new Refusal(
+                    Code.CONFLICT,
+                    "`stillframe " + begun.wish().command()
+                            + "` has not finished. Run it again to see what it waits for");
+        }
+        Step pending = begun == null ? null : begun.pendingAt(now);
+        Topology base = pending == null ? now : pending.topology();
+        boolean goesOn = begun != null && wish.goal().isGradual();
+        if (group != Change.groupOf(now)
+                || !(isSame(wish.from(), base) || (goesOn && wish.from().epoch() < base.epoch()))) {
+            throw new Refusal(Code.CONFLICT, "the cluster's nodes have changed meanwhile. Run the command again");
+        }
+        requireSafe(wish, base);
+        new Change(
+                        wish,
+                        last == null ? 0 : last.revision() + 1,
+                        true,
+                        base.epoch(),
+                        begun == null ? null : begun.step(),
+                        begun == null ? List.of() : begun.joining(),
+                        last == null ? null : last.running() && !goesOn ? displaced(last, wish) : last.refused())
+                .store(state);
+        return DONE;
+    }
+
+    private static Change.Refused displaced(Change last, Wish wish) {
+        return new Change.Refused(last.wish().id(), "`stillframe " + wish.command() + "` has taken its place");
+    }
+
+    /** Any other change would build on an epoch whose new nodes may never have run. */
+    private static boolean mayFollow(Change begun, Wish wish) {
+        Goal goal = begun.wish().goal();
+        return goal.isGradual() ? goal.getClass() == wish.goal().getClass() : wish.removesOnly(begun.joining());
+    }
+
+    private static boolean isSame(Topology one, Topology other) {
+        return one.epoch() == other.epoch() && new Transition(one, other).keepsSeats();
+    }
+
+    private static void requireSafe(Wish wish, Topology base) throws Refusal {
+        Topology next = wish.goal().next(base);
+        String danger = next == null ? null : new Transition(base, next).whyUnsafe();
+        if (danger == null && next != null && wish.goal() instanceof Goal.OneEpoch) {
+            var step = new Transition(base, next);
+            if (step.changesVotes()
+                    || next.replicas() != base.replicas()
+                    || !step.moved().isEmpty()
+                    || step.leaving().stream().anyMatch(base::isVoter)) {
+                danger = "replicas come, go and move only by the commands for that";
+            }
+        }
+        if (wish.goal() instanceof Goal.Size(int replicas)
+                && replicas > NextEpoch.mostReplicasAfter(wish.signers().fewestVotes(base))) {
+            danger = "old disks could serve as a minority of " + replicas + " replicas";
+        }
+        if (danger != null) {
+            throw new Refusal(Code.BAD_REQUEST, "`" + wish.command() + "` is not safe: " + danger);
+        }
+    }
+
+    /** The controller's next revision. It is dropped if the row is no longer the one that the controller read. */
+    public static Answer advance(WritableRows state, long wishId, Change next) {
+        Change last = Change.of(state);
+        if (last != null && last.wish().id() == wishId && last.revision() + 1 == next.revision()) {
+            next.store(state);
+        }
+        return DONE;
+    }
+
+    /** Takes over the change that removes the group before this one, whose nodes will not be there to finish it. */
+    public static Answer inherit(WritableRows state, Topology now, Change change) {
+        Change last = Change.of(state);
+        if (change.pendingAt(now) != null && (last == null || last.epoch() < change.epoch())) {
+            change.store(state);
+        }
+        return DONE;
+    }
+}

@@ -1,0 +1,86 @@
+package dev.stillframe.core.across.change;
+
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.NodeSets;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The shape that a wish asks for. It says which epoch comes next from wherever the cluster stands, so nothing is counted twice. */
+public sealed interface Goal {
+    /** Null once there is no step left to take. */
+    @Nullable
+    Topology next(Topology now);
+
+    /** Whatever is under way, and no more. */
+    record None() implements Goal {
+        @Override
+        public @Nullable Topology next(Topology now) {
+            return null;
+        }
+    }
+
+    /** A change that one epoch makes: new groups, or other readers or addresses. */
+    record OneEpoch(Topology wanted) implements Goal {
+        @Override
+        public @Nullable Topology next(Topology now) {
+            return now.epoch() < wanted.epoch() ? wanted : null;
+        }
+    }
+
+    /** @param dropMessages whether a group that cannot be asked may go with the messages that it kept after a loss */
+    record WithoutGroup(int group, boolean dropMessages) implements Goal {
+        @Override
+        public @Nullable Topology next(Topology now) {
+            return now.hasGroup(group) ? NextEpoch.removeGroup(now, group) : null;
+        }
+    }
+
+    record Size(int replicas) implements Goal {
+        @Override
+        public @Nullable Topology next(Topology now) {
+            return NextEpoch.hasSize(now, replicas) ? null : NextEpoch.resize(now, replicas);
+        }
+    }
+
+    /**
+     * @param sets of shared nodes, or 0 for separate nodes
+     * @param replica the number that moves next, for which the wish brings nodes
+     */
+    record Layout(int sets, int replica) implements Goal {
+        @Override
+        public @Nullable Topology next(Topology now) {
+            List<Integer> left = new NodeSets(now).misplaced(sets);
+            return left.isEmpty()
+                    ? null
+                    : NextEpoch.move(now, left.contains(replica) ? replica : left.getFirst(), sets);
+        }
+    }
+
+    /** Whether it takes several epochs, between which a goal of its kind may take its place. */
+    default boolean isGradual() {
+        return this instanceof Size || this instanceof Layout;
+    }
+
+    static Goal read(Decoder in) {
+        return switch (in.below(5)) {
+            case 0 -> new None();
+            case 1 -> new OneEpoch(Topology.read(in));
+            case 2 -> new WithoutGroup(in.below(Topology.MOST_GROUPS), in.bool());
+            case 3 -> new Size(1 + in.below(Topology.MOST_REPLICAS));
+            default -> new Layout(in.below(Topology.MOST_GROUPS + 1), in.below(Topology.MOST_REPLICAS));
+        };
+    }
+
+    default void write(Encoder out) {
+        switch (this) {
+            case None _ -> out.u8(0);
+            case OneEpoch one -> one.wanted().write(out.u8(1));
+            case WithoutGroup without -> out.u8(2).varint(without.group()).bool(without.dropMessages());
+            case Size size -> out.u8(3).varint(size.replicas() - 1);
+            case Layout layout -> out.u8(4).varint(layout.sets()).varint(layout.replica());
+        }
+    }
+}

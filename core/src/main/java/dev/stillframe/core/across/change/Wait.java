@@ -1,0 +1,32 @@
+package dev.stillframe.core.across.change;
+
+import java.util.List;
+
+/**
+ * Why the controller does not take its next step.
+ *
+ * @param what follows the words "waiting for"
+ * @param on the nodes or groups, or their own reasons
+ */
+public record Wait(String what, List<String> on) {
+    /** For the moment between two steps. */
+    public static final Wait NEXT_STEP = new Wait("the first group", List.of("it is taking the next step"));
+
+    /** The command answers this one with a wish that brings the machines. */
+    public static final Wait NEW_MACHINES =
+            new Wait("the command", List.of("run it again, to make the folders of the new nodes"));
+
+    private static final int MOST_NAMED = 8;
+
+    /** A few of them, for a message. */
+    public static String some(List<String> names) {
+        return names.size() <= MOST_NAMED
+                ? String.join(", ", names)
+                : String.join(", ", names.subList(0, MOST_NAMED)) + " and " + (names.size() - MOST_NAMED) + " more";
+    }
+
+    @Override
+    public String toString() {
+        return what + ": " + some(on);
+    }
+}

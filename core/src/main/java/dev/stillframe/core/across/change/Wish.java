@@ -1,0 +1,60 @@
+package dev.stillframe.core.across.change;
+
+import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Transition;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What a command asks of the cluster.
+ *
+ * @param id is drawn at random, so that a wish which is sent again is known
+ * @param command as an operator would type it, such as {@code replicas 5}
+ * @param from the topology for which the command checked it
+ * @param signers those of the command's cluster file, which may go further back than any node's
+ */
+public record Wish(long id, String command, Goal goal, Topology from, Signers signers, Enrolment enrolment) {
+    public static final String ADD_GROUPS = "group add";
+    public static final String ADD_READERS = "reader add";
+
+    /** Whether the cluster has moved on, and has the shape that it asks for. */
+    public boolean isMetBy(Topology now) {
+        if (now.epoch() <= from.epoch() || goal.next(now) != null) {
+            return false;
+        }
+        return !(goal instanceof Goal.OneEpoch(Topology wanted))
+                || (now.nodes() >= wanted.nodes()
+                        && IntStream.range(0, wanted.nodes())
+                                .filter(node -> node >= from.nodes()
+                                        || !from.seats()
+                                                .get(node)
+                                                .equals(wanted.seats().get(node)))
+                                .allMatch(node -> now.seats()
+                                        .get(node)
+                                        .equals(wanted.seats().get(node))));
+    }
+
+    /** Whether it only takes away some of these seats. */
+    boolean removesOnly(List<Integer> seats) {
+        Topology next = goal.isGradual() ? null : goal.next(from);
+        if (next == null) {
+            return false;
+        }
+        var step = new Transition(from, next);
+        return step.joining().isEmpty() && !step.leaving().isEmpty() && seats.containsAll(step.leaving());
+    }
+
+    public static Wish read(Decoder in) {
+        return new Wish(in.i64(), in.string(), Goal.read(in), Topology.read(in), Signers.read(in), Enrolment.read(in));
+    }
+
+    public void write(Encoder out) {
+        goal.write(out.i64(id).string(command));
+        from.write(out);
+        signers.write(out);
+        enrolment.write(out);
+    }
+}

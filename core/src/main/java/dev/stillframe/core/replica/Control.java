@@ -1,0 +1,95 @@
+package dev.stillframe.core.replica;
+
+import dev.stillframe.core.runtime.host.Directory;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.control.ControlNote;
+import dev.stillframe.core.updates.control.Controller;
+import dev.stillframe.core.updates.control.Standing;
+import dev.stillframe.core.updates.submit.Outfitter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A seat's part in changes of the cluster's nodes: it answers the {@link Controller}, and runs one while it leads. */
+final class Control {
+    private final Node node;
+    private final Protocols protocols;
+    private final Outfitter outfitter;
+    private final @Nullable Directory directory;
+    private @Nullable Controller controller;
+    private long term;
+
+    Control(Node node, Protocols protocols) {
+        this.node = node;
+        this.protocols = protocols;
+        this.directory = node.host().directory();
+        this.outfitter = new Outfitter(
+                node,
+                protocols.submissions,
+                () -> Objects.requireNonNull(protocols.voter).ledger.certified().state());
+    }
+
+    Outfitter outfitter() {
+        return outfitter;
+    }
+
+    void turn() {
+        if (leading() != null) {
+            outfitter.turn();
+        }
+        Controller present = controller();
+        if (present != null) {
+            present.turn();
+        }
+    }
+
+    /** Null unless this replica leads, and has committed an entry of its term. */
+    @Nullable
+    Controller controller() {
+        Voter voter = leading();
+        if (voter == null || directory == null) {
+            controller = null;
+        } else if (controller == null || term != voter.replication.raft.term()) {
+            term = voter.replication.raft.term();
+            controller = new Controller(
+                    new Controller.Parts(node, directory, protocols.submissions, voter.ledger, outfitter::hasEquipped));
+        }
+        return controller;
+    }
+
+    private @Nullable Voter leading() {
+        return protocols.voter != null && protocols.voter.replication.proposer() != null ? protocols.voter : null;
+    }
+
+    void receive(int from, ControlNote note) {
+        if (directory == null) {
+            return;
+        }
+        Controller present = controller();
+        switch (note) {
+            case ControlNote.Call call -> node.send(from, standing(call.askedAt()));
+            case ControlNote.Leave leave -> directory.learn(leave.epoch());
+            case ControlNote.Stop stop when stop.epoch() == node.topology().epoch() -> directory.stop();
+            case ControlNote.Found found
+            when found.group() >= node.topology().groupBound() ->
+                directory.found(
+                        found.group(), found.founding(), () -> node.send(from, new ControlNote.Founded(found.group())));
+            case Standing standing when present != null -> present.receive(from, standing);
+            case ControlNote.Founded founded when present != null -> present.receive(from, founded);
+            case ControlNote.Stop _,
+                    ControlNote.Found _,
+                    Standing _,
+                    ControlNote.Founded _ -> {} // These have come too late.
+        }
+    }
+
+    private Standing standing(long askedAt) {
+        Voter voter = protocols.voter;
+        return new Standing(
+                askedAt,
+                Statuses.isReady(protocols),
+                voter != null && voter.replication.isServing() && voter.replication.raft.isLeader(),
+                voter == null ? -1 : voter.replication.raft.settledEpoch(),
+                voter == null ? 0 : voter.ledger.certified().height(),
+                node.clock().now());
+    }
+}

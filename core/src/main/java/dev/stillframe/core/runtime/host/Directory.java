@@ -1,0 +1,38 @@
+package dev.stillframe.core.runtime.host;
+
+import dev.stillframe.core.base.cluster.Epoch;
+import dev.stillframe.core.base.cluster.Signers;
+import java.util.List;
+
+/**
+ * A process's stored list of the cluster's machines, and what the controller may have the process do. Each order takes effect
+ * after the call has returned.
+ */
+public interface Directory {
+    /** What is known of a new node that no link admits yet. It dials the first group until one does. */
+    enum Knock {
+        UNHEARD,
+        RUNNING,
+        READY
+    }
+
+    Signers signers();
+
+    /** The keys that have left with an epoch, and lack their last frame. */
+    List<byte[]> keysWithNoEnd();
+
+    /** False if a node was replaced after the epoch's machines were chosen, so that two would have one generation. */
+    boolean fits(Epoch next);
+
+    /** Stores whatever is news in an epoch, tells it to each peer ahead of any later batch, and goes on under it. */
+    void learn(Epoch epoch);
+
+    /** What it has heard from such a node in the last few seconds. */
+    Knock knockOf(int process);
+
+    /** Has a shared node write the first data of its replica of a new group, unless it has some. It calls back only if that succeeds. */
+    void found(int group, byte[] founding, Runnable done);
+
+    /** Begins a planned stop. */
+    void stop();
+}

@@ -1,0 +1,318 @@
+package dev.stillframe.core.updates.control;
+
+import dev.stillframe.core.across.backup.Founding;
+import dev.stillframe.core.across.change.Change;
+import dev.stillframe.core.across.change.Enrolment;
+import dev.stillframe.core.across.change.Goal;
+import dev.stillframe.core.across.change.Progress;
+import dev.stillframe.core.across.change.Step;
+import dev.stillframe.core.across.change.Wait;
+import dev.stillframe.core.across.change.Wish;
+import dev.stillframe.core.base.cluster.Epoch;
+import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Transition;
+import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.runtime.host.Directory;
+import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.core.updates.submit.Submissions;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the cluster toward the wish in its group's {@link Change}, one epoch at a time. It lives for one term of a leader, and
+ * needs nothing from the last: each round works out what to do from that row, the node's own topology, and a roll call.
+ *
+ * <p>An epoch is <em>prepared</em>, which binds nobody; <em>agreed</em>, by a write of the row; and <em>announced</em>, by giving it
+ * to this node, whose links spread it. What makes it safe is checked before the second, and again before the third.
+ */
+public final class Controller {
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+    private static final long IDLE_MICROS = 100_000;
+    private static final long WRITE_MICROS = 3_000_000;
+    private static final long ATTENDED_MICROS = 5_000_000;
+
+    /**
+     * What it needs of its replica.
+     *
+     * @param equipped whether a new group has copied the applications
+     */
+    public record Parts(
+            Node node, Directory directory, Submissions submissions, Ledger ledger, IntPredicate equipped) {}
+
+    /** What it has found out for one revision of the row, under one epoch. */
+    private record Work(long revision, long epoch, Removal removal, Vacating vacating, Announcement announcement) {}
+
+    private final Parts parts;
+    private final Node node;
+    private final Directory directory;
+    private RollCall roll;
+    private Dating dating;
+    private @Nullable Work work;
+    private Wait waiting = Wait.NEXT_STEP;
+    private long nextRoundAt;
+    private long attendedUntil;
+    private boolean writing;
+
+    public Controller(Parts parts) {
+        this.parts = parts;
+        this.node = parts.node();
+        this.directory = parts.directory();
+        this.roll = new RollCall(node);
+        this.dating = new Dating(node, directory, roll);
+    }
+
+    /** @param attending whether the asker is a command that will have new nodes started */
+    public Progress progress(boolean attending) {
+        if (attending) {
+            attendedUntil = node.now() + ATTENDED_MICROS;
+        }
+        Change change = stored();
+        boolean current = change != null && isFor(work, change.revision());
+        return new Progress(node.topology(), change, current ? waiting : Wait.NEXT_STEP);
+    }
+
+    public Stream<String> warnings() {
+        Change change = work == null ? null : stored();
+        return change == null || !change.running()
+                ? Stream.empty()
+                : Stream.of("`stillframe " + change.wish().command() + "` has not finished. It waits for " + waiting);
+    }
+
+    public void receive(int from, Standing standing) {
+        roll.receive(from, standing);
+    }
+
+    public void receive(int from, ControlNote.Founded founded) {
+        if (work != null) {
+            work.announcement().founded(from, founded.group());
+        }
+    }
+
+    public void turn() {
+        if (node.now() >= nextRoundAt) {
+            round();
+        }
+        if (work != null) {
+            node.timers().wakeAt(nextRoundAt);
+        }
+    }
+
+    private void round() {
+        Change change = stored();
+        Topology now = node.topology();
+        boolean running = change != null && change.running();
+        if (!running && !(Change.groupOf(now) == node.group() && Dating.isDue(directory))) {
+            work = null;
+            nextRoundAt = node.now() + IDLE_MICROS;
+            return;
+        }
+        Work present = workFor(change == null ? -1 : change.revision());
+        if (!writing) {
+            // A row that was lost with its group's majority leaves only the dates to be seen to.
+            Wait wait = change != null && running
+                    ? act(change, now, present)
+                    : first(roll::untilAllAreHeard, dating::untilEnded);
+            waiting = Objects.requireNonNullElse(wait, Wait.NEXT_STEP);
+        }
+        roll.ask();
+        nextRoundAt = node.now() + roll.roundMicros();
+    }
+
+    private Work workFor(long revision) {
+        if (work == null) {
+            roll = new RollCall(node);
+            dating = new Dating(node, directory, roll);
+        }
+        if (work == null || !isFor(work, revision)) {
+            roll.forgetAnswers();
+            waiting = Wait.NEXT_STEP;
+            work = new Work(
+                    revision,
+                    node.topology().epoch(),
+                    new Removal(node, parts.submissions(), roll),
+                    new Vacating(node, roll),
+                    new Announcement(node, directory, roll));
+        }
+        return work;
+    }
+
+    private boolean isFor(@Nullable Work done, long revision) {
+        return done != null
+                && done.revision() == revision
+                && done.epoch() == node.topology().epoch();
+    }
+
+    private @Nullable Wait act(Change change, Topology now, Work work) {
+        if (change.isOvertakenBy(now)) {
+            return write(change, change.overtaken());
+        }
+        Step pending = change.pendingAt(now);
+        Topology base = change.baseAt(now);
+        Topology next = change.wish().goal().next(base);
+        // Only the undoing of an addition builds on an epoch that has not begun, since that one's nodes may never
+        // start.
+        if (pending != null && (next == null || change.wish().goal().isGradual())) {
+            return announce(change, pending, work);
+        }
+        return next == null ? finish(change) : prepare(change, new Transition(base, next), work);
+    }
+
+    private @Nullable Wait prepare(Change change, Transition transition, Work work) {
+        Wish wish = change.wish();
+        String refusal = work.removal().refusal();
+        if (refusal != null) {
+            return write(change, change.refusing(refusal));
+        }
+        return first(
+                roll::untilAllAreHeard,
+                () -> untilEnrolled(change, transition),
+                () -> switch (wish.goal()) {
+                    case Goal.WithoutGroup goal -> work.removal().untilSafe(transition.before(), goal);
+                    case Goal.Size(int replicas) ->
+                        first(
+                                () -> replicas / 2 + 1 < transition.before().majority()
+                                        ? dating.untilReadsHaveEnded(wish)
+                                        : null,
+                                () -> untilVotersAreReady(transition),
+                                roll::untilSettled);
+                    case Goal.Layout _ -> work.vacating().untilDone(transition.moved(), isAttended());
+                    case Goal.OneEpoch _, Goal.None _ -> null;
+                },
+                () -> write(change, change.agreeing(transition.before(), stepOf(change, transition))));
+    }
+
+    /** No epoch brings new nodes unless someone is there to start them, and those of the last epoch run. */
+    private @Nullable Wait untilEnrolled(Change change, Transition transition) {
+        if (transition.newProcesses().isEmpty()) {
+            return null;
+        }
+        Enrolment enrolment = change.wish().enrolment();
+        if (enrolment.epoch() != transition.after().epoch()
+                || !directory.fits(new Epoch(transition.after(), Signers.NONE, enrolment.machines()))) {
+            return first(() -> roll.untilReady("new nodes to be ready", change.joining()), () -> Wait.NEW_MACHINES);
+        }
+        return isAttended()
+                ? null
+                : new Wait("the command", List.of("run it again, and start the nodes that it names"));
+    }
+
+    /** A replica that is down or still copying would use up the losses that the next size can bear. */
+    private @Nullable Wait untilVotersAreReady(Transition transition) {
+        Topology next = transition.after();
+        return transition.changesVotes()
+                ? roll.untilReady(
+                        "the replicas that will vote to be ready",
+                        next.groupNumbers().stream()
+                                .flatMap(group -> next.votersOf(group).stream())
+                                .toList())
+                : null;
+    }
+
+    private Step stepOf(Change change, Transition transition) {
+        Step pending = change.pendingAt(node.topology());
+        Enrolment enrolment = change.wish().enrolment();
+        boolean enrolled = enrolment.epoch() == transition.after().epoch();
+        Signers known = change.wish().signers().and(directory.signers());
+        var epoch = new Epoch(
+                transition.after(),
+                dating.begun(
+                        pending == null ? known : known.and(pending.epoch().signers()),
+                        transition,
+                        enrolled ? enrolment.keys() : List.of()),
+                enrolled
+                        ? enrolment.machines()
+                        : pending == null ? new byte[0] : pending.epoch().machines());
+        if (pending != null) {
+            return new Step(epoch, pending.founding());
+        }
+        return new Step(
+                epoch,
+                transition.newGroups().isEmpty()
+                        ? new byte[0]
+                        : Founding.bare(parts.ledger().certified()));
+    }
+
+    private @Nullable Wait announce(Change change, Step step, Work work) {
+        var transition = new Transition(node.topology(), step.topology());
+        int heir = Change.groupOf(step.topology());
+        if (heir != node.group()) {
+            submit(heir, new Command.InheritChange(change));
+            return new Wait("a majority of the group that takes over the change", List.of(Topology.groupName(heir)));
+        }
+        if (!directory.fits(step.epoch())) {
+            return write(change, change.withoutStepAt(node.topology()));
+        }
+        Announcement announcement = work.announcement();
+        return first(
+                () -> announcement.untilNewNodesRun(transition),
+                roll::untilAllAreHeard,
+                () -> announcement.untilFounded(transition, step.founding()),
+                () -> untilVotersAreReady(transition),
+                () -> work.vacating().untilDone(transition.moved(), isAttended()),
+                () -> announcement.begin(
+                        transition,
+                        step.epoch().with(dating.retiring(step.epoch().signers()))));
+    }
+
+    private @Nullable Wait finish(Change change) {
+        Topology now = node.topology();
+        List<String> unequipped = now.groupNumbers().stream()
+                .filter(group -> change.wish().goal() instanceof Goal.OneEpoch
+                        || change.wish().goal() instanceof Goal.None)
+                .filter(group -> change.joining().containsAll(now.nodesOf(group))
+                        && !parts.equipped().test(group))
+                .map(Topology::groupName)
+                .toList();
+        return first(
+                roll::untilAllAreHeard,
+                dating::untilEnded,
+                () -> unequipped.isEmpty() ? null : new Wait("the applications to reach", unequipped),
+                () -> roll.untilReady("new nodes to be ready", change.joining()),
+                () -> change.wish().goal() instanceof Goal.Size ? roll.untilSettled() : null,
+                () -> write(change, change.fulfilled()));
+    }
+
+    private Wait write(Change read, Change next) {
+        LOG.info("`{}` {}", read.wish().command(), next.running() ? "goes on to epoch " + next.epoch() : "has ended");
+        submit(node.group(), new Command.AdvanceChange(read.wish().id(), next));
+        return Wait.NEXT_STEP;
+    }
+
+    /** Whatever the answer, a later round reads what the row says. */
+    private void submit(int group, Command command) {
+        writing = true;
+        parts.submissions().submit(group, command, 0, node.now() + WRITE_MICROS, (_, _) -> writing = false);
+    }
+
+    private boolean isAttended() {
+        return node.now() < attendedUntil;
+    }
+
+    private @Nullable Change stored() {
+        return Change.of(parts.ledger().certified().state());
+    }
+
+    /** Goes through some conditions in order, as far as the first that is not met. */
+    private static @Nullable Wait first(Condition... conditions) {
+        for (Condition condition : conditions) {
+            Wait wait = condition.unmet();
+            if (wait != null) {
+                return wait;
+            }
+        }
+        return null;
+    }
+
+    @FunctionalInterface
+    private interface Condition {
+        @Nullable
+        Wait unmet();
+    }
+}

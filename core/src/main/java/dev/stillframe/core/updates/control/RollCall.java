@@ -1,0 +1,126 @@
+package dev.stillframe.core.updates.control;
+
+import dev.stillframe.core.across.change.Wait;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.node.Node;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What the controller has lately heard from each seat. It asks only while a change is under way. */
+final class RollCall {
+    private static final long LEAST_ROUND_MICROS = 200_000;
+
+    /** So that the largest cluster's answers take a small part of the leader's thread. */
+    private static final long MICROS_FOR_EACH_SEAT = 500;
+
+    private static final long SILENCE_MICROS = 3_000_000;
+    private static final int FRESH_ROUNDS = 5;
+
+    private final Node node;
+    private final Map<Integer, Standing> answers = new HashMap<>();
+
+    /** Silence is counted in rounds, since a controller that was paused has not been listening. */
+    private final Map<Integer, Integer> missedRounds = new HashMap<>();
+
+    private final long begunAt;
+    private long since;
+
+    RollCall(Node node) {
+        this.node = node;
+        this.begunAt = node.now();
+        this.since = begunAt;
+    }
+
+    long roundMicros() {
+        return Math.max(
+                LEAST_ROUND_MICROS,
+                MICROS_FOR_EACH_SEAT * node.topology().nodeNumbers().size());
+    }
+
+    void ask() {
+        for (int seat : node.topology().nodeNumbers()) {
+            missedRounds.merge(seat, 1, Integer::sum);
+            node.send(seat, new ControlNote.Call(node.now()));
+        }
+    }
+
+    void receive(int from, Standing standing) {
+        if (standing.askedAt() >= begunAt && standing.askedAt() <= node.now()) {
+            missedRounds.remove(from);
+            answers.merge(from, standing, (old, heard) -> heard.askedAt() >= old.askedAt() ? heard : old);
+        }
+    }
+
+    /** From now on, only answers to later questions count. */
+    void forgetAnswers() {
+        since = node.now();
+    }
+
+    @Nullable
+    Standing answerOf(int seat) {
+        Standing last = answers.get(seat);
+        return last != null && last.askedAt() >= Math.max(since, node.now() - FRESH_ROUNDS * roundMicros())
+                ? last
+                : null;
+    }
+
+    boolean says(int seat, Predicate<Standing> claim) {
+        Standing answer = answerOf(seat);
+        return answer != null && claim.test(answer);
+    }
+
+    boolean isSilent(int seat) {
+        return missedRounds.getOrDefault(seat, 0) * roundMicros() > SILENCE_MICROS;
+    }
+
+    /** A link carries its sender's epoch first. So once all have answered or are silent, no node within reach has a later one. */
+    @Nullable
+    Wait untilAllAreHeard() {
+        return untilNone(
+                "nodes to answer", node.topology().nodeNumbers(), seat -> answerOf(seat) == null && !isSilent(seat));
+    }
+
+    @Nullable
+    Wait untilReady(String what, List<Integer> seats) {
+        return untilNone(what, seats, seat -> !says(seat, Standing::ready));
+    }
+
+    /** Until every group has committed an entry under the present epoch, after which none can elect by an earlier one's votes. */
+    @Nullable
+    Wait untilSettled() {
+        Topology now = node.topology();
+        List<String> unsettled = now.groupNumbers().stream()
+                .filter(group -> now.nodesOf(group).stream()
+                        .noneMatch(seat -> says(seat, its -> its.settledEpoch() == now.epoch())))
+                .map(Topology::groupName)
+                .toList();
+        return unsettled.isEmpty() ? null : new Wait("a leader with a majority behind it", unsettled);
+    }
+
+    @Nullable
+    Wait untilNone(String what, List<Integer> seats, IntPredicate lacking) {
+        List<String> names = seats.stream()
+                .filter(lacking::test)
+                .map(node.topology()::nodeName)
+                .toList();
+        return names.isEmpty() ? null : new Wait(what, names);
+    }
+
+    /** The cluster clocks of the seats that are sure of theirs, which the controller's own is. */
+    LongSummaryStatistics clocks() {
+        var clocks = new LongSummaryStatistics();
+        clocks.accept(node.clock().now());
+        for (int seat : node.topology().nodeNumbers()) {
+            Standing answer = answerOf(seat);
+            if (answer != null && (answer.ready() || answer.leads())) {
+                clocks.accept(answer.clockMicros());
+            }
+        }
+        return clocks;
+    }
+}

@@ -1,0 +1,75 @@
+package dev.stillframe.simulator;
+
+import dev.stillframe.core.base.cluster.Epoch;
+import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.host.Directory;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What one life of a simulated process knows of the cluster's machines. A seat's number stands for its key. */
+record SimulatedDirectory(SimulatedCluster cluster, ReplicaProcess process, Machine machine) implements Directory {
+    private static final long FOUNDING_MICROS = 20_000;
+
+    static byte[] keyOf(int seat) {
+        return new Encoder().i32(seat).toBytes();
+    }
+
+    @Override
+    public Signers signers() {
+        return machine.signers();
+    }
+
+    @Override
+    public List<byte[]> keysWithNoEnd() {
+        Topology now = machine.settings().topology();
+        return IntStream.range(0, now.nodes())
+                .filter(seat -> !now.hasNode(seat))
+                .mapToObj(SimulatedDirectory::keyOf)
+                .filter(key -> !signers().hasEnd(key))
+                .toList();
+    }
+
+    @Override
+    public boolean fits(Epoch next) {
+        return true;
+    }
+
+    @Override
+    public void learn(Epoch epoch) {
+        process.after(
+                0,
+                () -> process.post(replica -> {
+                    cluster.reach(epoch.topology());
+                    machine.learn(epoch.topology(), epoch.signers(), replica);
+                }));
+    }
+
+    @Override
+    public Knock knockOf(int other) {
+        if (!cluster.topology().hasNode(other)
+                || !cluster.machine(other).isRunning()
+                || cluster.network().isCut(other, machine.node())
+                || cluster.network().isCut(machine.node(), other)) {
+            return Knock.UNHEARD;
+        }
+        return cluster.machine(other).housemates().stream()
+                        .allMatch(seat -> seat.isUp() && seat.replica().isReady())
+                ? Knock.READY
+                : Knock.RUNNING;
+    }
+
+    @Override
+    public void found(int group, byte[] founding, Runnable done) {
+        process.after(FOUNDING_MICROS, () -> {
+            machine.foundings().putIfAbsent(group, founding);
+            process.post(_ -> done.run());
+        });
+    }
+
+    @Override
+    public void stop() {
+        process.after(0, machine::drain);
+    }
+}
