@@ -6,6 +6,9 @@ import java.util.List;
 public record Deed(Deal deal, List<Seen> seen, long timeMs) {
     /** An item. {@code dueMs} is 0 unless it expires. */
     public record Found(Items.Place place, int writer, int version, int shelf, int code, long dueMs, int mark) {
+        /** The mark of an item that a scan of an index has found, if the scanning code has no such field. */
+        public static final int NO_FIELD = -1;
+
         public Found withMark(int other) {
             return new Found(place, writer, version, shelf, code, dueMs, other);
         }

@@ -224,7 +224,10 @@ public final class Items {
             found.addAll(describe(page.rows()));
             next = page.next();
         } while (next != null);
-        return found;
+        boolean hasMarks = Sticker.of(1).mark() != 0;
+        return hasMarks
+                ? found
+                : found.stream().map(item -> item.withMark(Found.NO_FIELD)).toList();
     }
 
     private static List<Found> find(Context cx, Step step) {

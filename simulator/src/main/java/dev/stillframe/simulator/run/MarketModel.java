@@ -98,21 +98,21 @@ final class MarketModel {
         Map<Place, Found> byPlace = new HashMap<>();
         found.forEach(item -> byPlace.put(item.place(), item));
         List<Found> wanted = new ArrayList<>();
-        boolean bare = isScanByBareJar(step, found, moment);
         for (Found item : select(step, items())) {
             Found shown = byPlace.get(item.place());
             if (shown != null || !expire(item, moment)) {
-                wanted.add(shown != null && (bare || isErased(item, shown, moment)) ? item.withMark(0) : item);
+                wanted.add(shown == null ? item : item.withMark(markOf(item, shown, moment)));
             }
         }
         return difference(step.verb() == Step.Verb.ALL ? select(step, found.stream()) : found, wanted);
     }
 
-    /** A scan of an index decodes every row with its caller's code, which may not have the mark yet though the row's group does. */
-    private boolean isScanByBareJar(Step step, List<Found> found, Moment moment) {
-        return (step.verb() == Step.Verb.BY_SHELF || step.verb() == Step.Verb.BY_CODE)
-                && found.stream().allMatch(item -> item.mark() == 0)
-                && bareJars.stream().anyMatch(period -> period.has(moment.stamp()));
+    /** A scan of an index gives rows to its caller's code, which may not have the field yet though the row's group does. It then says so. */
+    private int markOf(Found item, Found shown, Moment moment) {
+        if (shown.mark() == Found.NO_FIELD && bareJars.stream().anyMatch(period -> period.has(moment.stamp()))) {
+            return Found.NO_FIELD;
+        }
+        return isErased(item, shown, moment) ? 0 : item.mark();
     }
 
     /** While the groups switch to a jar without marks, it depends on who is asked. */

@@ -21,14 +21,18 @@ class MarketModelTest {
     private static final Found SECOND = new Found(new Place(0, 1), 8, 1, 1, 0, 0, 8);
 
     @Test
-    void aScanOfAnIndexMayMissEveryMarkUntilAllGroupsHaveItsJar() {
+    void codeWithoutTheFieldMayScanAnIndexUntilAllGroupsHaveTheNewJar() {
         assertThat(faultOf(Verb.BY_SHELF, 35, FIRST, SECOND)).isNull();
-        assertThat(faultOf(Verb.BY_SHELF, 35, FIRST.withMark(0), SECOND.withMark(0)))
+        assertThat(faultOf(Verb.BY_SHELF, 35, FIRST.withMark(Found.NO_FIELD), SECOND.withMark(Found.NO_FIELD)))
                 .isNull();
     }
 
     @Test
     void noOtherLossOfAMarkIsExcused() {
+        assertThat(faultOf(Verb.BY_SHELF, 41, FIRST.withMark(Found.NO_FIELD), SECOND.withMark(Found.NO_FIELD)))
+                .isNotNull();
+        assertThat(faultOf(Verb.BY_SHELF, 35, FIRST.withMark(0), SECOND.withMark(0)))
+                .isNotNull();
         assertThat(faultOf(Verb.BY_SHELF, 41, FIRST.withMark(0), SECOND.withMark(0)))
                 .isNotNull();
         assertThat(faultOf(Verb.BY_SHELF, 35, FIRST, SECOND.withMark(0))).isNotNull();
