@@ -36,9 +36,9 @@ final class Evolutions {
     private final Coverage coverage;
     private final Dice dice;
     private final WalletOwners owners;
-    private final boolean drawn;
     private final long gapMicros;
     private final List<Machine> deployers = new ArrayList<>();
+    private boolean drawn;
     private int erasuresBegun;
     private int erasuresOpen;
 
@@ -63,6 +63,11 @@ final class Evolutions {
         this.drawn = dice.chance(SHARE_OF_RUNS);
         this.gapMicros = dice.duration(60, 600);
         this.owners = new WalletOwners(cluster, coverage, dice.split(), violations);
+    }
+
+    /** Has it take part, whatever its seed drew. */
+    void insist() {
+        drawn = true;
     }
 
     void deploy() {

@@ -119,6 +119,22 @@ public record Plan(
                 usual.habit);
     }
 
+    /** A long, busy storm in which replicas keep running wrong code. No other fault masks that, or cuts a deployment short. */
+    static Plan drawDiverging(Dice dice) {
+        Plan usual = draw(dice);
+        return new Plan(
+                withReaders(new Topology(3, 3), dice.split()),
+                usual.limits,
+                usual.heapBytes,
+                List.of(Fault.DIVERGED_CODE),
+                3,
+                dice.duration(6_000, 7_000),
+                dice.duration(100, 200),
+                dice.duration(10, 20),
+                null,
+                null);
+    }
+
     /** The same, with the replicas on one set of shared nodes or two, where they may also fail alone. */
     Plan onSharedNodes(Dice dice) {
         int sets = Math.min(dice.oneOf(1, 1, 2), topology.groupCount());

@@ -45,6 +45,7 @@ public final class Run {
     private static final int CHANGING_ERAS_ONE_SEED_IN = 16;
     private static final int ATOMIC_ONE_SEED_IN = 8;
     private static final int INDEXED_ONE_SEED_IN = 16;
+    private static final int DIVERGING_ONE_SEED_IN = 16;
     private static final int SHARED_ONE_SEED_IN = 3;
     private static final int HALF_FULL_ONE_SEED_IN = 7;
 
@@ -112,6 +113,8 @@ public final class Run {
             run.include(atomic(seed, trace));
         } else if (seed % INDEXED_ONE_SEED_IN == 10) {
             run.include(indexed(seed, trace));
+        } else if (seed % DIVERGING_ONE_SEED_IN == 4) {
+            run.include(diverging(seed, trace));
         }
         return run.outcome(seed);
     }
@@ -162,6 +165,17 @@ public final class Run {
         run.visitors = Optional.of(new Librarians(run.cluster, run.coverage, run.dice.split(), run.violations::add));
         if (trace != null) {
             trace.accept("A second cluster has indexes: " + run.plan);
+        }
+        run.judge(trace, List::of);
+        return run.outcome(seed);
+    }
+
+    /** P6: that of some others, which aims at what the rest seldom reach: disputes, rebuilds, and deployments of stricter types. */
+    static Outcome diverging(long seed, @Nullable Consumer<String> trace) {
+        Run run = new Run(-seed, Plan::drawDiverging);
+        run.evolutions.insist();
+        if (trace != null) {
+            trace.accept("A second cluster has replicas that run wrong code: " + run.plan);
         }
         run.judge(trace, List::of);
         return run.outcome(seed);

@@ -4,16 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class RunTest {
     private static final int SEEDS = 150;
-
-    /** The rarest hard case takes about 40 seeds, and any change of the code gives every seed another history. */
-    private static final int SPARE_SEEDS = 300;
-
     private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
     private static final List<Outcome> OUTCOMES = new ArrayList<>();
 
@@ -94,16 +89,6 @@ class RunTest {
                 "stricter_deployments",
                 "updates_fenced",
                 "updates_refused_at_a_limit");
-        BooleanSupplier lacking =
-                () -> cases.stream().anyMatch(name -> coverage.counts().getOrDefault(name, 0L) == 0);
-        if (lacking.getAsBoolean()) {
-            Seeds.run(1 + SEEDS, SPARE_SEEDS, THREADS, outcome -> {
-                assertHolds(outcome);
-                coverage.add(outcome.coverage());
-                return lacking.getAsBoolean();
-            });
-        }
-
         assertThat(cases)
                 .allSatisfy(
                         name -> assertThat(coverage.counts().get(name)).as(name).isPositive());
