@@ -25,7 +25,10 @@ final class NodeSettings {
     /** From this size on, the default heap leaves enough for the rest. A heap that does not is the operator's own choice. */
     private static final long LEAST_MACHINE_BYTES = 448 << 20;
 
-    private static final long LEAST_REPLICA_HEAP_BYTES = 128 << 20;
+    private static final long LEAST_REPLICA_HEAP_BYTES = 96 << 20;
+
+    /** Below this, ZGC takes more for a log's entry than a node counts, so the launcher chooses another collector. */
+    private static final long LEAST_ZGC_HEAP_BYTES = 128 << 20;
 
     /** Even a small budget has room for this on each of a replica's four threads. */
     private static final long SMALL_RUN_BYTES = 2 << 20;
@@ -95,13 +98,15 @@ final class NodeSettings {
 
     /** A replica cannot refuse what its group commits. This goes by the flag, of which some collectors report only a part as usable. */
     private static void requireLeastHeap() {
-        long heapBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("MaxHeapSize")
-                .getValue());
-        if (heapBytes < LEAST_REPLICA_HEAP_BYTES) {
+        var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        long heapBytes = Long.parseLong(jvm.getVMOption("MaxHeapSize").getValue());
+        long leastBytes = Boolean.parseBoolean(jvm.getVMOption("UseZGC").getValue())
+                ? LEAST_ZGC_HEAP_BYTES
+                : LEAST_REPLICA_HEAP_BYTES;
+        if (heapBytes < leastBytes) {
             throw new ClusterException(
                     "a node with a replica needs a heap of at least %1$d MiB, and this one has %2$d MiB. Set STILLFRAME_JAVA_OPTS=-Xmx%1$dm, or more"
-                            .formatted(LEAST_REPLICA_HEAP_BYTES >> 20, heapBytes >> 20));
+                            .formatted(leastBytes >> 20, heapBytes >> 20));
         }
     }
 

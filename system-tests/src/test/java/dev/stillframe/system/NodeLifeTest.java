@@ -89,12 +89,16 @@ class NodeLifeTest {
     @Test
     void aReplicaWithLessThanTheLeastHeapIsRefused() {
         cluster.nodes.stop(1);
-        cluster.nodes.start(1, new LocalCluster.Options(96, false));
+        cluster.nodes.start(1, new LocalCluster.Options(96, false, List.of("-XX:+UseZGC")));
 
         eventually("the node stops", () -> cluster.nodes.exitedUnplanned(1));
         assertThat(cluster.nodes.logFile(1)).content().contains("at least 128 MiB, and this one has 96 MiB");
 
-        cluster.nodes.start(1, new LocalCluster.Options(128, false, List.of("-XX:+UseSerialGC")));
+        cluster.nodes.start(1, new LocalCluster.Options(80, false));
+        eventually("the node stops", () -> cluster.nodes.exitedUnplanned(1));
+        assertThat(cluster.nodes.logFile(1)).content().contains("at least 96 MiB, and this one has 80 MiB");
+
+        cluster.nodes.start(1, new LocalCluster.Options(96, false, List.of("-XX:+UseSerialGC")));
         cluster.nodes.awaitReady(TestCluster.PATIENCE);
         cluster.nodes.stop(1);
     }
