@@ -27,11 +27,6 @@ A plain update of B's shard can meanwhile draw a later value and commit. It meet
 delays only the updates that touch it. So it may not wait for A, even under a claim that lapses.
 If A drew anew whenever B had, it would need another row each time, and would starve under any steady load.
 
-## 1361 and 1426: a group of one starts alone with a wrong clock
-
-A clock that is two hours fast after a short stop, and a right one after a stop of two hours, look the same to a node that hears no other. P8 has it serve in the second case,
-so it cannot refuse the updates that use the time either.
-
 ## 38: a group of three stalls while one replica is down and another has restarted
 
 A runs, B has restarted, and C is silent. In one history C is dead, and B's disk is sound. In another, B and C acknowledged an update that A never heard of,
@@ -78,12 +73,6 @@ one of a million lost ids about once in a thousand times, and 512 plain restarts
 The other groups show that such a row was gone, but not why. In one history the lost update deleted it. In another it moved the row's value to a second table, and that copy is lost too.
 Both leave the same bytes everywhere. To delete the row again destroys, in the second, a value that was acknowledged before the loss. So the row stays, as after any lost
 deletion, and `status` names its table. `LostMajorityTest.soIsOneThatALostDeleteHadMadeWayFor` and `LostDeploymentTest.rowsInTheWrongShardDoNotStop…` show it.
-
-## 542: `upgrade` on an old `cluster.toml` wakes a grown group's old sole disk
-
-A group of one under 0.3.0 is copied with its `cluster.toml`. In one history it never grows, and the copy must upgrade and serve. In another it grows to three, and the copy is started
-while the other two are down. The copy holds no address of theirs, so the node and the command see the same in both. Groups of one can no longer grow.
-`old-file-wakes-old-sole-disk` shows it.
 
 ## 320: a ring of messages that multiply stops
 
