@@ -1,5 +1,13 @@
 // What JSON would silently turn into null, into {}, or into a part of itself.
 
+interface Inherited {
+  readonly properties: string[];
+  method?: string;
+}
+
+/** By prototype. To look again for each instance would double the time of a load. */
+const INHERITED = new WeakMap<object, Inherited>();
+
 /** Throws unless JSON holds all of a value. Its own members are checked when their turn comes. */
 export function requireSendable(value: unknown, key: string): void {
   const problem = problemOf(value);
@@ -27,25 +35,39 @@ function problemOf(value: unknown): string | undefined {
     return undefined;
   }
   const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
-  const hidden = kind === "Object" ? hiddenMemberOf(value) : `contents of this ${kind}`;
+  const hidden = kind === "Object" ? hiddenMemberOf(value, prototype) : `contents of this ${kind}`;
   return hidden && `JSON does not see the ${hidden}. Send a plain object, or give its class a toJSON method`;
 }
 
 /** A class may keep its state in private fields. That shows only in its getters, or in having methods and no visible field. */
-function hiddenMemberOf(instance: object): string | undefined {
+function hiddenMemberOf(instance: object, prototype: object): string | undefined {
+  const { properties, method } = membersOf(prototype);
   const visible = Object.keys(instance);
-  // The last prototype is Object's own, perhaps that of another realm.
-  for (let from = Object.getPrototypeOf(instance); Object.getPrototypeOf(from); from = Object.getPrototypeOf(from)) {
-    for (const [name, { get, value }] of Object.entries(Object.getOwnPropertyDescriptors(from))) {
-      if (name !== "constructor" && !visible.includes(name)) {
-        if (get || typeof value !== "function") {
-          return `inherited member ${name}`;
-        }
-        if (visible.length === 0) {
-          return `state behind the method ${name}`;
+  const unseen = properties.find((name) => !visible.includes(name));
+  if (unseen !== undefined) {
+    return `inherited member ${unseen}`;
+  }
+  if (method !== undefined && visible.length === 0) {
+    return `state behind the method ${method}`;
+  }
+  return Symbol.iterator in instance ? "items of this iterable" : undefined;
+}
+
+function membersOf(prototype: object): Inherited {
+  let members = INHERITED.get(prototype);
+  if (members === undefined) {
+    members = { properties: [] };
+    // The last prototype is Object's own, perhaps that of another realm.
+    for (let from = prototype; Object.getPrototypeOf(from); from = Object.getPrototypeOf(from)) {
+      for (const [name, { value }] of Object.entries(Object.getOwnPropertyDescriptors(from))) {
+        if (typeof value !== "function") {
+          members.properties.push(name);
+        } else if (name !== "constructor") {
+          members.method = name;
         }
       }
     }
+    INHERITED.set(prototype, members);
   }
-  return Symbol.iterator in instance ? "items of this iterable" : undefined;
+  return members;
 }
