@@ -6,12 +6,23 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { pathToFileURL } from "node:url";
 import { CallError, StillframeClient } from "../src/index.js";
-import { answer, freeze, hangUp, type MockNode, mockNode, refuse, reply, type Step, verdict } from "./mock.js";
+import {
+  answer,
+  DEAD_NODE,
+  freeze,
+  hangUp,
+  type MockNode,
+  mockNode,
+  refuse,
+  reply,
+  type Step,
+  verdict,
+} from "./mock.js";
 
 const BRIEF = { deadlineMs: 400 };
 const NOT_SENT = { code: /^(unavailable|deadline)$/ };
 
-function clientOf(...nodes: MockNode[]): StillframeClient {
+function clientOf(...nodes: Pick<MockNode, "url">[]): StillframeClient {
   return new StillframeClient({ nodes: nodes.map((node) => node.url) });
 }
 
@@ -79,11 +90,9 @@ test("keeps the token of the newest frame, to the last digit", async (t) => {
 });
 
 test("reads get past dead, refusing and frozen nodes", async (t) => {
-  const dead = await mockNode(t, []);
   const refusing = await mockNode(t, [refuse("unavailable")]);
   const frozen = await mockNode(t, [freeze]);
-  const client = clientOf(dead, refusing, frozen, await mockNode(t, [answer(1, "7")]));
-  dead.stop();
+  const client = clientOf(DEAD_NODE, refusing, frozen, await mockNode(t, [answer(1, "7")]));
   for (let i = 0; i < 2; i++) {
     assert.equal((await client.read("cell-0", "get")).result, 7);
   }
@@ -153,10 +162,8 @@ for (const [name, first] of Object.entries(doubtfulEndings)) {
   });
 }
 
-test("an update that reached no node has definitely failed", async (t) => {
-  const dead = await mockNode(t, []);
-  dead.stop();
-  await assert.rejects(clientOf(dead).update("cell-0", "put", null, BRIEF), NOT_SENT);
+test("an update that reached no node has definitely failed", async () => {
+  await assert.rejects(clientOf(DEAD_NODE).update("cell-0", "put", null, BRIEF), NOT_SENT);
 });
 
 test("different idempotency keys stay different", async (t) => {

@@ -6,7 +6,10 @@ import { text } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 
 const FIRST_PORT = 21_250;
-const PORTS = 250;
+const PORTS = 249;
+
+/** No mock listens here. A stopped mock's port could be taken by another file's, since files run side by side. */
+export const DEAD_NODE = { url: `http://127.0.0.1:${FIRST_PORT + PORTS}` };
 
 export type Step = (response: http.ServerResponse) => void;
 
