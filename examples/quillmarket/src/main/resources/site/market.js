@@ -62,9 +62,10 @@ let newest = { token: "", frame: 0n };
 export async function watch(method, fields, signal, show, vouch) {
   const argument = JSON.stringify({ user: USER, ...fields });
   while (!signal.aborted) {
-    const { token } = newest;
+    const { token, frame } = newest;
     const request = { body: argument, headers: { "Stillframe-Token": token }, signal };
     const error = await listen(`/v1/watch/storefront/${method}`, request, (name, data, freshUntil) => {
+      if (BigInt(data.frame) < frame) throw new Error("the answer is older than the token");
       keepToken(data);
       if (name === "answer") show({ ...data, method, argument });
       vouch(freshUntil);

@@ -1,14 +1,20 @@
 package dev.stillframe.client;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializationConfig;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleSerializers;
+import com.fasterxml.jackson.databind.ser.ContextualSerializer;
+import com.fasterxml.jackson.databind.ser.std.DateSerializer;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.util.Date;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +26,9 @@ final class OwnTypeWriters extends SimpleSerializers {
         if (Shapes.isEnum(raw)) {
             return new ConstantWriter();
         }
+        if (raw.getName().equals("java.sql.Timestamp")) {
+            return new TimestampWriter();
+        }
         return raw.isRecord() ? new RecordWriter(Shapes.isVariant(raw)) : null;
     }
 
@@ -27,6 +36,22 @@ final class OwnTypeWriters extends SimpleSerializers {
         @Override
         public void serialize(Enum<?> constant, JsonGenerator out, SerializerProvider provider) throws IOException {
             out.writeString(constant.name());
+        }
+    }
+
+    /** Jackson would cut it to milliseconds. It is known by its name, since a program may lack its module. */
+    private static final class TimestampWriter extends JsonSerializer<Date> implements ContextualSerializer {
+        @Override
+        public JsonSerializer<?> createContextual(SerializerProvider provider, @Nullable BeanProperty field)
+                throws JsonMappingException {
+            return field != null && field.getAnnotation(JsonFormat.class) != null
+                    ? DateSerializer.instance.createContextual(provider, field)
+                    : this;
+        }
+
+        @Override
+        public void serialize(Date time, JsonGenerator out, SerializerProvider provider) throws IOException {
+            out.writeString(time.toInstant().toString());
         }
     }
 

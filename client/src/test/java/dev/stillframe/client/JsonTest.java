@@ -9,6 +9,7 @@ import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.UnsupportedTypeException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -113,6 +114,15 @@ class JsonTest {
         assertAgreement(Void.class, null);
         assertAgreement(Nothing.class, new Nothing());
         assertAgreement(String.class, null);
+    }
+
+    @Test
+    void aDatabasesTimestampKeepsItsNanoseconds() {
+        String text = "2027-01-31T09:30:00.000000001Z";
+
+        assertThat(Json.write(Timestamp.from(Instant.parse(text))))
+                .asString(UTF_8)
+                .isEqualTo('"' + text + '"');
     }
 
     @Test

@@ -71,12 +71,12 @@ public sealed class TestClient permits TestCluster {
 
     /** A read by the names in its URL, which can name a shard. Returns the result's JSON. */
     public final String readJson(String service, String method, String argument) {
-        return new String(send(false, service, method, argument.getBytes(UTF_8)).get(), UTF_8);
+        return new String(send(false, service, method, bytesOf(argument)).get(), UTF_8);
     }
 
     /** An update by the names in its URL, which can name a shard. Returns the result's JSON. */
     public final String updateJson(String service, String method, String argument) {
-        return new String(send(true, service, method, argument.getBytes(UTF_8)).get(), UTF_8);
+        return new String(send(true, service, method, bytesOf(argument)).get(), UTF_8);
     }
 
     /** This client, with the same token, asking one node and no other. */
@@ -95,6 +95,14 @@ public sealed class TestClient permits TestCluster {
         Pending<byte[]> json =
                 send(update, stub.service(), stub.method(), stub.argument().toJson(argument));
         return () -> (R) stub.result().fromJson(json.get());
+    }
+
+    private static byte[] bytesOf(String json) {
+        if (!UTF_8.newEncoder().canEncode(json)) {
+            throw new IllegalArgumentException(
+                    "the JSON has half a surrogate pair, which UTF-8 cannot hold: escape it");
+        }
+        return json.getBytes(UTF_8);
     }
 
     private Pending<byte[]> send(boolean update, String service, String method, byte[] argument) {

@@ -29,6 +29,8 @@ class TestClusterTest {
         assertThat(balance).isEqualTo(95);
         assertThat(cluster.read(Accounts::postings, "ann")).containsExactly(95L, 7L);
         assertThat(cluster.readJson("accounts", "postings", "\"ann\"")).isEqualTo("[95,7]");
+        assertThatThrownBy(() -> cluster.readJson("accounts", "postings", "\"\uD800\""))
+                .hasMessageContaining("half a surrogate pair");
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.MisleadingRange;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.call.WrongShard;
@@ -242,7 +243,10 @@ final class CallRoute {
 
     /** An exception's message can quote any row that the call read, so it takes the same right as a proof. */
     static Response shownTo(ClientKey caller, Request request, Response response) {
-        if (response instanceof Failure failure && failure.code() == Code.SERVICE_ERROR && !caller.mayAskForProofs()) {
+        if (response instanceof Failure failure
+                && failure.code() == Code.SERVICE_ERROR
+                && !caller.mayAskForProofs()
+                && !MisleadingRange.isIt(failure)) {
             String summary = WrongShard.summaryOf(failure);
             String shown = summary != null
                     ? summary + " The node's log has the detail"

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.MisleadingRange;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.call.WrongShard;
@@ -33,6 +34,13 @@ class CallRouteTest {
         assertThat(((Failure) shown(false, wrong)).message())
                 .startsWith("wrong shard: vault.pin looks for a row of another shard in vault.pins. Call a method")
                 .doesNotContain("1234", "vault-1");
+    }
+
+    @Test
+    void anyKeySeesTheAdviceOnAMisleadingRange() {
+        Failure misleading = MisleadingRange.of("files.count", "files.all", "Leave the bounds null");
+
+        assertThat(shown(false, misleading)).isEqualTo(misleading);
     }
 
     @Test
