@@ -5,6 +5,8 @@ import java.util.List;
 /** The scripted bugs in indexes. */
 final class IndexBugs {
     private static final String WRITES = "updates/block/IndexWrites";
+    private static final String CURSORS = "group/run/CursorText";
+    private static final String FOREIGN = "anotherOrderIndexTableKeyOrClusterRejectsIt";
 
     static final List<ScriptedBug> ALL = List.of(
             seeded("a delete leaves its entry", "updates/block/UpdateRun", "keepIndexes(type, row, null);", ""),
@@ -94,7 +96,14 @@ final class IndexBugs {
                     WRITES,
                     "transaction.atomicRows() == null",
                     "false",
-                    "ofManyWhoRaceForAKeyOneGetsIt"));
+                    "ofManyWhoRaceForAKeyOneGetsIt"),
+            ofCursors("a cursor names no index", CURSORS, ".string(index.toString())", "", FOREIGN),
+            ofCursors("a cursor names no direction", CURSORS, ".bool(range.isBackward())", "", FOREIGN),
+            ofCursors("a cursor names no key", CURSORS, "? null : low", "? null : null", FOREIGN),
+            ofCursors("a cursor names no cluster", "app/Cursors", ".bytes(foundingSecret)", "", FOREIGN),
+            ofCursors("a cursor names no jar", CURSORS, ".bytes((byte[]) Objects.requireNonNull(origin))", "", "anIndexThatReturnsTakesItOnlyInTheSameJar"),
+            ofCursors("a resharding voids cursors", "group/catalog/IndexFills", "origin != null && other == null", "false", "itGoesOnThroughDeploymentsAndReshardingsOnAnyNode"),
+            ofCursors("a cursor's page names no table", "reads/export/Page", "|| !in.string().equals(table)", "", "p9APageOfAnotherTableHasItsFollowerBeginAgain"));
 
     private IndexBugs() {}
 
@@ -107,6 +116,10 @@ final class IndexBugs {
 
     private static ScriptedBug scripted(String name, String file, String right, String wrong, String method) {
         return new ScriptedBug(bug(name, file, right, wrong), "IndexTest", method);
+    }
+
+    private static ScriptedBug ofCursors(String name, String file, String right, String wrong, String method) {
+        return new ScriptedBug(bug(name, file, right, wrong), "CursorsTest", method);
     }
 
     private static PlantedBug bug(String name, String file, String right, String wrong) {
