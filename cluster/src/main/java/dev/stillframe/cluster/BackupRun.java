@@ -97,7 +97,7 @@ public final class BackupRun {
                 || sources.stream().anyMatch(source -> KeyCheck.needsKeys(admin, config.holderOf(source)));
         Topology topology = Restoration.topologyOf(
                 config.topology(), newestRoster(nodes).topology().voting());
-        return new Backup(path, frame, topology, RunningLimits.covering(nodes), digests, needsKeys);
+        return new Backup(path, frame, topology, RunningLimits.covering(nodes, config.limits()), digests, needsKeys);
     }
 
     /** This copy of the cluster file may be from before replicas or readers were added. */

@@ -24,8 +24,13 @@ public final class RunningLimits {
     /**
      * For a cluster that is to hold these nodes' data. Where they differ, as in a rolling restart, a row may need the highest figure.
      * A share of the heap takes the lowest, so that the shares still fit together.
+     *
+     * @param ifUntold for the nodes of an earlier release, which do not say, and whose state {@code upgrade --check} copies
      */
-    static Limits covering(List<NodeStatus> nodes) {
+    static Limits covering(List<NodeStatus> nodes, Limits ifUntold) {
+        if (told(nodes).isEmpty()) {
+            return ifUntold;
+        }
         if (told(nodes).isEmpty()) {
             throw new ClusterException("no node says what its limits are. Do they run this command's release?");
         }

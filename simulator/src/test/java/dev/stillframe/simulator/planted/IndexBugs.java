@@ -101,9 +101,24 @@ final class IndexBugs {
             ofCursors("a cursor names no direction", CURSORS, ".bool(range.isBackward())", "", FOREIGN),
             ofCursors("a cursor names no key", CURSORS, "? null : low", "? null : null", FOREIGN),
             ofCursors("a cursor names no cluster", "app/Cursors", ".bytes(foundingSecret)", "", FOREIGN),
-            ofCursors("a cursor names no jar", CURSORS, ".bytes((byte[]) Objects.requireNonNull(origin))", "", "anIndexThatReturnsTakesItOnlyInTheSameJar"),
-            ofCursors("a resharding voids cursors", "group/catalog/IndexFills", "origin != null && other == null", "false", "itGoesOnThroughDeploymentsAndReshardingsOnAnyNode"),
-            ofCursors("a cursor's page names no table", "reads/export/Page", "|| !in.string().equals(table)", "", "p9APageOfAnotherTableHasItsFollowerBeginAgain"));
+            ofCursors(
+                    "a cursor names no jar",
+                    CURSORS,
+                    ".bytes((byte[]) Objects.requireNonNull(origin))",
+                    "",
+                    "anIndexThatReturnsTakesItOnlyInTheSameJar"),
+            ofCursors(
+                    "a resharding voids cursors",
+                    "group/catalog/IndexFills",
+                    "origin != null && other == null",
+                    "false",
+                    "itGoesOnThroughDeploymentsAndReshardingsOnAnyNode"),
+            ofCursors(
+                    "a cursor's page names no table",
+                    "reads/export/Page",
+                    "|| !in.string().equals(table)",
+                    "",
+                    "p9APageOfAnotherTableHasItsFollowerBeginAgain"));
 
     private IndexBugs() {}
 
