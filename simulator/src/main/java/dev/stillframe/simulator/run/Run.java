@@ -261,6 +261,10 @@ public final class Run {
         restores.stop();
 
         cluster.await("the last change to finish", nemesis::hasFinished);
+        if (cluster.topology().voting() == 1) {
+            // Groups of one refuse to tell the time until most of their clocks agree, and the audits ask for it.
+            cluster.machines().forEach(machine -> machine.clocks().misset(0));
+        }
         cluster.await("every replica to recover", health::isWhollyCalm);
         cluster.awaitReady();
         archivists.stop();
