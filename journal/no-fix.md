@@ -38,35 +38,11 @@ It does not help if A was the last leader that it knows of, since B and C may ha
 Its signatures name no epoch, so an honest proof by two of three and a forgery by two of five can be the same bytes. Saved proofs must still verify.
 What such a proof has revealed cannot be taken back. Nodes no longer make them, and they count only for frames before the upgrade.
 
-## 24, 1164 and 1506: disks that go back, with no witness
+## 24: disks that go back, with no witness
 
-These need old copies on all of a group's disks. 0.4.0's manual promised that no later update is then lost, and [today's](../docs/promises.md#what-they-assume) excepts 1506.
-In history K, group G stops, and starts again on its disks. In history L, it runs on
-and acknowledges an update u, and then starts on a copy of K's disks. It reaches no node that heard of u. So G's disks, clocks and messages are the same
-in both, and only a client can show it a difference. In K, P8 has it serve. So it serves in L.
-
-**It acknowledges updates of a shard that had left (1506).** Let u be the move. A call with no token is the same in both histories. Meanwhile the shard's new group must
-serve it too, by P8. If each copy lets the same last seat be sold, no state has both sales. So one must be given up, and the group asks for consent.
-
-**It takes the lost token (24).** A token names one frame. In K, let another group H run on while G is down, and give a token of u's frame. That is the very token that L
-has for u, and G must take it in K. To name G's history in the token would not end this. A client sends only its oldest and newest token, and those of the release choose
-them by frame. So u's token drops out once the client has an earlier and a later one from H, which has never heard of u.
-
-**Nor can it refuse a token that is far ahead (1164).** In K, let a third group lose its majority. H hears its leap, while G is cut off. H's tokens then lie 1,000 days beyond
-all that G knows, and further with each loss, and G must take them. A token of a forgotten leap is no different.
-
-**It may give an id again (24).** A machine that is put back with its memory has the same clocks and random numbers, so no rule can be certain. For a mere copy of the disks,
-a random skip at each start would make a repeat unlikely. But G cannot tell that start from any other, and ids must rise. A skip of up to 2^30 counts would repeat
-one of a million lost ids about once in a thousand times, and 512 plain restarts would pass the least leap of a restore. That would put at risk a promise that holds today, so it was not built.
-
-**What this does not show.** The second reader found these gaps, so 24 and 1164 stay [open](open-bugs.md), with fixes that were not tried.
-
-- The argument for 24 covers only a client whose calls overlap. For calls in sequence, or in a cluster of one group, a token could name its history.
-- That for 1164 needs G cut off. If the whole cluster went back and all groups answer, a token beyond every group's clock is lost, and could be refused.
-- For copied disks, a floor for ids by the wall clock would not add up over restarts. It would share their room with the leaps of restores.
-- That for 1506 holds for rows that both copies wrote. The other updates could be kept aside, and need not be deleted.
-
-`LostHistoryTest` shows each: `withNoWitnessItStillTakesALostTokenAndRepeatsAnId`, `aTokenIsStillTakenIfTwoLeapsAreForgotten` and `onlyAnOperatorGivesUpWhatItTookForAShardThatHadLeft`.
+In history K, group G stops, and starts again on its disks. In history L, it runs on, acknowledges an update, and then starts on a copy of K's
+disks. If no other disk or running node has heard of that update, everything that G can ask is the same in both. It must serve in K, or no
+cluster could restart without a command, so it serves in L. [Witnesses](witnesses.md) leave only that case.
 
 ## 1441 and 1471: rows come back that were deleted for a lost resharding or deployment
 

@@ -18,12 +18,11 @@ million terms, and so goes the way of a forced election (`MissingBlocks`). A sea
 has a majority confirm that it still leads, and makes no block meanwhile. The answer that gives a starting replica its clock comes
 behind the seals, so this mostly happens before the group serves.
 
-A group that starts while it is cut off must serve (P8), and its new seals then replace the old. So a node that sees a group end a
+A group may go on without its witnesses, and its new seals then replace the old. So a node that sees a group end a
 silence repeats the seal from before for 3 s (`FormerSeals`), and the leader looks for that among the gaps of its log.
 
-If every node has restarted, nothing remembers the seals. A token cannot tell either, since a frame after the group's last block
-may be one that other groups sealed while it was down. Each group could store the others' seals, which would still leave a cluster
-of one group, and was not built.
+If every node has restarted, nothing remembers the seals. So [witnesses](../witnesses.md) now store them, and a restarted group waits
+for their answers. It gives up what it has lost only after consent (`WaitingGroupTest`).
 
 ## Test
 

@@ -13,13 +13,9 @@ The fix of bug 24 lets a group notice a loss after it has served. Rejoining assu
 
 ## Fix
 
-Two copies of a shard cannot be merged, and P8 makes a group serve while it is cut off. So such a group stays apart, and `status`
-says to save the updates from its log and then to consent with `force-election`.
+Two copies of a shard cannot be merged. So the group now waits for its [witnesses](../witnesses.md), and takes no such update. If an operator
+lets it go on without them, it stays apart once it learns of its loss, until a second consent.
 
 ## Test
 
-`LostHistoryTest.onlyAnOperatorGivesUp…` failed before. `old-disks-delete-new-updates` passes with its control.
-
-## Cost
-
-The group waits for the operator even if it took no update of that shard. One byte in the row of a loss.
+`WaitingGroupTest.itTakesNoUpdateForAShardThatHadLeft` and `aLossThatShowsAfterItHasServedNeedsAnotherConsent`.

@@ -27,5 +27,5 @@ After each change of leader, bulletins carry 18 more bytes for up to nine second
 
 ## What is left
 
-By the code, the sign is still lost if no node reaches the group's leader in those nine seconds. A voter's word of a mere silence,
-which is all that shows a machine that was put back with its memory, is not passed on.
+Those nine seconds no longer matter to a [witness](../witnesses.md). It stores its last three names' seals, and each new leader asks it until it answers
+(`WaitingGroupTest.aWitnessThatWasAwayStillTellsLater`). They still bound what any other node remembers.

@@ -10,6 +10,7 @@ import dev.stillframe.cluster.Watch;
 import dev.stillframe.core.base.cluster.Topology;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,15 +18,15 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "force-election",
-        description = "Lets a stuck group's bare majority elect a node, without the replicas that it waits for.",
-        footer = "If one of that majority has lost or rolled back its disk, acknowledged updates may be lost.")
+        description = "Lets a stuck group go on without the replicas, disks or witnesses that it waits for.",
+        footer = "This is your consent to lose any acknowledged updates that the running replicas lack.")
 final class ForceElectionCommand implements Runnable {
     private static final Duration MAJORITY_PATIENCE = Duration.ofSeconds(10);
 
     @Parameters(
             paramLabel = "NODE",
             description =
-                    "The replica with the greatest height, such as g0-r1. A shared node stands in each of its groups that has no leader.")
+                    "The replica with the greatest height, such as g0-r1. A shared node stands in each of its groups that has no leader or waits for consent.")
     String node = "";
 
     @Mixin
@@ -42,8 +43,11 @@ final class ForceElectionCommand implements Runnable {
         try (var admin = new AdminClient(folder)) {
             ClusterConfig config = folder.config();
             int named = config.member(node).node();
-            List<Integer> chosen =
-                    config.topology().isShared(named) ? withoutLeader(config, admin, named) : List.of(named);
+            List<Integer> chosen = (config.topology().isShared(named) ? stuck(config, admin, named) : List.of(named))
+                    .stream()
+                            .map(replica ->
+                                    waitingLeader(config, admin, replica).orElse(replica))
+                            .toList();
             // The order lasts for a while, and would count a successor that came up meanwhile.
             new Watch(MAJORITY_PATIENCE, _ -> {})
                     .await(
@@ -65,15 +69,24 @@ final class ForceElectionCommand implements Runnable {
         }
     }
 
-    private List<Integer> withoutLeader(ClusterConfig config, AdminClient admin, int shared) {
+    private List<Integer> stuck(ClusterConfig config, AdminClient admin, int shared) {
         List<Integer> replicas = config.topology().heldBy(shared).stream()
                 .filter(replica ->
-                        admin.leader(config.topology().groupOf(replica)).isEmpty())
+                        admin.leader(config.topology().groupOf(replica)).isEmpty()
+                                || waitingLeader(config, admin, replica).isPresent())
                 .toList();
         if (replicas.isEmpty()) {
             throw new ClusterException("nothing was changed: every group of " + node + " has a leader");
         }
         return replicas;
+    }
+
+    /** Only a leader can take the consent that it waits for, whichever of its replicas was named. */
+    private static Optional<Integer> waitingLeader(ClusterConfig config, AdminClient admin, int replica) {
+        return admin.status(config.membersOf(config.topology().groupOf(replica))).stream()
+                .filter(status -> status.isLeader() && status.awaitsConsent())
+                .map(status -> status.member().node())
+                .findAny();
     }
 
     /** Throws if waiting would not help. */

@@ -17,6 +17,7 @@ import dev.stillframe.cluster.Preparation;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -69,6 +70,10 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
             String name = Topology.groupName(group);
             List<NodeStatus> replicas = nodesOf(group);
             lines.add(name + ": " + verdict(replicas));
+            replicas.stream()
+                    .flatMap(replica -> replica.lastLoss().stream())
+                    .max(Comparator.naturalOrder())
+                    .ifPresent(time -> lines.add("  last loss: " + time + ". Updates from before then may be missing"));
             String placed = services.keySet().stream()
                     .filter(service -> name.equals(services.get(service)))
                     .collect(joining(", "));
@@ -213,6 +218,15 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
         }
         if (replicas.stream().allMatch(NodeStatus::isEmpty)) {
             return "STUCK: every replica's disk is empty. If this is the group's first start, run `stillframe bootstrap`. If not, mount its disks, or `stillframe restore`";
+        }
+        if (replicas.stream().anyMatch(NodeStatus::awaitsConsent)) {
+            return (replicas.stream().anyMatch(NodeStatus::isLeader)
+                            ? "STUCK: it has lost updates, and waits for your consent; "
+                            : "STUCK: no leader until its latest disks return, or you consent to a loss; ")
+                    + counts;
+        }
+        if (replicas.stream().anyMatch(NodeStatus::awaitsWitnesses)) {
+            return "STUCK: no leader until other groups confirm that its disks are not old copies; " + counts;
         }
         if (replicas.stream().noneMatch(NodeStatus::isLeader)) {
             return "STUCK: no leader; " + counts;

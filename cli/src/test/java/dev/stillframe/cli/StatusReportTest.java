@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class StatusReportTest {
     @ParameterizedTest
-    @ValueSource(strings = {"apart", "cannot_commit"})
+    @ValueSource(strings = {"apart", "cannot_commit", "awaits_consent", "awaits_witnesses"})
     void aGroupThatHasALeaderButDoesNotServeIsStuck(String gauge, @TempDir Path dir) {
         ClusterConfig config = ClusterPlan.loopback(1, 1, 7000).create(dir).config();
         var status = JsonNodeFactory.instance.objectNode().put("role", "leader");
@@ -25,6 +25,18 @@ class StatusReportTest {
                                 config, List.of(new NodeStatus(config.members().getFirst(), status)))
                         .text())
                 .contains("g0: STUCK");
+    }
+
+    @Test
+    void aLossIsShownAfterTheGroupHasRejoined(@TempDir Path dir) {
+        ClusterConfig config = ClusterPlan.loopback(1, 1, 7000).create(dir).config();
+        var status = JsonNodeFactory.instance.objectNode().put("role", "leader").put("ready", true);
+        status.putObject("gauges").put("last_loss_unix_seconds", 86_400);
+
+        assertThat(new StatusReport(
+                                config, List.of(new NodeStatus(config.members().getFirst(), status)))
+                        .text())
+                .contains("last loss: 1970-01-02T00:00:00Z");
     }
 
     @Test

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.core.group.catalog.Catalogs;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A node's answer to {@code GET /v1/admin/status}. One that gave none has the role {@code down} or {@code unknown}, and a warning. */
@@ -107,6 +109,22 @@ public record NodeStatus(Member member, JsonNode json) {
     /** Whether it leads a group that has yet to rejoin the others, after it lost its majority. */
     public boolean leadsApart() {
         return json.path("gauges").path("apart").asLong() > 0;
+    }
+
+    /** Whether its group has restarted, and too few other groups have confirmed that it has forgotten nothing. */
+    public boolean awaitsWitnesses() {
+        return json.path("gauges").path("awaits_witnesses").asLong() > 0;
+    }
+
+    /** Whether its group may have lost updates, and goes on only with the right disks or after {@code force-election}. */
+    public boolean awaitsConsent() {
+        return json.path("gauges").path("awaits_consent").asLong() > 0;
+    }
+
+    /** When its group last went on without some of its disks. */
+    public Optional<Instant> lastLoss() {
+        long seconds = json.path("gauges").path("last_loss_unix_seconds").asLong();
+        return seconds == 0 ? Optional.empty() : Optional.of(Instant.ofEpochSecond(seconds));
     }
 
     /** Whether it leads a group that a final backup has stopped for good. */

@@ -2,10 +2,15 @@ package dev.stillframe.simulator;
 
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.runtime.link.Tag;
+import dev.stillframe.core.runtime.link.Via;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The links between machines. A link with no fault delivers every batch once and in order, as TCP does. */
 public final class Network {
@@ -21,6 +26,7 @@ public final class Network {
     /** The same, each among processes. */
     private final List<LinkFault> faults = new ArrayList<>();
 
+    private @Nullable Tag lostKind;
     private long[][] lastArrivalMicros = {};
 
     Network(SimulatedCluster cluster, RandomGenerator random) {
@@ -40,6 +46,11 @@ public final class Network {
         cluster.trace().note(() -> "network adds " + fault);
         given.add(fault);
         faults.add(fault.amongProcesses(cluster.topology()));
+    }
+
+    /** From now on, every message of one kind between separate nodes is lost, whatever else is healed. Null ends that. */
+    public void loseEvery(@Nullable Tag kind) {
+        lostKind = kind;
     }
 
     public void remove(LinkFault fault) {
@@ -135,10 +146,23 @@ public final class Network {
         }
         Machine receiver = cluster.machine(to);
         if (receiver.isUp()) {
-            receiver.receive(from, topology, signers, batch);
+            receiver.receive(from, topology, signers, lostKind == null ? batch : without(lostKind, batch, topology));
         } else if (random.nextDouble() < HINT_CHANCE / 10) {
             hint(from, to);
         }
+    }
+
+    private static byte[] without(Tag kind, byte[] batch, Topology topology) {
+        Decoder in = new Decoder(batch);
+        Encoder out = new Encoder().i64(in.i64());
+        while (in.remaining() > 0) {
+            Tag tag = in.oneOf(Tag.values());
+            byte[] body = in.bytes();
+            if ((tag == Tag.VIA ? Via.read(new Decoder(body), topology).inner() : tag) != kind) {
+                out.u8(tag.ordinal()).bytes(body);
+            }
+        }
+        return out.toBytes();
     }
 
     private void hint(int listener, int lost) {

@@ -49,6 +49,7 @@ class RegressionTest {
 
         cluster.group(0).forEach(machine -> machine.clocks().misset(-3_600 * SECOND));
         cluster.group(0).forEach(Machine::start);
+        forgoWitnesses();
         runFor(350 * MILLISECOND);
 
         assertThat(read(0, "cell-0", "a")).isEqualTo("new");
@@ -134,6 +135,7 @@ class RegressionTest {
         Machine blank = cluster.machine(2);
         blank.drive().insert(new MemoryDisk());
         cluster.group(0).forEach(Machine::start);
+        forgoWitnesses();
         blank.drive().slowBy(50 * MILLISECOND);
         cluster.await(
                 "the blank replica to have a leader",
@@ -340,6 +342,7 @@ class RegressionTest {
     void restartsOutOfHearingDoNotSetAClockBackLittleByLittle() {
         start(2, 1, Limits.DEFAULTS.with(Limit.BLOCK_INTERVAL_MS, 20));
         cluster.isolate(node -> node == 1);
+        forgoWitnesses();
         for (int i = 0; i < 40; i++) {
             stampOfPut(0, "cell-0");
             cluster.submit(0, request("cell-0", new Argument.Put("a", "v")), _ -> {});
@@ -434,6 +437,7 @@ class RegressionTest {
             cluster.group(2).forEach(Machine::cutPower);
             cluster.group(2).forEach(machine -> machine.clocks().misset(3_600 * SECOND));
             cluster.group(2).forEach(Machine::start);
+            forgoWitnesses();
             Machine preferred = cluster.awaitLeader(0);
             preferred.kill();
             runFor(SECOND);
@@ -579,8 +583,14 @@ class RegressionTest {
         cluster.group(group).forEach(Machine::cutPower);
         cluster.group(group).forEach(machine -> machine.clocks().misset(3_600 * SECOND));
         cluster.group(group).forEach(Machine::start);
+        forgoWitnesses();
         cluster.awaitReady();
         return cut;
+    }
+
+    /** From now on, an operator lets any group that restarts alone go on. */
+    private void forgoWitnesses() {
+        Consenter.watch(cluster, Consenter.Wait.WITNESSES, _ -> {});
     }
 
     private Set<Integer> nodesOf(int group) {

@@ -20,8 +20,8 @@ record OldElection(Node node, Ledger ledger) implements Step {
         if (run.regime().version() < FIRST_VERSION_THAT_NOTICES
                 && HistoryLoss.isUnnoticed(run.state(), term)
                 && !isRecent(term)) {
-            HistoryLoss.notice(
-                    run.state(), term, node.clock().now(), node.clock().now());
+            HistoryLoss.noticed(term, node.clock().now(), true, 0)
+                    .enter(run.state(), node.clock().now());
         }
         return true;
     }

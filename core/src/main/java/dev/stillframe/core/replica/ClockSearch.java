@@ -42,10 +42,10 @@ final class ClockSearch {
     /** The furthest that a peer's clock can be from the monotonic one here, going by its slow answers. */
     private long mostOffset = UNBOUNDED;
 
-    ClockSearch(Node node) {
+    ClockSearch(Node node, long nonce) {
         this.node = node;
         this.startedAt = node.now();
-        this.nonce = node.host().random().nextLong();
+        this.nonce = nonce;
     }
 
     /** Asks its own group and others from time to time, until the clock is settled. */

@@ -445,9 +445,9 @@ public final class Replica {
         drainUntil = node.now() + LONGEST_DRAIN_MICROS;
     }
 
-    /** An operator's override: lets a bare majority of replicas that have not joined elect this one. */
+    /** An operator's override: lets a bare majority of replicas that have not joined elect this one, and consents to what that loses. */
     public void forceElection() {
-        voter().replication.forceElection();
+        voter().replication.raft.forceElection();
     }
 
     /** Hears that a link is being made to it. */

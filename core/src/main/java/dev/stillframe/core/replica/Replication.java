@@ -2,6 +2,7 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.across.rejoin.MissingBlocks;
+import dev.stillframe.core.across.witness.Vouching;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.certify.Certifier;
@@ -31,6 +32,7 @@ import dev.stillframe.core.updates.propose.Strain;
 import dev.stillframe.core.updates.reproduce.Reproducer;
 import dev.stillframe.core.updates.submit.Forward;
 import dev.stillframe.core.updates.submit.Submissions;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +56,8 @@ final class Replication implements Raft.Events {
     final DiskRoom room;
     final ClockSearch clockSearch;
     final ClockPoll clockPoll;
+    final LogTail logTail;
+    final Vouching vouching;
     private final Node node;
     private final ServiceJobs jobs;
     private final EarlyCommands early;
@@ -89,7 +93,10 @@ final class Replication implements Raft.Events {
         this.conversion = new Conversion(node, ledger, raft, applier::append);
         this.missing = new MissingBlocks(ledger, raft, horizon);
         node.timers().refresh();
-        this.clockSearch = new ClockSearch(node);
+        this.logTail = new LogTail(raft, ledger, applier);
+        long nonce = node.host().random().nextLong();
+        this.vouching = new Vouching(node, raft, horizon, leaders, logTail, nonce);
+        this.clockSearch = new ClockSearch(node, nonce);
         this.clockPoll = new ClockPoll(node, ledger);
     }
 
@@ -134,12 +141,16 @@ final class Replication implements Raft.Events {
                 || (height == before && catalogs.problems().findAny().isPresent());
     }
 
-    void forceElection() {
-        if (proposer != null && proposer.rejoiner().isApart()) {
-            proposer.rejoiner().force();
-        } else {
-            raft.forceElection();
-        }
+    /** Whether its group has or may have lost updates, and goes on only with the right disks or an operator's consent. */
+    boolean awaitsConsent() {
+        return raft.lacksDisks()
+                || isOnOldDisks()
+                || (proposer != null && proposer.rejoiner().awaitsConsent());
+    }
+
+    /** Whether another node knows of a block that its group lacks, and the group has made none in its place. */
+    boolean isOnOldDisks() {
+        return (vouching.isRefuted() && !raft.lacksDisks()) || missing.awaitsConsent();
     }
 
     void drain() {
@@ -228,6 +239,7 @@ final class Replication implements Raft.Events {
                         @Override
                         public void logged(BlockRun.Finished block, long payloadBytes) {
                             applier.append(block, payloadBytes);
+                            Objects.requireNonNull(proposer).logged(block.block());
                         }
 
                         @Override
@@ -266,6 +278,7 @@ final class Replication implements Raft.Events {
         raft.keepLead(horizon.crowd() == Crowd.JAMMED);
         raft.hearOfTerm(leaders.term(node.group()));
         node.timers().wakeIn(raft.turn());
+        vouching.turn(proposer != null);
         if (raft.isLeader() && raft.commitIndex() == raft.lastIndex()) {
             clockPoll.rideOnHeartbeats();
         }
@@ -324,6 +337,11 @@ final class Replication implements Raft.Events {
             node.counters().increment(Counter.ELECTIONS_WON);
             LOG.info("{} leads term {}", node.topology().nodeName(node.self()), ledTerm);
         }
+    }
+
+    @Override
+    public boolean isVouchedFor() {
+        return vouching.isVouchedFor();
     }
 
     private void rebuilt() {

@@ -6,6 +6,7 @@ import dev.stillframe.core.across.message.Stalled;
 import dev.stillframe.core.across.move.MoveNote;
 import dev.stillframe.core.across.rejoin.RejoinNote;
 import dev.stillframe.core.across.reshard.ReshardNote;
+import dev.stillframe.core.across.witness.WitnessNote;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.certify.Ping;
@@ -89,6 +90,7 @@ final class VoterDispatcher {
                 }
             }
             case WALL_READING -> replication.clockPoll.receive(from, WallReading.read(in));
+            case WITNESS -> replication.vouching.receive(from, WitnessNote.read(in));
             case REJOIN -> {
                 if (proposer != null) {
                     proposer.rejoiner().receive(from, RejoinNote.read(in));

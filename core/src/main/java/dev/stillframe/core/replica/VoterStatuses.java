@@ -1,21 +1,20 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.cluster.Limit;
-import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Condemned;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Leftovers;
-import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.frame.Seals;
 import dev.stillframe.core.runtime.node.Node;
-import dev.stillframe.core.updates.block.Block;
 import dev.stillframe.core.updates.propose.Proposer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a group's replica adds to a node's {@link Status}. */
 final class VoterStatuses {
@@ -32,6 +31,7 @@ final class VoterStatuses {
 
         return replication.isServing()
                 && !replication.isApart()
+                && !replication.awaitsConsent()
                 && !replication.applier.isDiskHung()
                 && !replication.hasStoodStillFor(STANDSTILL_MICROS)
                 && replication.horizon.isInTouch()
@@ -58,7 +58,11 @@ final class VoterStatuses {
         gauges.put("snapshot_bytes", ledger.retainedBytes());
         gauges.put("idempotency_bytes", ledger.tip().header().tally().keyBytes());
         gauges.put("log_entries", replication.raft.lastIndex() - replication.raft.firstIndex() + 1);
-        gauges.put("last_logged_stamp", lastLoggedStamp(replication));
+        gauges.put("last_logged_stamp", replication.logTail.lastStamp());
+        gauges.put("awaits_witnesses", replication.vouching.isWaiting() ? 1L : 0L);
+        gauges.put("awaits_consent", replication.awaitsConsent() ? 1L : 0L);
+        gauges.put(
+                "last_loss_unix_seconds", HistoryLoss.of(ledger.newestState()).wallMicros() / 1_000_000);
         gauges.put("last_update_height", replication.applier.history().lastUpdateHeight());
         Proposer proposer = replication.proposer();
         if (proposer != null) {
@@ -69,22 +73,18 @@ final class VoterStatuses {
         }
     }
 
-    /** A replica that has had no leader since its start has applied nothing of its log. */
-    private static long lastLoggedStamp(Replication replication) {
-        for (long index = replication.raft.lastIndex(); index >= replication.raft.firstIndex(); index--) {
-            byte[] payload = replication.raft.payload(index);
-            if (payload.length > 0) {
-                return Block.isOfFormatOne(payload)
-                        ? 0
-                        : Header.read(new Decoder(payload)).stamp();
-            }
+    private static @Nullable String waitingFor(Node node, Replication replication) {
+        if (replication.isOnOldDisks()) {
+            return "its group's disks are old copies: other nodes know of later blocks. Put the latest disks back and"
+                    + " restart the group. If they are gone, use `stillframe restore`, or give up the later updates with"
+                    + " `stillframe force-election " + node.topology().nodeName(node.self()) + "`";
         }
-        return replication.ledger.tip().stamp();
+        return replication.vouching.isWaiting() ? replication.vouching.describe() : replication.raft.waitingFor();
     }
 
     static List<String> warnings(Node node, Replication replication) {
         List<String> warnings = new ArrayList<>();
-        String waitingFor = replication.raft.waitingFor();
+        String waitingFor = waitingFor(node, replication);
         if (waitingFor != null) {
             warnings.add(waitingFor);
         }

@@ -6,12 +6,13 @@ import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Damages disks, within the bound that a group survives: a minority.
+ * Damages disks, within the bound that a group survives: a minority. It may also take more of them away for a while.
  * A disk counts as damaged until its replica has joined again.
  */
 final class DiskDamage {
@@ -34,6 +35,10 @@ final class DiskDamage {
     private final Set<Machine> damaged = new HashSet<>();
     private final Set<Machine> miscompiled = new HashSet<>();
     private final Map<Machine, MemoryDisk> backups = new HashMap<>();
+
+    /** The disks that are away, while their machines run on empty ones. */
+    private final Map<Machine, MemoryDisk> unmounted = new LinkedHashMap<>();
+
     private int fewestVoting = Topology.MOST_REPLICAS;
 
     DiskDamage(SimulatedCluster cluster, Health health, Dice dice) {
@@ -58,7 +63,7 @@ final class DiskDamage {
     }
 
     boolean isNone() {
-        return cluster.machines().stream().noneMatch(damaged::contains);
+        return unmounted.isEmpty() && cluster.machines().stream().noneMatch(damaged::contains);
     }
 
     /** Takes the copy that a later roll-back returns to. */
@@ -85,6 +90,42 @@ final class DiskDamage {
         (folders.size() == 1 || dice.chance(0.5) ? folders : List.of(dice.pick(folders)))
                 .forEach(each -> damage(each, kind));
         damaged.addAll(replicas);
+    }
+
+    /**
+     * Restarts most of a group's machines before their disks are mounted. That is beyond the bound, but nobody consents to a loss, so
+     * the group must wait. Returns false if other damage is under way.
+     */
+    boolean unmountMost(List<Machine> members) {
+        if (!isNone()
+                || fewestVoting != Topology.MOST_REPLICAS
+                || !cluster.machines().stream().allMatch(health::hasEverJoined)) {
+            return false;
+        }
+        for (Machine machine :
+                dice.some(members, dice.between(cluster.topology().majority(), members.size()))) {
+            cluster.trace().note(() -> machine.name() + " restarts without its disk");
+            machine.cutPower();
+            for (Machine each : machine.housemates()) {
+                unmounted.put(each, each.drive().disk().copy());
+                each.drive().insert(new MemoryDisk());
+            }
+            machine.start();
+        }
+        return true;
+    }
+
+    /** A group that has gone on beside the empty disks now finds them old copies. */
+    void remount() {
+        unmounted.keySet().forEach(Machine::cutPower);
+        unmounted.forEach((machine, disk) -> {
+            cluster.trace().note(() -> machine.name() + " gets its disk back");
+            machine.drive().insert(disk);
+            damaged.addAll(replicasBeside(machine).stream()
+                    .filter(each -> each.settings().hasGroup())
+                    .toList());
+        });
+        unmounted.clear();
     }
 
     /** Damages some pages for a while, under a replica that goes on running. Returns false if it has none. */
@@ -170,6 +211,6 @@ final class DiskDamage {
                         .filter(other -> !other.equals(machine) && damaged.contains(other))
                         .count();
         int minority = (Math.min(fewestVoting, cluster.topology().voting()) - 1) / 2;
-        return others < minority;
+        return others < minority && unmounted.isEmpty();
     }
 }

@@ -3,6 +3,7 @@ package dev.stillframe.simulator.run;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.simulator.Consenter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
@@ -145,6 +146,8 @@ final class LostMajorities {
                                     .filter(scene::isPresent)
                                     .isEmpty())
                     .forEach(each -> each.replica().forceElection());
+            // A crash may come between the election and the block that records the consent.
+            Consenter.lookOnce(cluster, Consenter.Wait.DISKS);
             scene.after(LOOK_MICROS, () -> forceWhileNeeded(survivor));
         }
     }

@@ -26,6 +26,7 @@ final class Nemesis implements Observer {
     private final SimulatedCluster cluster;
     private final Plan plan;
     private final Health health;
+    private final Coverage coverage;
     private final Dice dice;
     private final DiskDamage damage;
     private final Operator operator;
@@ -41,6 +42,7 @@ final class Nemesis implements Observer {
         this.cluster = cluster;
         this.plan = plan;
         this.health = health;
+        this.coverage = coverage;
         this.dice = dice;
         suspensions = new Suspensions(cluster);
         damage = new DiskDamage(cluster, health, dice);
@@ -58,6 +60,7 @@ final class Nemesis implements Observer {
     /** Ends every fault but those of the clocks, which a cluster has to live with. */
     void stop() {
         stopped = true;
+        damage.remount();
         cluster.network().heal();
         for (Machine machine : cluster.machines()) {
             machine.drive().repair();
@@ -165,7 +168,14 @@ final class Nemesis implements Observer {
                 slowDown(victim);
             }
             case DISK_FAILURE -> victim.drive().failAfter((int) (dice.duration(1, 100) / 1000) - 1);
-            case EMPTY_DISK -> damage.inflict(victim, Kind.EMPTY);
+            case EMPTY_DISK -> {
+                if (dice.chance(0.4) && operator.isIdle() && damage.unmountMost(members)) {
+                    coverage.add("majorities_unmounted", 1);
+                    after(faultMicros(), damage::remount);
+                } else {
+                    damage.inflict(victim, Kind.EMPTY);
+                }
+            }
             case ROLLED_BACK_DISK -> {
                 damage.inflict(victim, Kind.ROLLED_BACK);
                 damage.backUp(dice.pick(members));

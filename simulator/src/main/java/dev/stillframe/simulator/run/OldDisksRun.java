@@ -12,6 +12,7 @@ import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.history.check.Rule;
 import dev.stillframe.history.check.Violation;
+import dev.stillframe.simulator.Consenter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
@@ -36,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P10 beyond its assumptions: the second cluster of every fourth seed, in which all disks of a group go back to a copy, again and
- * again. That loses updates, but must cost no message that is acknowledged afterwards, and run no message or callback twice.
+ * again. If its witnesses know better, it must not serve until its disks return or an operator consents. A loss must cost no
+ * message that is acknowledged afterwards, and run no message or callback twice.
  */
 final class OldDisksRun {
     private static final byte[] JAR = ApplicationJar.of(Parcels.class);
@@ -47,7 +49,11 @@ final class OldDisksRun {
     private static final long CALL_MICROS = 1_000;
     private static final int MOST_WAITS = 30;
 
-    private record Copy(int group, List<MemoryDisk> disks) {}
+    /** A witness has stored a seal within this time, if all groups serve and no link is disturbed. */
+    private static final long WITNESSED_MICROS = 600_000;
+
+    /** @param sentBefore how many parcels had been sent by then */
+    private record Copy(int group, List<MemoryDisk> disks, int sentBefore) {}
 
     private final Dice dice;
     private final Coverage coverage;
@@ -56,6 +62,11 @@ final class OldDisksRun {
 
     /** Those that were sent and acknowledged since a group last went back. */
     private final List<Parcel> owed = new ArrayList<>();
+
+    private final List<Violation> unasked = new ArrayList<>();
+
+    /** While it is set, the operator is away, and consents to nothing. */
+    private boolean absent;
 
     private List<Shard> layout = List.of();
     private boolean stopping;
@@ -66,7 +77,7 @@ final class OldDisksRun {
     private OldDisksRun(Dice dice, Coverage coverage) {
         this.dice = dice;
         this.coverage = coverage;
-        var topology = new Topology(dice.between(2, 3), dice.oneOf(1, 1, 3));
+        var topology = new Topology(dice.oneOf(2, 2, 3, 3, 4), dice.oneOf(1, 1, 3));
         this.cluster = new SimulatedCluster(
                 topology, Limits.DEFAULTS, 64 << 20, dice.random().nextLong());
     }
@@ -112,6 +123,7 @@ final class OldDisksRun {
         // its return.
         layout = shards();
         sendLater(dice.duration(10, 100));
+        consentLater();
         reshape();
         layout = shards();
         cluster.timeline().runFor(WAIT_MICROS);
@@ -120,6 +132,8 @@ final class OldDisksRun {
             cluster.timeline().runFor(dice.duration(30, 1_500));
             if (copies.isEmpty() || (rounds > 1 && dice.chance(0.4))) {
                 copy();
+            } else if (dice.chance(0.4)) {
+                goBackByMistake();
             } else {
                 goBack();
             }
@@ -130,6 +144,19 @@ final class OldDisksRun {
         reshape();
         cluster.timeline().runFor(dice.duration(100, 1_500));
         sending = false;
+    }
+
+    /** Now and then the operator also loses patience with a group's witnesses, so that it serves on old disks. */
+    private void consentLater() {
+        cluster.timeline().after(dice.duration(200, 600), () -> {
+            if (!absent) {
+                Consenter.lookOnce(cluster, Consenter.Wait.DISKS);
+                if (dice.chance(0.5)) {
+                    Consenter.lookOnce(cluster, Consenter.Wait.WITNESSES);
+                }
+            }
+            consentLater();
+        });
     }
 
     private void sendLater(long gapMicros) {
@@ -186,9 +213,7 @@ final class OldDisksRun {
         int group = anyGroup();
         List<Machine> machines = cluster.group(group);
         stop(machines);
-        copies.add(new Copy(
-                group,
-                machines.stream().map(machine -> machine.drive().disk().copy()).toList()));
+        copies.add(new Copy(group, disksOf(machines), sent));
         cluster.trace().note(() -> "the disks of " + Topology.groupName(group) + " are copied");
         machines.forEach(Machine::start);
     }
@@ -203,14 +228,59 @@ final class OldDisksRun {
             long errorMicros = -dice.duration(1_000, 100_000);
             cluster.machines().forEach(machine -> machine.clocks().misset(errorMicros));
         }
-        for (int replica = 0; replica < machines.size(); replica++) {
-            machines.get(replica).drive().insert(copy.disks().get(replica).copy());
-        }
+        insert(machines, copy.disks());
         cluster.trace().note(() -> Topology.groupName(copy.group()) + " goes back to copy " + copies.indexOf(copy));
         coverage.add("groups_on_old_disks", 1);
         owed.clear();
         sentBeforeLoss = sent;
         stopped.forEach(Machine::start);
+    }
+
+    /** The right disks return before anybody has consented, so nothing may be lost. */
+    private void goBackByMistake() {
+        Copy copy = dice.pick(copies);
+        cluster.network().heal();
+        cluster.machines().forEach(machine -> machine.clocks().misset(0));
+        cluster.timeline().runFor(2 * WAIT_MICROS);
+        cluster.awaitReady();
+        absent = true;
+        boolean lacksOne = owed.stream()
+                .anyMatch(parcel -> parcel.number() >= copy.sentBefore() && groupOf(parcel.from()) == copy.group());
+        cluster.timeline().runFor(WITNESSED_MICROS);
+        if (lacksOne
+                && cluster.machines().stream()
+                        .allMatch(machine -> machine.replica().isReady())) {
+            coverage.add("old_disks_by_mistake", 1);
+            List<Machine> machines = cluster.group(copy.group());
+            stop(cluster.machines());
+            List<MemoryDisk> right = disksOf(machines);
+            insert(machines, copy.disks());
+            cluster.trace()
+                    .note(() -> Topology.groupName(copy.group()) + " is given copy " + copies.indexOf(copy)
+                            + " by mistake");
+            disturbLinks();
+            cluster.machines().forEach(Machine::start);
+            if (cluster.timeline()
+                    .runUntil(() -> cluster.leader(copy.group()).isPresent(), dice.duration(500, 4_000))) {
+                unasked.add(new Violation(
+                        Rule.ACKNOWLEDGED_IS_LOGGED,
+                        Topology.groupName(copy.group()) + " leads on old disks, with no consent"));
+            }
+            stop(machines);
+            insert(machines, right);
+            machines.forEach(Machine::start);
+        }
+        absent = false;
+    }
+
+    private static List<MemoryDisk> disksOf(List<Machine> machines) {
+        return machines.stream().map(machine -> machine.drive().disk().copy()).toList();
+    }
+
+    private static void insert(List<Machine> machines, List<MemoryDisk> disks) {
+        for (int replica = 0; replica < machines.size(); replica++) {
+            machines.get(replica).drive().insert(disks.get(replica).copy());
+        }
     }
 
     /** Perhaps moves a shard, splits the shards, or merges them. */
@@ -269,7 +339,7 @@ final class OldDisksRun {
         List<Event> events =
                 IntStream.range(0, KEYS).boxed().flatMap(this::eventsOf).toList();
         Map<Event, Long> times = events.stream().collect(Collectors.groupingBy(event -> event, Collectors.counting()));
-        List<Violation> violations = new ArrayList<>();
+        List<Violation> violations = new ArrayList<>(unasked);
         for (Event event : events) {
             Parcel parcel = event.parcel();
             // A timer whose firing was lost fires again.

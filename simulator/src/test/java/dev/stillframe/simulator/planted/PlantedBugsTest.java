@@ -198,6 +198,16 @@ class PlantedBugsTest {
                     "notBlank += standing == Standing.BLANK ? 0 : 1; joined += standing == Standing.JOINED ? 1 : 0;",
                     "notBlank++; joined += standing == Standing.RETURNED ? 0 : 1;"),
             new PlantedBug(
+                    "Witnesses: a group on old disks needs none",
+                    "across/witness/Vouching.java",
+                    "return hasEnoughAnswers() && !knowsLaterBlock();",
+                    "return true;"),
+            new PlantedBug(
+                    "Witnesses: a majority of empty disks elects",
+                    "group/consensus/Quorum.java",
+                    "isEveryone() && !mayHaveForgotten()",
+                    "isEveryone() && notBlank > 0"),
+            new PlantedBug(
                     "A disk that looks whole is trusted",
                     "group/consensus/Quorum.java",
                     "return joined >= majority();",

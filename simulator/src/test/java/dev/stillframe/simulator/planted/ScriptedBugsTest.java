@@ -29,6 +29,7 @@ class ScriptedBugsTest {
                     ControllerBugs.ALL,
                     ReuseBugs.ALL,
                     WatchBugs.ALL,
+                    WitnessBugs.ALL,
                     DeploymentBugs.ALL,
                     FeedBugs.ALL,
                     FieldBugs.ALL,

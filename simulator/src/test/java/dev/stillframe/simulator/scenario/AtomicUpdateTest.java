@@ -12,6 +12,7 @@ import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
@@ -258,12 +259,14 @@ class AtomicUpdateTest {
     @Test
     void aDeploymentWaitsForLentRows() {
         payWithNoWayBack(0, b, 1);
+        cluster.network().loseEvery(Tag.LOAN);
 
         cluster.submitDeployment(READER, PLAIN_JAR, 1, _ -> {});
         stage.runFor(1_500);
         assertThat(fresh("coins", b).outcome()).isEqualTo("1");
         assertThat(versionIn(1)).isEqualTo(Release.versionOf(JAR));
         cluster.network().heal();
+        cluster.network().loseEvery(null);
         cluster.await("the deployment", () -> versionIn(1).equals(Release.versionOf(PLAIN_JAR)));
         assertThat(fresh("coins", b).outcome()).isEqualTo("1");
     }

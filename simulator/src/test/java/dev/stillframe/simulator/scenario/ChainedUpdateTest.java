@@ -133,6 +133,7 @@ class ChainedUpdateTest {
 
         cluster.machines().forEach(Machine::cutPower);
         cluster.group(0).forEach(Machine::start);
+        stage.forgoWitnessesAfter(1_000);
         cluster.awaitReady();
 
         for (Machine machine : cluster.group(0)) {

@@ -152,7 +152,8 @@ class ConversionTest {
                 .update("accounts.add", 0, "k")
                 .stopped(group -> group == 0 ? Raft.TERMS_IN_ERA : 1));
         stage.cluster.group(1).forEach(Machine::start);
-        stage.runFor(3_000);
+        stage.forgoWitnessesAfter(1_000);
+        stage.runFor(2_000);
         int inSecondGroup = IntStream.range(0, ACCOUNTS)
                 .filter(id -> stage.update(3, "accounts-1.add", id).code().equals("ok"))
                 .findFirst()

@@ -29,7 +29,7 @@ class CutOffWitnessTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void theGroupLearnsOfItsLossAllTheSame(int seed) {
-        var stage = new Stage(JAR, new Topology(4, 1), Limits.DEFAULTS, 256 << 20, seed);
+        var stage = new Stage(JAR, new Topology(4, 1), Limits.DEFAULTS, 256 << 20, seed).withoutWitnesses();
         SimulatedCluster cluster = stage.cluster;
         List<Machine> forgetting =
                 IntStream.range(0, 3).mapToObj(cluster::machine).toList();

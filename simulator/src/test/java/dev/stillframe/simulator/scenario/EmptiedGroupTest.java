@@ -90,7 +90,7 @@ class EmptiedGroupTest {
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "3, true"})
     void soItDoesOnItsFirstFiles(int replicas, boolean fullStop) throws IOException {
-        var stage = new Stage(JAR, new Topology(2, replicas), Limits.DEFAULTS, 64 << 20, 1);
+        var stage = new Stage(JAR, new Topology(2, replicas), Limits.DEFAULTS, 64 << 20, 1).consentingToLosses();
         stage.update(0, "orders.send", 1).result();
         stage.runFor(1_000);
         (fullStop ? stage.cluster.machines() : stage.cluster.group(0)).forEach(Machine::kill);
@@ -116,7 +116,7 @@ class EmptiedGroupTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void soDoesOneThatWasAdded(boolean fullStop) throws IOException {
-        var stage = new Stage(JAR, new Topology(1, 1), Limits.DEFAULTS, 64 << 20, 1);
+        var stage = new Stage(JAR, new Topology(1, 1), Limits.DEFAULTS, 64 << 20, 1).consentingToLosses();
         SimulatedCluster cluster = stage.cluster;
         cluster.foundGroupsFrom(cluster.machine(0));
         Machine added =

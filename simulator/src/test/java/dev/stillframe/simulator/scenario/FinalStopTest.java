@@ -229,7 +229,7 @@ class FinalStopTest {
             lost.drive().insert(new MemoryDisk());
         }
         wide.cluster.group(1).forEach(Machine::start);
-        wide.runFor(6_000);
+        wide.consentingToLosses().runFor(6_000);
         assertThat(wide.warnings()).anyMatch(warning -> warning.contains("has lost a deployment"));
 
         assertThat(wide.cluster.tryDeploy(0, without, 1, "Count.note")).isInstanceOf(Answer.class);

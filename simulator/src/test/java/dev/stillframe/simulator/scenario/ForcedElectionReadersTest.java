@@ -26,7 +26,8 @@ class ForcedElectionReadersTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void theyFollowTheNewHistoryWhileItIsLowerThanTheLostOne(int readers) {
-        var stage = new Stage(JAR, new Topology(2, 3).withReadersApart(readers), Limits.DEFAULTS, 256 << 20, 1);
+        var stage = new Stage(JAR, new Topology(2, 3).withReadersApart(readers), Limits.DEFAULTS, 256 << 20, 1)
+                .consentingToLosses();
         stage.update(3, "counts.add", "{}").result();
         stage.runFor(1_500);
         stage.cluster.machine(0).kill();

@@ -6,6 +6,7 @@ import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Stalled;
 import dev.stillframe.core.across.rejoin.RejoinNote;
 import dev.stillframe.core.across.reshard.ReshardNote;
+import dev.stillframe.core.across.witness.WitnessNote;
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
@@ -19,6 +20,7 @@ import dev.stillframe.core.group.work.Suspicion;
 import dev.stillframe.core.reads.read.Samples;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.frame.NamedSeal;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.updates.reproduce.MissedRows;
@@ -189,6 +191,9 @@ class LinkMessageFuzzTest {
         recent.put(
                 Tag.REJOIN,
                 new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), question.toBytes()))));
+        var testimony = new Encoder();
+        new WitnessNote.Answer(1, List.of(new NamedSeal(1, 1))).write(testimony);
+        recent.put(Tag.WITNESS, new ArrayDeque<>(List.of(new Sent(3, 0, testimony.toBytes()))));
         recent.putAll(LOANS);
         cluster.machine(0).replica().survey().poll();
         cluster.export(0, (exports, done) -> exports.rows("back", "rows", null, null, done));

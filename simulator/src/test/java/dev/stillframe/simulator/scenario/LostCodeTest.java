@@ -35,7 +35,7 @@ class LostCodeTest {
 
     @Test
     void aCallOfALostMethodIsRefusedForItsToken() {
-        var stage = new Stage(TestJars.compile(SOURCE.formatted(1, "")), 1);
+        var stage = new Stage(TestJars.compile(SOURCE.formatted(1, "")), 1).consentingToLosses();
         stage.runFor(1_500);
         stage.cluster.machine(2).kill();
         stage.runFor(1_500);
@@ -60,7 +60,7 @@ class LostCodeTest {
     /** g1 has no shard of the service. */
     @Test
     void alsoAtAnotherGroupsNodeIfAllHaveLostIt() {
-        var stage = new Stage(TestJars.compile(SOURCE.formatted(1, "")), 2);
+        var stage = new Stage(TestJars.compile(SOURCE.formatted(1, "")), 2).consentingToLosses();
         stage.runFor(1_500);
         List.of(2, 5).forEach(node -> stage.cluster.machine(node).kill());
         stage.runFor(3_000);

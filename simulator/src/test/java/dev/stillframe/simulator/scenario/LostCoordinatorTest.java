@@ -21,7 +21,7 @@ class LostCoordinatorTest {
             }
             """;
 
-    private final Stage stage = new Stage(TestJars.compile(SOURCE.formatted(1)), 2);
+    private final Stage stage = new Stage(TestJars.compile(SOURCE.formatted(1)), 2).consentingToLosses();
     private final SimulatedCluster cluster = stage.cluster;
 
     @Test

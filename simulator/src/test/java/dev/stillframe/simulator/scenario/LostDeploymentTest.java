@@ -43,7 +43,8 @@ class LostDeploymentTest {
     private static final byte[] OWN = jar(own("a"));
     private static final int KEYS = 16;
 
-    private final Stage stage = new Stage(TestJars.compile(SOURCE.formatted("Other.class", "")), 2);
+    private final Stage stage =
+            new Stage(TestJars.compile(SOURCE.formatted("Other.class", "")), 2).consentingToLosses();
 
     @ParameterizedTest
     @ValueSource(ints = {1, 4})

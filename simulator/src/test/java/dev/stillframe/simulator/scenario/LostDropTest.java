@@ -56,7 +56,7 @@ class LostDropTest {
     private static final int KEYS = 6;
     private static final int SURVIVOR = 3;
 
-    private final Stage stage = new Stage(WITHOUT, 2);
+    private final Stage stage = new Stage(WITHOUT, 2).consentingToLosses();
     private final SimulatedCluster cluster = stage.cluster;
 
     @Test

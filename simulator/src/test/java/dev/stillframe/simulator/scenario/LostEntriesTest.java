@@ -42,7 +42,7 @@ class LostEntriesTest {
     private SimulatedCluster cluster;
 
     private void tearTheRowFromItsEntries(Topology topology) {
-        stage = new Stage(JAR, topology, Limits.DEFAULTS, 256 << 20, 1);
+        stage = new Stage(JAR, topology, Limits.DEFAULTS, 256 << 20, 1).withoutWitnesses();
         cluster = stage.cluster;
         Machine borrower = cluster.machine(0);
         List<Machine> lenders = List.of(cluster.machine(1), cluster.machine(2));

@@ -10,7 +10,6 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.time.ClusterClock;
-import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import java.util.ArrayList;
@@ -177,8 +176,8 @@ class LostHistoryTest {
         cluster.group(0).forEach(each -> each.clocks().misset(slowClocks ? -HOUR_MICROS : 0));
 
         cluster.isolate(node -> node < replicas);
-        cluster.group(0).forEach(Machine::start);
-        stage.runFor(4_000);
+        startAlone();
+        stage.runFor(1_000);
         put(0, "alone");
         cluster.network().heal();
         startAll();
@@ -227,8 +226,8 @@ class LostHistoryTest {
         startAll();
         Stage.Reply lost = goBackToOldDisks(4);
         cluster.isolate(node -> node == 0);
-        host(0).start();
-        stage.runFor(6_000);
+        startAlone();
+        stage.runFor(3_000);
 
         cluster.network().heal();
         startAll();
@@ -238,14 +237,15 @@ class LostHistoryTest {
 
     @Test
     void evenIfItHasRestartedFromALaterCheckpoint() {
-        stage = new Stage(JAR, new Topology(2, 1), Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 1 << 10), 256 << 20, 1);
+        stage = new Stage(JAR, new Topology(2, 1), Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 1 << 10), 256 << 20, 1)
+                .consentingToLosses();
         cluster = stage.cluster;
         Stage.Reply lost = goBackToOldDisks();
         cluster.isolate(node -> node == 0);
         for (int start = 0; start < 2; start++) {
             host(0).kill();
-            host(0).start();
-            stage.runFor(60_000);
+            startAlone();
+            stage.runFor(57_000);
         }
 
         cluster.network().heal();
@@ -260,7 +260,7 @@ class LostHistoryTest {
         begin(new Topology(2, replicas), 1);
         Stage.Reply lost = goBackToOldDisks();
         cluster.isolate(node -> node < replicas);
-        cluster.group(0).forEach(Machine::start);
+        startAlone();
         for (int pause = 0; pause < 24; pause++) {
             stage.runFor(4_000);
             cluster.group(0).forEach(Machine::pause);
@@ -322,50 +322,19 @@ class LostHistoryTest {
         assertThat(frameOf(put(0, "later")) - frameOf(alone)).isLessThan(HOUR_MICROS);
     }
 
-    /** Bug 24, which is open. The group cannot tell these disks from those of a plain restart. */
     @Test
-    void withNoWitnessItStillTakesALostToken() {
+    void aLostTokenIsRefusedAndNoIdRepeatedThoughEveryNodeHasRestarted() {
         begin(new Topology(2, 1), 1);
         Stage.Reply lost = goBackToOldDisks();
         cluster.machines().forEach(Machine::kill);
 
         startAll();
 
-        assertThat(stage.readAfter(tokenOf(lost), 0, "price.get", "{}").outcome())
-                .isEqualTo("'kept'");
-        assertThat(put(0, "new").outcome()).isNotEqualTo(lost.outcome());
-    }
-
-    /** Bug 1506, which is open: it acknowledges that update. */
-    @Test
-    void onlyAnOperatorGivesUpWhatItTookForAShardThatHadLeft() {
-        begin(new Topology(2, 1), 1);
-        host(0).kill();
-        MemoryDisk copy = host(0).drive().disk().copy();
-        startAll();
-        stage.administer(0, 0, new Command.MoveShard("price", 1)).body();
-        stage.runFor(3_000);
-        host(0).kill();
-        host(0).drive().insert(copy);
-        cluster.isolate(node -> node == 0);
-        host(0).start();
-        stage.runFor(4_000);
-        put(0, "alone");
-
-        cluster.network().heal();
-        stage.runFor(5_000);
-        host(0).kill();
-        host(0).start();
-        stage.runFor(10_000);
-
-        assertThat(stage.warnings()).anyMatch(text -> text.contains("its copy of price"));
-        host(0).replica().forceElection();
-        startAll();
-        assertThat(stage.read(0, "price.get", "{}").outcome()).isEqualTo("'kept'");
+        assertTold(lost);
     }
 
     private void begin(Topology topology, long seed) {
-        stage = new Stage(JAR, topology, Limits.DEFAULTS, 256 << 20, seed);
+        stage = new Stage(JAR, topology, Limits.DEFAULTS, 256 << 20, seed).consentingToLosses();
         cluster = stage.cluster;
         put(0, "kept");
         stage.runFor(1_500);
@@ -388,7 +357,7 @@ class LostHistoryTest {
         for (int start = 0; start < times; start++) {
             host(0).kill();
             stage.runFor(1_500);
-            host(0).start();
+            startAlone();
             cluster.awaitLeader(0);
             stage.runFor(1_500);
         }
@@ -398,8 +367,14 @@ class LostHistoryTest {
         List<Machine> group = cluster.group(0);
         group.forEach(each -> each.clocks().misset(-HOUR_MICROS));
         cluster.isolate(node -> node < group.size());
-        group.forEach(Machine::start);
-        stage.runFor(forMs);
+        startAlone();
+        stage.runFor(forMs - 3_000);
+    }
+
+    /** If g0 reaches no witness, an operator wrongly vouches for its disks. */
+    private void startAlone() {
+        cluster.group(0).forEach(Machine::start);
+        stage.forgoWitnessesAfter(3_000);
     }
 
     private Stage.Reply goBackToOldDisks() {

@@ -47,11 +47,12 @@ class LostLoanTest {
     private static final String FIRST = SOURCE.formatted(", int note", ", 7");
 
     private final Stage stage = new Stage(
-            TestJars.compile(FIRST),
-            new Topology(2, 3),
-            Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 1 << 10),
-            256 << 20,
-            1);
+                    TestJars.compile(FIRST),
+                    new Topology(2, 3),
+                    Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 1 << 10),
+                    256 << 20,
+                    1)
+            .consentingToLosses();
     private final SimulatedCluster cluster = stage.cluster;
 
     @ParameterizedTest
@@ -169,7 +170,8 @@ class LostLoanTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLenderRefusesThemAlsoIfABorrowerOnOldDisksGaveTheRowBackFirst(boolean moved) {
-        var shop = new Stage(TestJars.compile(FIRST), new Topology(moved ? 4 : 3, 1), Limits.DEFAULTS, 256 << 20, 1);
+        var shop = new Stage(TestJars.compile(FIRST), new Topology(moved ? 4 : 3, 1), Limits.DEFAULTS, 256 << 20, 1)
+                .withoutWitnesses();
         Machine borrower = shop.cluster.machine(0);
         List<Machine> lenders = (moved ? List.of(1, 3) : List.of(1))
                 .stream().map(shop.cluster::machine).toList();
@@ -206,7 +208,8 @@ class LostLoanTest {
     /** Only g2 remembers the lost return, so g1 has ended the loan anew before it learns of that. */
     @Test
     void andIfItWasItselfOnOldDisksWhenTheRowCameBackAsUnchanged() {
-        var shop = new Stage(TestJars.compile(FIRST), new Topology(3, 1), Limits.DEFAULTS, 256 << 20, 1);
+        var shop = new Stage(TestJars.compile(FIRST), new Topology(3, 1), Limits.DEFAULTS, 256 << 20, 1)
+                .withoutWitnesses();
         Machine borrower = shop.cluster.machine(0);
         Machine lender = shop.cluster.machine(1);
         String seen = tokenOf(shop.await(payWithNoWayBack(shop, Set.of(0), Set.of(1))));
@@ -234,7 +237,7 @@ class LostLoanTest {
     /** The till takes along what it did in g0's lost time, and neither g0 nor g1 remembers that it has passed between them. */
     @Test
     void theTornRowsAreNotAllKnownIfAShardLeftByWayOfAnotherGroupThatLostIt() {
-        var three = new Stage(TestJars.compile(FIRST), 3);
+        var three = new Stage(TestJars.compile(FIRST), 3).consentingToLosses();
         three.runFor(1_500);
         List.of(2, 5).forEach(node -> three.cluster.machine(node).kill());
         for (int group = 0; group < 2; group++) {
@@ -297,11 +300,13 @@ class LostLoanTest {
         three.runFor(3_000);
         three.cluster.machines().stream().filter(Machine::isUp).forEach(Machine::kill);
         three.cluster.group(1).forEach(Machine::start);
-        three.runFor(5_000);
+        three.forgoWitnessesAfter(2_000);
+        three.runFor(3_000);
         three.administer(3, 1, new Command.WriteOff(2, three.cluster.topology().epoch()))
                 .body();
         three.cluster.group(2).forEach(Machine::start);
-        three.runFor(5_000);
+        three.forgoWitnessesAfter(2_000);
+        three.runFor(3_000);
 
         assertThat(three.update(6, "till.pay", 1).code()).isIn("deadline", "unavailable");
         assertThat(three.count(Counter.LOANS_GRANTED)).isZero();

@@ -60,7 +60,7 @@ class LostMajorityTest {
     private static final int CALLER = 6;
 
     /** g0 has orders and counts-0, and g1 has stock and counts-1. */
-    private final Stage stage = new Stage(JAR, 3);
+    private final Stage stage = new Stage(JAR, 3).consentingToLosses();
 
     private final SimulatedCluster cluster = stage.cluster;
 

@@ -121,6 +121,8 @@ class LostVotesTest {
         assertThat(cluster.leader(0)).isEmpty();
 
         cluster.machine(2).start();
+        cluster.timeline().runFor(3 * WHILE_MICROS);
+        cluster.machine(0).replica().forceElection();
         cluster.awaitReady();
         assertThat(walk(0)).contains("kept");
     }

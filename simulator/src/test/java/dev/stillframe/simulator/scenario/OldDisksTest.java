@@ -44,7 +44,7 @@ class OldDisksTest {
     private static final int SENDER = 0;
     private static final int RECEIVER = 1;
 
-    private final Stage stage = new Stage(JAR, new Topology(2, 1), Limits.DEFAULTS, 64 << 20, 1);
+    private final Stage stage = new Stage(JAR, new Topology(2, 1), Limits.DEFAULTS, 64 << 20, 1).withoutWitnesses();
     private final SimulatedCluster cluster = stage.cluster;
 
     @Test

@@ -13,6 +13,7 @@ import dev.stillframe.history.Json;
 import dev.stillframe.history.Reply;
 import dev.stillframe.history.probe.Argument;
 import dev.stillframe.history.probe.Step;
+import dev.stillframe.simulator.Consenter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
@@ -49,6 +50,7 @@ class OrderTest {
         cluster.group(0).forEach(Machine::cutPower);
         cluster.group(0).forEach(machine -> machine.clocks().misset(3_600 * SECOND));
         cluster.group(0).forEach(Machine::start);
+        Consenter.watch(cluster, Consenter.Wait.WITNESSES, _ -> {});
 
         assertNeverOutOfOrder(put(0, IN_A, "first"), put(3, IN_B, "second"));
     }

@@ -30,7 +30,7 @@ class RejoinAmidMovesTest {
     private static final String FIELD = "Item.mark";
     private static final int KEYS = 8;
 
-    private final Stage stage = new Stage(MARKED, 2);
+    private final Stage stage = new Stage(MARKED, 2).consentingToLosses();
     private final SimulatedCluster cluster = stage.cluster;
 
     @Test

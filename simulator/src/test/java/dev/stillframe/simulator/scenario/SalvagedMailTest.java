@@ -243,7 +243,8 @@ class SalvagedMailTest {
 
         List.of(0, 1).forEach(group -> cluster.group(group).forEach(Machine::kill));
         List.of(0, 2).forEach(group -> cluster.group(group).forEach(Machine::start));
-        stage.runFor(15_000);
+        stage.forgoWitnessesAfter(3_000);
+        stage.runFor(12_000);
 
         assertThat(coins("bank")).containsOnly(1);
     }

@@ -218,7 +218,8 @@ class ShardMoveTest {
         move(2);
         stage.cluster.group(0).forEach(Machine::kill);
         stage.cluster.group(1).forEach(Machine::start);
-        stage.runFor(5_000);
+        stage.forgoWitnessesAfter(1_000);
+        stage.runFor(4_000);
 
         assertThat(stage.update(3, "accounts.tick", "{}").outcome()).isEqualTo("1");
         stage.awaitOutcome(3, "accounts.count", "'noted'", "1");

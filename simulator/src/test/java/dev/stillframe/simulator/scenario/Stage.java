@@ -16,8 +16,10 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.Consenter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
@@ -99,6 +101,25 @@ final class Stage {
     static Stage cramped(byte[] jar, int groups, int heapMebibytes) {
         return new Stage(
                 jar, groups, Limits.DEFAULTS.with(Limit.DATA_MIB, heapMebibytes / 2), (long) heapMebibytes << 20, 1);
+    }
+
+    /** From now on, an operator gives up the lost updates of any group that asks for that. */
+    Stage consentingToLosses() {
+        Consenter.watch(cluster, Consenter.Wait.DISKS, _ -> {});
+        return this;
+    }
+
+    /** From now on no witness is heard, and an operator consents to everything. So a group can serve on old disks. */
+    Stage withoutWitnesses() {
+        cluster.network().loseEvery(Tag.WITNESS);
+        Consenter.watch(cluster, Consenter.Wait.WITNESSES, _ -> {});
+        return consentingToLosses();
+    }
+
+    /** Runs for a while, after which an operator lets the groups that still wait for witnesses go on without them. */
+    void forgoWitnessesAfter(long millis) {
+        runFor(millis);
+        Consenter.lookOnce(cluster, Consenter.Wait.WITNESSES);
     }
 
     /** {@code call} is such as {@code front.page}. The argument is JSON, in which single quotes stand for double. */

@@ -274,7 +274,8 @@ class WallClockTest {
                 stage.cluster.machine((near + i) % groups).clocks().misset(2 * HOUR_MICROS);
                 stage.cluster.machine((near + i) % groups).start();
             }
-            stage.runFor(5_000);
+            stage.forgoWitnessesAfter(2_500);
+            stage.runFor(2_500);
             assertThat(stage.update(near, "near.touch", 0).code()).isEqualTo("unavailable");
             assertThat(stage.read(near, "near.see", 0).code()).isEqualTo("unavailable");
             assertThat(stage.read(near, "near.rang", 3_600_000).outcome()).isEqualTo("false");
@@ -360,6 +361,7 @@ class WallClockTest {
         machines().forEach(Machine::kill);
         stage.runFor(60_000);
         stage.cluster.machine(near).start();
+        stage.forgoWitnessesAfter(2_500);
         stage.cluster.awaitLeader(near);
         stage.runFor(5_000);
 
@@ -378,7 +380,8 @@ class WallClockTest {
         int near = stage.cluster.machine(0).replica().status().services().get("near");
         machines().forEach(Machine::kill);
         stage.cluster.machine(near).start();
-        stage.runFor(3_000);
+        stage.forgoWitnessesAfter(2_500);
+        stage.runFor(500);
         stage.update(near, "near.tell", 7).body();
         stage.runFor(20_000);
         assertThat(stage.read(near, "near.rang", 7).outcome()).isEqualTo("false");

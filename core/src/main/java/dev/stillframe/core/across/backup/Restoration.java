@@ -84,6 +84,8 @@ public final class Restoration {
             case RETIREMENT, WRITTEN_OFF, CHANGE, AGREED_EPOCH, FINAL_STOP -> false;
             // It counts its terms anew too.
             case HISTORY_LOSS, OWN_LOSSES -> false;
+            // They are of the old cluster's blocks.
+            case WITNESSED_SEALS -> false;
             // Every group is restored to one frame, so whatever was under way between them goes on.
             case DEPLOYMENT,
                     JAR_LIST,

@@ -20,9 +20,10 @@ import java.util.List;
  * it is of, wherever it is kept: in a token, a seal, a follower's place or a reader's store.
  *
  * @param noticedAt on the cluster clock. The replicas that were lost have said nothing since
- * @param servedSince whether the group had served on old disks by then
+ * @param awaitsConsent whether no operator has agreed to the loss yet
+ * @param wallMicros when it was noticed, for operators. It is 0 if an earlier release noticed it
  */
-public record HistoryLoss(long era, long noticedAt, boolean servedSince) {
+public record HistoryLoss(long era, long noticedAt, boolean awaitsConsent, long wallMicros) {
     /** Whether a group must keep to itself at a certified block. */
     public static boolean keepsApart(AppliedBlock block) {
         long term = block.header().term();
@@ -52,20 +53,23 @@ public record HistoryLoss(long era, long noticedAt, boolean servedSince) {
                 + ClusterClock.HISTORY_MICROS;
     }
 
-    /** {@code keptUntil} is the stamp up to which the group has kept all that it showed. */
-    public static void notice(WritableRows state, long term, long keptUntil, long now) {
+    public static HistoryLoss noticed(long term, long now, boolean consented, long wallMicros) {
+        return new HistoryLoss(eraOf(term), now, !consented, wallMicros);
+    }
+
+    /** Sets the group apart. {@code keptUntil} is the stamp up to which it has kept all that it showed. */
+    public void enter(WritableRows state, long keptUntil) {
         Deployment before = Deployment.of(state.get(Deployment.key()));
-        new HistoryLoss(eraOf(term), now, before.apart() && of(state).servedSince()).store(state);
-        var time = new LostTime(keptUntil, now + LossNotice.FIRST_LEAD_MICROS);
+        store(state);
+        var time = new LostTime(keptUntil, noticedAt + LossNotice.FIRST_LEAD_MICROS);
         OwnLosses.add(state, time);
         List<LostTime> lost = LostTime.union(before.lost(), List.of(time));
         state.put(Deployment.key(), before.apart(true).lost(lost).toBytes());
     }
 
-    /** For a loss that has just been noticed. */
-    public static void noteServedSince(WritableRows state) {
+    static void consent(WritableRows state) {
         HistoryLoss loss = of(state);
-        new HistoryLoss(loss.era, loss.noticedAt, true).store(state);
+        new HistoryLoss(loss.era, loss.noticedAt, false, loss.wallMicros).store(state);
     }
 
     /** For a group whose lost entries held another group's rows. Any earlier frame may have shown those. */
@@ -74,24 +78,33 @@ public record HistoryLoss(long era, long noticedAt, boolean servedSince) {
     }
 
     static void end(WritableRows state) {
+        if (of(state).awaitsConsent()) {
+            throw new IllegalStateException("a group rejoins after a loss to which nobody has consented");
+        }
         state.put(
                 Deployment.key(),
                 Deployment.of(state.get(Deployment.key())).apart(false).toBytes());
     }
 
-    static HistoryLoss of(Rows state) {
+    public static HistoryLoss of(Rows state) {
         byte[] row = state.get(key());
         if (row == null) {
-            return new HistoryLoss(0, 0, false);
+            return new HistoryLoss(0, 0, false, 0);
         }
         Decoder in = new Decoder(row);
-        return new HistoryLoss(in.varint(), in.i64(), in.remaining() > 0 && in.bool());
+        return new HistoryLoss(
+                in.varint(), in.i64(), in.remaining() > 0 && in.bool(), in.remaining() > 0 ? in.i64() : 0);
     }
 
     private void store(WritableRows state) {
         state.put(
                 key(),
-                new Encoder().varint(era).i64(noticedAt).bool(servedSince).toBytes());
+                new Encoder()
+                        .varint(era)
+                        .i64(noticedAt)
+                        .bool(awaitsConsent)
+                        .i64(wallMicros)
+                        .toBytes());
     }
 
     private static long eraOf(long term) {

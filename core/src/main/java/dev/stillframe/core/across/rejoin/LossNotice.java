@@ -73,7 +73,9 @@ final class LossNotice {
         Comparator<LostTime> byEnd = Comparator.comparingLong(LostTime::until);
         long first = Collections.max(forgotten, byEnd).until() + ClusterClock.HISTORY_MICROS;
         long keptUntil = ownOf(state).stream().max(byEnd).map(LostTime::after).orElse(0L);
-        HistoryLoss.notice(state, term, keptUntil, Math.max(now, first));
+        HistoryLoss.noticed(
+                        term, Math.max(now, first), true, HistoryLoss.of(state).wallMicros())
+                .enter(state, keptUntil);
         return true;
     }
 

@@ -10,10 +10,12 @@ import dev.stillframe.core.runtime.frame.NamedSeal;
  * Finds a {@link HistoryLoss} that no election has shown, as when all of a group's disks are old copies. Every seal is the stamp
  * of a certified block. So if any node knows a seal of this group for which the log has no block, or one of another
  * {@linkplain Lineage name}, the group has lost that block.
+ *
+ * <p>A leader whose log ends before such a seal waits for the right disks, or for consent. One whose log has gone past it can no longer
+ * take those disks back, and might forget the sign. So it goes apart at once, and waits there.
  */
 public final class MissingBlocks {
     private static final long NONE = Long.MAX_VALUE;
-    private static final long MOST_TERMS_IN_A_ROW = 1_000;
 
     private final Ledger ledger;
     private final Raft raft;
@@ -45,23 +47,34 @@ public final class MissingBlocks {
         stampOnDisk = onDisk == null ? stampOnDisk : onDisk.stamp();
     }
 
-    /** Whether a leader must make no block, since it may lack some. Once it surely does, this ends its term with a leap. */
+    /** Whether a leader must make no block, since it may lack some. This may end its term with a leap. */
     public boolean holdsBackLeader() {
-        boolean beyond = horizon.ownSeal() > ledger.tip().stamp();
-        if ((!beyond && keptUntil == NONE) || HistoryLoss.keepsApart(ledger.certified())) {
+        boolean beyond = isBehind();
+        if ((beyond || keptUntil != NONE || raft.hasConsent()) && HistoryLoss.keepsApart(ledger.certified())) {
             return false;
         }
         keptUntil = keptUntil != NONE && isNoticed(keptUntil + 1) && isNoticed(lostSeal) ? NONE : keptUntil;
         if (beyond) {
             round = round == NONE ? horizon.beginRound(true) : round;
-            if (horizon.isConfirmed(round)) {
+            if (horizon.isConfirmed(round) && raft.hasConsent()) {
                 lose(keptBeforeOwnSeal(), horizon.ownSeal());
             }
         }
         if (keptUntil != NONE) {
             raft.standAgain(true);
+        } else if (!beyond) {
+            raft.endConsent();
         }
         return beyond || keptUntil != NONE;
+    }
+
+    /** Whether this leader surely lacks blocks, and holds back. */
+    public boolean awaitsConsent() {
+        return round != NONE && horizon.isConfirmed(round) && isBehind() && !HistoryLoss.keepsApart(ledger.certified());
+    }
+
+    private boolean isBehind() {
+        return horizon.ownSeal() > ledger.tip().stamp();
     }
 
     public void stopLeading() {
@@ -71,11 +84,6 @@ public final class MissingBlocks {
     /** The stamp up to which the group has kept all that it showed, given that of its last block. */
     public long keptUntil(long lastStamp) {
         return Math.min(keptUntil, lastStamp);
-    }
-
-    /** Whether the group made blocks after it lost some. Those that only begin a term are stamped a microsecond apart. */
-    public boolean hasServedSince(long lastStamp) {
-        return lastStamp - keptUntil(lastStamp) > MOST_TERMS_IN_A_ROW;
     }
 
     /** The group may have served on its old disks before this start too. */

@@ -61,23 +61,6 @@ final class Reconciliation {
         this.others = others;
     }
 
-    /** A group that served on old disks may have acknowledged updates of a shard that had left it. Rejoining would delete them. */
-    void requireNoServedCopy() throws Obstacle {
-        if (!HistoryLoss.of(edit.state()).servedSince()) {
-            return;
-        }
-        List<String> left = catalog.shards().stream()
-                .filter(shard ->
-                        shard.group() == node.group() && ownershipOf(shard).isClaimedElsewhere())
-                .map(Shard::name)
-                .toList();
-        if (!left.isEmpty()) {
-            throw new Obstacle("it has served on old disks, and must delete its copy of " + String.join(", ", left)
-                    + " with any updates that it took since: to keep them, copy a replica's data folder, or take the recent ones from `stillframe log`. Then run `stillframe force-election "
-                    + node.topology().nodeName(node.self()) + "`");
-        }
-    }
-
     /** Does the first thing that is left to do. The last of them ends the group's time apart. */
     void advance(LostReshardings reshardings, Gathering gathering, LossNotice notice, Consumer<String> lostDrops)
             throws Obstacle {

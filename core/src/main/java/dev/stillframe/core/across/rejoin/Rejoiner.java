@@ -57,7 +57,6 @@ public final class Rejoiner {
     private final boolean apart;
     private final Map<Integer, Ties> answers = new TreeMap<>();
     private boolean heardByAll;
-    private boolean forced;
     private long askAt;
     private long seenHeight = -1;
     private @Nullable String obstacle;
@@ -97,9 +96,12 @@ public final class Rejoiner {
         return !apart || heardByAll;
     }
 
-    /** Hears an operator consent, for this term, to the loss of what the group took on old disks for shards that had left it. */
-    public void force() {
-        forced = true;
+    /** Whether the group is apart after a loss to which no operator has agreed. It repairs nothing until then. */
+    public boolean awaitsConsent() {
+        Rows state = ledger.certified().state();
+        return apart
+                && !HistoryLoss.isUnnoticed(state, term)
+                && HistoryLoss.of(state).awaitsConsent();
     }
 
     /** Whether this term is about to end, so that the next can serve. */
@@ -160,7 +162,7 @@ public final class Rejoiner {
 
     /** For a term that is apart. */
     public void receive(MoveNote note) {
-        if (!isOver() && !HistoryLoss.isUnnoticed(ledger.certified().state(), term)) {
+        if (!isOver() && !HistoryLoss.isUnnoticed(ledger.certified().state(), term) && !awaitsConsent()) {
             gathering.receive(note);
         }
     }
@@ -174,6 +176,12 @@ public final class Rejoiner {
             return;
         }
         node.clock().hear(HistoryLoss.of(ledger.certified().state()).noticedAt());
+        if (awaitsConsent()) {
+            if (raft.hasConsent()) {
+                steps.take("consent", 0, edit -> HistoryLoss.consent(edit.state()));
+            }
+            return;
+        }
         gathering.turn();
         lostDrops.replaceAll((service, begun) -> {
             if (!begun) {
@@ -204,6 +212,12 @@ public final class Rejoiner {
 
     /** Why a group that is apart does not serve, and what an operator can do about it. */
     public String describe() {
+        if (awaitsConsent()) {
+            return "it has lost updates, and has served without them. Rejoining the other groups also deletes whatever it has"
+                    + " since taken for a shard that had moved away, so first copy a replica's data folder. Then consent with"
+                    + " `stillframe force-election " + node.topology().nodeName(node.self())
+                    + "`, or use `stillframe restore`";
+        }
         String reason = reshardings.problem() != null ? reshardings.problem() : obstacle;
         if (reason == null && !silentGroups().isEmpty()) {
             reason = "it waits to hear from the leader of "
@@ -239,9 +253,6 @@ public final class Rejoiner {
         try {
             var reconciliation = new Reconciliation(
                     node, edit, catalog, ledger.tip().header().tally().ids(), others);
-            if (!forced) {
-                reconciliation.requireNoServedCopy();
-            }
             reconciliation.advance(reshardings, gathering, notice, service -> lostDrops.putIfAbsent(service, false));
             obstacle = null;
         } catch (Reconciliation.Obstacle e) {

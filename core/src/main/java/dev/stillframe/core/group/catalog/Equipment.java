@@ -84,6 +84,7 @@ public final class Equipment {
                     STAMP_GAPS,
                     OUTAGES,
                     LOST_MESSAGES,
+                    WITNESSED_SEALS,
                     SWEEP,
                     DISCARDS,
                     SHARED_LOANS,

@@ -74,13 +74,30 @@ final class Campaign implements Role {
 
     /** Whether the voters that back it may lack a committed entry. Empty disks that found a group have lost none. */
     boolean mayLoseEntries() {
-        if (member.hasHadLeader && member.entries.lastTerm() == 0) {
-            // It founds the group a second time.
-            return true;
-        }
         Quorum backers = backers();
         boolean founds = member.entries.lastIndex() == 0 && backers.isEveryone() && backers.isAllBlank();
-        return !founds && (waiver.isActive() || backers.mayHaveForgotten());
+        return !founds && !isSound();
+    }
+
+    /** Whether its backers hold every committed entry, unless most of their disks are old copies. */
+    boolean isSound() {
+        Quorum quorum = backers();
+        return quorum.isAmple() || (quorum.isReached() && !mayBeOutdated() && isBackedBeyondTheVoters());
+    }
+
+    /** Whether only another group could tell that its backers have forgotten something. */
+    boolean needsWitnesses() {
+        return backers().mayHaveGoneBack();
+    }
+
+    /** Whether every voter backs it, so that no replica has a better log. */
+    boolean isUnanimous() {
+        return backers().isEveryone();
+    }
+
+    /** Whether it would have won, had not a majority lost its disks. */
+    boolean lacksDisks() {
+        return isUnanimous() && backers().mayHaveForgotten();
     }
 
     private Quorum backers() {
@@ -97,17 +114,17 @@ final class Campaign implements Role {
 
     boolean isWon() {
         Quorum quorum = backers();
-        boolean refused = hasRefused(member.witness());
+        boolean refused = hasRefused(member.firstWithoutVote());
         for (int replica = 0; replica < member.voting(); replica++) {
             refused |= hasRefused(replica);
         }
         // An override may lose entries, so it first gives any replica with a better log the time to object.
-        boolean unopposed = !preVote || (!refused && member.nowMicros() - startedMicros >= Timing.ELECTION_MICROS);
+        boolean unopposed = !preVote
+                || (!refused && (quorum.isEveryone() || member.nowMicros() - startedMicros >= Timing.ELECTION_MICROS));
         // Empty disks found a group only if there is no other disk, as at a first start.
         boolean founded = member.entries.lastIndex() > 0 || quorum.isEveryone();
         return (preVote || (member.log.isVoteDurable() && (hasLeapt || !mayLoseEntries())))
-                && (quorum.isAmple()
-                        || (quorum.isReached() && !mayBeOutdated() && isWitnessed())
+                && ((isSound() && (!needsWitnesses() || waiver.isActive() || member.events.isVouchedFor()))
                         || (waiver.isActive() && quorum.isMajority() && unopposed && founded));
     }
 
@@ -115,12 +132,12 @@ final class Campaign implements Role {
      * When an odd number of votes has become even, half of those that are left may lack a committed entry, and the other half
      * may have lost their disks. Only the replica whose vote was taken still has it then.
      */
-    private boolean isWitnessed() {
-        int witness = member.witness();
+    private boolean isBackedBeyondTheVoters() {
+        int next = member.firstWithoutVote();
         return !preVote
-                || witness == RaftMember.NOBODY
-                || witness == member.self
-                || (ballots[witness] == null ? member.voting() % 2 == 1 : !hasRefused(witness));
+                || next == RaftMember.NOBODY
+                || next == member.self
+                || (ballots[next] == null ? member.voting() % 2 == 1 : !hasRefused(next));
     }
 
     /**
@@ -167,6 +184,12 @@ final class Campaign implements Role {
 
     @Override
     public String waitingFor() {
+        if (lacksDisks()) {
+            return "it waits for the disks of " + member.names(each -> standing(each) == Standing.BLANK)
+                    + ", which are empty or damaged, and may have held the only copies of some updates."
+                    + " Put the disks back and restart those nodes. If they are gone, use `stillframe restore`,"
+                    + " or give up those updates with `stillframe force-election " + member.name(member.self) + "`";
+        }
         return "it is trying to elect a leader, which after restarts or lost disks takes more than a bare majority"
                 + clause("no answer from", member.names(asked(), each -> each != member.self && ballots[each] == null))
                 + clause("refused by", member.names(asked(), this::hasRefused))

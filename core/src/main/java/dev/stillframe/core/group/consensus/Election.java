@@ -16,8 +16,9 @@ final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
     private static final int MAX_DOUBLINGS = 5;
 
+    final Waiver waiver;
+
     private final RaftMember member;
-    private final Waiver waiver;
     private Role role;
 
     /** Until a running peer answers, or the first role ends. */
@@ -150,7 +151,9 @@ final class Election {
     }
 
     void force() {
-        if (!role.isLoyal()) {
+        if (role instanceof Leadership) {
+            waiver.renewConsent();
+        } else if (!role.isLoyal()) {
             waiver.order();
             become(Campaign.forPreVotes(member, waiver));
         }
@@ -178,8 +181,15 @@ final class Election {
             if (campaign.isPreVote()) {
                 campaign(campaign.mayLoseEntries());
             } else {
-                become(new Leadership(member, waiver.isActive()));
+                if (!campaign.isSound() && !waiver.isActive()) {
+                    throw new IllegalStateException("an election that may lose entries was won without consent");
+                }
+                become(new Leadership(member, !campaign.isSound(), campaign.needsWitnesses()));
             }
+        }
+        if (role instanceof Leadership && waiver.hasConsent()) {
+            // It may take any time to replay its log, and to find out what it has lost.
+            waiver.renewConsent();
         }
         return role.turn();
     }

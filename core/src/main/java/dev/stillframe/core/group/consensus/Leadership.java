@@ -20,15 +20,19 @@ final class Leadership implements Role {
     /** Elected by an operator's override, and not yet backed by a real quorum. */
     private boolean waived;
 
+    /** Elected by replicas that had restarted, with the witnesses' word or an operator's. That covers no later restarts. */
+    private boolean vouchedFor;
+
     /** The first entry that this leader made under an epoch. */
     private long markIndex;
 
     private long markedEpoch;
 
-    Leadership(RaftMember member, boolean waived) {
+    Leadership(RaftMember member, boolean waived, boolean vouchedFor) {
         this.member = member;
         this.entries = member.entries;
         this.waived = waived;
+        this.vouchedFor = vouchedFor;
         this.electedMicros = member.nowMicros();
         regroup();
         this.thrift = new EagerFollowers(member, followers);
@@ -167,12 +171,13 @@ final class Leadership implements Role {
     }
 
     private boolean suffices(Quorum quorum) {
-        return quorum.isReached() || (waived && quorum.isMajority());
+        return (quorum.isReached() && (vouchedFor || !quorum.mayHaveGoneBack())) || (waived && quorum.isMajority());
     }
 
     @Override
     public long turn() {
         commit();
+        vouchedFor = vouchedFor && !isAmplyBacked();
         handover.turn();
         if (markedEpoch != member.epoch() && !handover.isUnderWay()) {
             markedEpoch = member.epoch();

@@ -24,8 +24,7 @@ final class Quorum {
     }
 
     boolean isReached() {
-        // Empty disks alone never make a group: only init does.
-        return isAmple() || (isEveryone() && notBlank > 0);
+        return isAmple() || (isEveryone() && !mayHaveForgotten());
     }
 
     /** Whether it would be a quorum even if some replica were absent. Any restarted one may have an old disk, so none of those counts. */
@@ -36,6 +35,11 @@ final class Quorum {
     /** Whether a majority of the replicas may be those that are absent or blank, and have committed what none here holds. */
     boolean mayHaveForgotten() {
         return replicas - notBlank >= majority();
+    }
+
+    /** Whether such a majority may instead have come back on old copies of its disks, which no replica here could tell. */
+    boolean mayHaveGoneBack() {
+        return replicas - joined >= majority();
     }
 
     boolean isAllBlank() {

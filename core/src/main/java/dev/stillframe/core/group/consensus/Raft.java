@@ -31,6 +31,9 @@ public final class Raft {
 
         /** The term or the known leader changed. */
         void leaderChanged();
+
+        /** Whether other groups have confirmed that this log lacks nothing that they know of. */
+        boolean isVouchedFor();
     }
 
     public static final int EVERY_FOLLOWER = -1;
@@ -284,11 +287,31 @@ public final class Raft {
 
     /**
      * An operator's override for a group without a leader: lets any majority elect one, joined or not. It loses
-     * acknowledged entries if only the absent replicas hold them.
+     * acknowledged entries if only the absent replicas hold them. A leader only takes it as {@linkplain #hasConsent consent}.
      */
     public void forceElection() {
         member.readClock();
         election.force();
+    }
+
+    /** Whether an operator has just agreed to the loss of whatever the group has forgotten. */
+    public boolean hasConsent() {
+        return election.waiver.hasConsent();
+    }
+
+    /** The group serves, and a later loss needs another consent. */
+    public void endConsent() {
+        election.waiver.endConsent();
+    }
+
+    /** Whether all voters back its campaign, but so many have restarted that it must be {@linkplain Events#isVouchedFor vouched for}. */
+    public boolean needsWitnesses() {
+        return election.role() instanceof Campaign campaign && campaign.isUnanimous() && campaign.needsWitnesses();
+    }
+
+    /** Whether all voters back its campaign, but too many of their disks are empty or damaged. */
+    public boolean lacksDisks() {
+        return election.role() instanceof Campaign campaign && campaign.lacksDisks();
     }
 
     /**
@@ -314,7 +337,6 @@ public final class Raft {
 
     /** Hears of a term from outside the group. After a forced election, no replica may remember that it was used. */
     public void hearOfTerm(long term) {
-        member.hasHadLeader |= term > 0;
         if (term > term() && (isLeader() || leader() < 0)) {
             member.readClock();
             election.observeTerm(term);

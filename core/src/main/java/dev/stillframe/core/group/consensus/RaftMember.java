@@ -40,9 +40,6 @@ final class RaftMember {
     /** Whether some node of the cluster can barely keep up. */
     boolean jammed;
 
-    /** Whether it has heard of any leader of its group. */
-    boolean hasHadLeader;
-
     private boolean abstaining;
 
     /** Whether it ignores its leader's entries, for want of memory. */
@@ -87,13 +84,13 @@ final class RaftMember {
     }
 
     /** The first replica with no vote, which is the last to have lost one, or {@link #NOBODY}. */
-    int witness() {
+    int firstWithoutVote() {
         return replicas() > voting() ? voting() : NOBODY;
     }
 
     /** Whether it may lead without a vote, or while it abstains, for as long as it takes to pass on entries that only it holds. */
     boolean mayStandIn() {
-        return abstaining ? self < voting() : self == witness();
+        return abstaining ? self < voting() : self == firstWithoutVote();
     }
 
     long epoch() {

@@ -9,6 +9,9 @@ final class Waiver {
     private long untilMicros;
     private boolean orderedHere;
 
+    /** The operator's consent to a loss outlasts the election, since its winner may find the loss only afterwards. */
+    private long consentUntilMicros;
+
     Waiver(RaftMember member) {
         this.member = member;
     }
@@ -16,6 +19,7 @@ final class Waiver {
     void order() {
         untilMicros = member.nowMicros() + Timing.OVERRIDE_MICROS;
         orderedHere = true;
+        renewConsent();
     }
 
     void hearOf() {
@@ -27,6 +31,18 @@ final class Waiver {
 
     void end() {
         untilMicros = 0;
+    }
+
+    void renewConsent() {
+        consentUntilMicros = member.nowMicros() + Timing.OVERRIDE_MICROS;
+    }
+
+    void endConsent() {
+        consentUntilMicros = 0;
+    }
+
+    boolean hasConsent() {
+        return member.nowMicros() < consentUntilMicros;
     }
 
     boolean isActive() {

@@ -44,7 +44,8 @@ record KeyLayout(Space space, Owner owner, String tagHex, boolean goesOn) {
         BORROWERS,
         BACKFILLS,
         OUTAGES,
-        CHANGE;
+        CHANGE,
+        WITNESSED_SEALS;
 
         Encoder key() {
             return new Encoder().u8(0).u8(ordinal());

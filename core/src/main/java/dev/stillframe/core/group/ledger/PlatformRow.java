@@ -92,7 +92,8 @@ public enum PlatformRow {
     LINEAGE(in(Space.SETBACK).tag("names").andMore()),
     STAMP_GAPS(in(Space.SETBACK).tag("gaps")),
     OUTAGES(in(Space.OUTAGES)),
-    LOST_MESSAGES(in(Space.SETBACK).tag("messages"));
+    LOST_MESSAGES(in(Space.SETBACK).tag("messages")),
+    WITNESSED_SEALS(in(Space.WITNESSED_SEALS));
 
     @SuppressWarnings("ImmutableEnumChecker") // It is a record of immutable values.
     private final KeyLayout layout;
@@ -160,6 +161,7 @@ public enum PlatformRow {
                     DISCARDS,
                     SHARED_LOANS,
                     BORROWERS,
+                    WITNESSED_SEALS,
                     BACKFILLS -> true;
         };
     }
@@ -182,6 +184,7 @@ public enum PlatformRow {
                     FAILED_TOTALS,
                     MERGED_QUEUES,
                     SHARED_LOANS,
+                    WITNESSED_SEALS,
                     BACKFILLS -> true;
             case DEPLOYMENT,
                     JAR_LIST,

@@ -64,6 +64,7 @@ public enum ShardState {
                     STAMP_GAPS,
                     OUTAGES,
                     LOST_MESSAGES,
+                    WITNESSED_SEALS,
                     DISCARDS -> null;
         };
     }

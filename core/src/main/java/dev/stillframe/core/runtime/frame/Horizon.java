@@ -117,9 +117,14 @@ public final class Horizon {
         return table.named(node.group());
     }
 
-    /** Takes a leader's newest certified block. */
-    public void sealed(NamedSeal seal) {
-        table.name(node.group(), seal);
+    /** A group's last block that is known to have changed its state. */
+    public NamedSeal namedSeal(int group) {
+        return table.named(group);
+    }
+
+    /** Takes such a block, which must be certified. */
+    public void sealed(int group, NamedSeal seal) {
+        table.name(group, seal);
     }
 
     /** Tells a listener the {@link FormerSeals} of this replica's group. */

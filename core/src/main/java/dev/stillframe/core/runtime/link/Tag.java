@@ -58,4 +58,5 @@ public enum Tag {
     PROBE,
     GIVE_WAY,
     CONTROL,
+    WITNESS,
 }

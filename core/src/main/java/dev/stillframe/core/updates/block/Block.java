@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.block;
 
+import dev.stillframe.core.across.witness.WitnessedSeals;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
@@ -66,9 +67,9 @@ public record Block(Header header, byte[] updates, Changes internal, Changes cha
         return sha256.digest(internal.hash());
     }
 
-    /** Whether it only marks time, so that there is nothing to reproduce. */
+    /** Whether it only marks time, its own or that of the groups which it witnesses, so that there is nothing to reproduce. */
     public boolean isEmpty() {
-        return updates.length == 0 && internal.isEmpty() && changes.isEmpty();
+        return updates.length == 0 && changes.isEmpty() && WitnessedSeals.isAllOf(internal);
     }
 
     public byte[] toPayload() {

@@ -13,6 +13,7 @@ import dev.stillframe.core.across.rejoin.Lineage;
 import dev.stillframe.core.across.rejoin.MissingBlocks;
 import dev.stillframe.core.across.rejoin.Rejoiner;
 import dev.stillframe.core.across.reshard.Resharder;
+import dev.stillframe.core.across.witness.WitnessedSeals;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.thread.DiskWaits;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -40,6 +41,7 @@ import dev.stillframe.core.runtime.frame.Seals;
 import dev.stillframe.core.runtime.link.Route;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
+import dev.stillframe.core.updates.block.Block;
 import dev.stillframe.core.updates.block.BlockRun;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.KeyInheritance;
@@ -169,12 +171,16 @@ public final class Proposer {
     /** At the newest certified block. */
     private long historyName = NamedSeal.UNNAMED;
 
+    /** The stamp of the last logged block that did more than mark time. Witnesses store no later seal, so idleness costs them nothing. */
+    private long changedAt;
+
     public Proposer(Parts parts, Horizon horizon, Frames frames, Events events) {
         this.node = parts.node();
         this.ledger = parts.ledger();
         this.raft = parts.raft();
         this.missing = parts.missing();
         this.horizon = horizon;
+        this.changedAt = ledger.certified().stamp();
         this.crowding = new Crowding(node, horizon);
 
         this.bars = new Bars(node);
@@ -251,7 +257,7 @@ public final class Proposer {
 
     public void receive(Route route, Forward forward) {
         if (!rejoiner.isApart() && showsSecondFounding(forward.command())) {
-            // The sender tries again in the next term, which is apart.
+            // The sender tries again in the next term, which is apart and waits for consent.
             raft.standAgain(true);
             return;
         }
@@ -350,6 +356,13 @@ public final class Proposer {
         }
     }
 
+    /** Hears of each of its blocks that enters the log. */
+    public void logged(Block block) {
+        if (!block.isEmpty()) {
+            changedAt = block.header().stamp();
+        }
+    }
+
     public void receive(Ask ask) {
         leading.seals().receive(ask);
     }
@@ -398,8 +411,7 @@ public final class Proposer {
             add(new SweepJob(node.group(), leading.loans().newWaiter()));
         }
         long tick = tick();
-        boolean sealDue =
-                leading.seals().wanted() > tip.stamp() || tick / Seals.IDLE_MICROS > tip.stamp() / Seals.IDLE_MICROS;
+        boolean sealDue = leading.seals().wanted() > tip.stamp() || beginsIdleStep(tick, tip);
         if (tick > Math.max(tip.stamp(), lastStamp)
                 && (sealDue || news || (jobCount() > 0 && tick > offeredTick))
                 && canPropose()
@@ -412,17 +424,19 @@ public final class Proposer {
         }
     }
 
+    private static boolean beginsIdleStep(long tick, Tip tip) {
+        return tick / Seals.IDLE_MICROS > tip.stamp() / Seals.IDLE_MICROS;
+    }
+
     /** This block has the next stamp of all, so that no frame from after the loss shows the state without its mark. */
     private void notice(Tip tip) {
         BlockBuilder cut = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
-        HistoryLoss.notice(
-                cut.writes(),
-                raft.term(),
-                missing.keptUntil(tip.stamp()),
-                node.clock().now());
-        if (missing.hasServedSince(tip.stamp())) {
-            HistoryLoss.noteServedSince(cut.writes());
-        }
+        HistoryLoss.noticed(
+                        raft.term(),
+                        node.clock().now(),
+                        raft.hasConsent(),
+                        node.host().wallMicros())
+                .enter(cut.writes(), missing.keptUntil(tip.stamp()));
         cut.want();
         Consumer<BlockBuilder> ending = pipeline.ending();
         endWithoutUpdates(cut, () -> ending.accept(cut), () -> conclude(cut, Map.of()));
@@ -443,7 +457,7 @@ public final class Proposer {
         if (!Lineage.isGivenBy(leading.courier().run(), historyName)) {
             historyName = Lineage.nameOf(ledger.certified().state());
         }
-        horizon.sealed(new NamedSeal(historyName, ownSeal));
+        horizon.sealed(node.group(), new NamedSeal(historyName, Math.min(ownSeal, changedAt)));
         crowding.sealed(ownSeal);
         leading.seals().certified(ownSeal);
         leading.replies().turn(leading.seals(), ownSeal);
@@ -601,9 +615,13 @@ public final class Proposer {
         leading.courier().drainPrunable(cut.stamp(), prunes::put);
         Map<Channel, Long> due = takePrunes(tip.state());
         Consumer<BlockBuilder> ending = pipeline.ending();
+        byte[] witnessed = beginsIdleStep(tick, tip) ? WitnessedSeals.newerRow(tip.state(), node, horizon) : null;
         Runnable finish = () -> {
             if (sealDue || cut.isWanted()) {
                 prune(cut, due);
+                if (witnessed != null) {
+                    cut.writes().put(WitnessedSeals.key(), witnessed);
+                }
                 ending.accept(cut);
             }
         };

@@ -27,6 +27,7 @@ final class Machine implements Host, Worker, Raft.Events {
     MemoryDisk disk = new MemoryDisk();
     FusedDisk fuse;
     LogPosition checkpoint = LogPosition.ORIGIN;
+    boolean vouchedFor = true;
     long syncMicros = 1_000;
     int turns;
     int restores;
@@ -205,6 +206,11 @@ final class Machine implements Host, Worker, Raft.Events {
                         each.restore(newest);
                     }
                 }));
+    }
+
+    @Override
+    public boolean isVouchedFor() {
+        return vouchedFor;
     }
 
     @Override

@@ -188,6 +188,55 @@ class ReturningReplicaTest {
         assertThat(group.leader()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5, 7})
+    void aMajorityOfEmptyDisksElectsNobodyUntilOneReturns(int replicas) {
+        Group group = Group.running(replicas);
+        List<Machine> majority = group.machines.subList(0, replicas / 2 + 1);
+        group.lost = letter -> letter.to() >= majority.size();
+        group.millisToCommit();
+        Machine.Backup volume = group.machine(0).backUp();
+        majority.forEach(Machine::wipe);
+        majority.forEach(Machine::start);
+        group.heal();
+
+        group.run(5_000);
+
+        assertThat(group.leader()).isEmpty();
+        assertThat(group.raft(replicas - 1).waitingFor()).contains("waits for the disks of g0-r0, g0-r1");
+        group.machine(0).rollBack(volume);
+        group.machine(0).start();
+        group.runUntil(group::isSettled);
+    }
+
+    /** The leader cannot know what the others did without it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLeaderThatWakesBesideAMajorityThatHasRestartedCommitsNothing(boolean wiped) {
+        Group group = Group.running(3);
+        Raft hung = group.raft(0);
+        long committed = hung.commitIndex();
+        List<Machine> others = group.machines.subList(1, 3);
+        List<Machine.Backup> old = others.stream().map(Machine::backUp).toList();
+        group.machine(0).kill();
+        group.millisToCommit();
+        group.machines.forEach(machine -> machine.vouchedFor = false);
+        for (Machine machine : others) {
+            machine.rollBack(old.get(machine.index - 1));
+            if (wiped) {
+                machine.wipe();
+            }
+            machine.start();
+        }
+
+        group.machine(0).raft = hung;
+        group.machine(0).input(_ -> {});
+        group.work(3_000);
+
+        assertThat(hung.commitIndex()).isEqualTo(committed);
+        assertThat(group.leader()).isEmpty();
+    }
+
     @Test
     void replayedAcksOfAnEarlierStartCountForNothing() {
         Group group = Group.running(3);

@@ -1,0 +1,98 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** The scripted bugs in the rules that keep a group from serving when it may have forgotten something. */
+final class WitnessBugs {
+    static final List<ScriptedBug> ALL = List.of(
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: one undamaged disk makes a quorum",
+                            "group/consensus/Quorum.java",
+                            "isEveryone() && !mayHaveForgotten()",
+                            "isEveryone() && notBlank > 0"),
+                    "dev.stillframe.core.group.consensus.ReturningReplicaTest",
+                    "aMajorityOfEmptyDisksElectsNobodyUntilOneReturns"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: a leader commits with a majority that has restarted",
+                            "group/consensus/Leadership.java",
+                            "vouchedFor = vouchedFor && !isAmplyBacked();",
+                            "vouchedFor = true;"),
+                    "dev.stillframe.core.group.consensus.ReturningReplicaTest",
+                    "aLeaderThatWakesBesideAMajorityThatHasRestartedCommitsNothing"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: none is awaited",
+                            "across/witness/Vouching.java",
+                            "return hasEnoughAnswers() && !knowsLaterBlock();",
+                            "return !knowsLaterBlock();"),
+                    "WaitingGroupTest",
+                    "itTakesNoUpdateForAShardThatHadLeft"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: their seals are compared only after the election",
+                            "across/witness/Vouching.java",
+                            "return hasEnoughAnswers() && !knowsLaterBlock();",
+                            "return hasEnoughAnswers();"),
+                    "WaitingGroupTest",
+                    "oneRightDiskIsEnoughBesideOldOnes"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: they store nothing",
+                            "updates/propose/Proposer.java",
+                            "if (witnessed != null)",
+                            "if (witnessed != null && tick < 0)"),
+                    "WaitingGroupTest",
+                    "itIsWholeAgainWhenTheDisksOfItsMajorityReturn"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: one of two is enough",
+                            "across/witness/Witnesses.java",
+                            "witnesses / 2 + 1",
+                            "1"),
+                    "WaitingGroupTest",
+                    "mostOfItsWitnessesAreEnough"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: the slowest is not awaited",
+                            "across/witness/Vouching.java",
+                            "waitedMicros < ALL_MICROS",
+                            "waitedMicros < 0"),
+                    "WaitingGroupTest",
+                    "itHearsASlowWitnessOutThoughMostHaveAnswered"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: only a leader answers",
+                            "across/witness/Vouching.java",
+                            "raft.needsWitnesses() && !raft.lacksDisks()));",
+                            "raft.needsWitnesses() && raft.lacksDisks()));"),
+                    "WaitingGroupTest",
+                    "groupsThatRestartOneAfterAnotherNeedNoCommand"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: a new name wipes out the last",
+                            "across/witness/WitnessedSeals.java",
+                            "MOST_NAMES = 3",
+                            "MOST_NAMES = 1"),
+                    "WaitingGroupTest",
+                    "aWitnessThatWasAwayStillTellsLater"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: one consent covers a later loss",
+                            "across/rejoin/MissingBlocks.java",
+                            "raft.endConsent();",
+                            ""),
+                    "WaitingGroupTest",
+                    "aLossThatShowsAfterItHasServedNeedsAnotherConsent"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Witnesses: their own row counts as a change",
+                            "updates/block/Block.java",
+                            "WitnessedSeals.isAllOf(internal)",
+                            "internal.isEmpty()"),
+                    "WaitingGroupTest",
+                    "idleWitnessesWriteNothing"));
+
+    private WitnessBugs() {}
+}
