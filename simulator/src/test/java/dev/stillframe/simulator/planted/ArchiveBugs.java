@@ -30,10 +30,10 @@ final class ArchiveBugs {
                     "return loan == null || loan.borrower() >= 0 ?",
                     "eachMomentHoldsExactlyTheUpdatesOfItsFrame"),
             bug(
-                    "an export takes a move's copy for rows",
+                    "an export looks for a moved shard where it began",
                     "updates/archive/TableLayout",
                     ".filter(shard -> shard.group() == group)",
-                    ".filter(shard -> group == 0)",
+                    ".filter(shard -> shard.firstGroup() == group)",
                     "eachMomentHoldsExactlyTheUpdatesOfItsFrame"),
             bug(
                     "changes come group by group",

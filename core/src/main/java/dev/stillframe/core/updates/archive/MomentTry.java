@@ -54,11 +54,7 @@ final class MomentTry {
     void follow(long frame, Map<Integer, Header> saved) {
         after = frame;
         headers.putAll(saved);
-        if (List.copyOf(headers.keySet()).equals(groups)) {
-            new FrameQuestion().ask();
-        } else {
-            end(() -> listener.broken("a group was added or removed"));
-        }
+        new FrameQuestion().ask();
     }
 
     /** Begins a series, from each group's newest block. */
@@ -193,7 +189,16 @@ final class MomentTry {
             } else if (offer.frame() <= after) {
                 askLater();
             } else if (knows(offer.groups())) {
+                askForBlocks(offer);
+            }
+        }
+
+        /** Only a replica's word ends a series, since the cluster's file may be old. */
+        private void askForBlocks(FrameOffer offer) {
+            if (List.copyOf(headers.keySet()).equals(groups)) {
                 groups.forEach(group -> new BlockQuestion(group, offer).ask());
+            } else {
+                end(() -> listener.broken("a group was added or removed"));
             }
         }
     }
