@@ -62,8 +62,8 @@ final class ArchiveBugs {
             bug(
                     "a question waits for ever",
                     "updates/archive/Sources",
-                    "world.after(patienceMicros,",
-                    "world.after(1_000 * patienceMicros,",
+                    "world.after(patienceMicros[kind],",
+                    "world.after(1_000 * patienceMicros[kind],",
                     "itTurnsToOtherReplicasWhenItsOwnFallSilent"),
             bug(
                     "a series goes on through a forced election",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.host.DiskFile;
@@ -235,6 +236,31 @@ class ArchiveTest {
                             .filter(at -> at.toEpochMilli() < moment.askedMs())
                             .count());
         }
+    }
+
+    @Test
+    void everyTimeCanBeRestoredThoughGroupsAreFarApart() {
+        stage = new Stage(JAR, new Topology(3, 3), Limits.DEFAULTS.with(Limit.HOLD_MS, 1_500), 256 << 20, 1);
+        for (int group = 0; group < 3; group++) {
+            int own = group;
+            stage.cluster
+                    .network()
+                    .add(LinkFault.lag(
+                            stage.cluster.nodes(node -> node / 3 == own),
+                            stage.cluster.nodes(node -> node / 3 > own),
+                            450_000));
+        }
+        stage.runFor(10_000);
+        archive = new SimulatedArchive(stage.cluster, 1, LONG, LONG);
+        archive.start();
+        awaitBases(1);
+        stage.runFor(20_000);
+
+        assertThat(Spans.of(archive.read()))
+                .as("%s", archive.said())
+                .filteredOn(line -> line.startsWith("restorable"))
+                .hasSize(1);
+        assertThat(sumsAt(archive.now())).isEmpty();
     }
 
     @Test

@@ -28,7 +28,9 @@ import java.util.function.Supplier;
  * or dead costs the replica no memory and no disk.
  */
 public final class BlockSource {
-    private static final long FRAME_PATIENCE_MICROS = 800_000;
+    /** A frame that takes longer stands for no time. */
+    private static final long FRAME_PATIENCE_MICROS = 1000 * Moment.REACH_MS;
+
     private static final int BATCH_BYTES = 512 << 10;
     private static final int HEADER_BYTES = 200;
     private static final int MOST_OPEN = 4;

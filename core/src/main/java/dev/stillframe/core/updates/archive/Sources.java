@@ -16,8 +16,8 @@ final class Sources {
     private final int group;
     private int changes;
 
-    /** It follows the time that answers take, so that a large block can cross a slow link. */
-    private long patienceMicros = LEAST_PATIENCE_MICROS;
+    /** For frames and for blocks. It follows the time that answers take, since groups may be far apart, and a block large. */
+    private final long[] patienceMicros = {LEAST_PATIENCE_MICROS, LEAST_PATIENCE_MICROS};
 
     Sources(Surroundings world, int group) {
         this.world = world;
@@ -43,11 +43,12 @@ final class Sources {
             return;
         }
         String name = name();
+        int kind = ask.after() == AskArchive.FRAME ? 0 : 1;
         long askedAt = world.monotonicMicros();
         var open = new AtomicBoolean(true);
-        world.after(patienceMicros, () -> {
+        world.after(patienceMicros[kind], () -> {
             if (open.getAndSet(false)) {
-                patienceMicros = Math.min(2 * patienceMicros, MOST_PATIENCE_MICROS);
+                patienceMicros[kind] = Math.min(2 * patienceMicros[kind], MOST_PATIENCE_MICROS);
                 failed.accept(name + " does not answer");
             }
         });
@@ -56,7 +57,7 @@ final class Sources {
                 switch (response) {
                     case Answer answer -> {
                         long tookMicros = world.monotonicMicros() - askedAt;
-                        patienceMicros = Math.clamp(4 * tookMicros, LEAST_PATIENCE_MICROS, MOST_PATIENCE_MICROS);
+                        patienceMicros[kind] = Math.clamp(4 * tookMicros, LEAST_PATIENCE_MICROS, MOST_PATIENCE_MICROS);
                         done.accept(answer.json());
                     }
                     case Failure failure -> failed.accept(name + ": " + failure.message());
