@@ -31,9 +31,6 @@ public final class RunningLimits {
         if (told(nodes).isEmpty()) {
             return ifUntold;
         }
-        if (told(nodes).isEmpty()) {
-            throw new ClusterException("no node says what its limits are. Do they run this command's release?");
-        }
         return covering(limit -> told(nodes).stream().mapToLong(node -> of(node, limit)));
     }
 
