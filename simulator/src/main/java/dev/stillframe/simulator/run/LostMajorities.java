@@ -27,6 +27,9 @@ final class LostMajorities {
     private static final long GLANCE_MICROS = 4_000;
     private static final long LOOK_MICROS = 1_000_000;
 
+    /** More than a log keeps if its checkpoints are frequent. */
+    private static final int PASSED_HEIGHTS = 200;
+
     private final MarketScene scene;
     private final SimulatedCluster cluster;
     private final MarketTraders traders;
@@ -122,17 +125,18 @@ final class LostMajorities {
                 .min()
                 .orElseThrow());
         LinkFault behind = isolate(survivor);
-        scene.after(sudden ? 0 : dice.chance(0.3) ? dice.duration(10, 500) : dice.duration(1_000, 3_000), () -> {
+        scene.after(sudden ? 0 : dice.chance(0.3) ? dice.duration(10, 500) : dice.duration(2_000, 4_000), () -> {
             scene.note(() -> "only " + survivor.name() + " survives");
             scene.coverage.add("elections_forced", 1);
             LinkFault away = isolate(leader);
+            long lostHeight = sudden || !leader.isUp() || dice.chance(0.2) ? 0 : leader.replica().status().height();
             empty(others.getLast());
             // No batch of the lost history is still on its way by then.
             scene.after(POLL_MICROS, () -> {
                 cluster.network().remove(behind);
                 scene.forceElectionsWithout(leader.housemates());
                 forceWhileNeeded(survivor);
-                takeCensus(() -> bringBack(leader, away));
+                takeCensus(() -> whenPassed(leader.group(), lostHeight, () -> bringBack(leader, away)));
             });
         });
     }
@@ -175,6 +179,15 @@ final class LostMajorities {
                 scene.after(POLL_MICROS, () -> takeCensus(then));
             }
         });
+    }
+
+    /** An old leader keeps its memory only if it is sent a state, so the new history's log must first have left its heights behind. A group with no leader needs it at once. */
+    private void whenPassed(int group, long height, Runnable then) {
+        if (height == 0 || statusOf(group).filter(status -> status.height() < height + PASSED_HEIGHTS).isEmpty()) {
+            then.run();
+        } else {
+            scene.after(POLL_MICROS, () -> whenPassed(group, height, then));
+        }
     }
 
     private void bringBack(Machine leader, LinkFault away) {

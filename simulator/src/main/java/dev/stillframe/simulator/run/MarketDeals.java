@@ -56,6 +56,13 @@ final class MarketDeals {
         return new Deal(home, number, steps, errands, dice.chance(0.05));
     }
 
+    /** One put, of an owner whom few other deals meet. */
+    Deal lonePut() {
+        int number = truth.nextNumber();
+        var put = new Step(dice.between(0, 3 * owners), 0, Verb.PUT, number, 1, Step.SAME_CODE, false, 0);
+        return new Deal(owner(), number, List.of(put), List.of(), false);
+    }
+
     /** A plain update that relies at once on what a deed has put, which may still be lent. */
     Optional<Deal> sequelOf(Deed deed, long stamp) {
         return lastingPutsOf(deed)

@@ -40,6 +40,8 @@ public final class MarketRun {
 
     private static final int STOCKED_AT_ONCE = 30;
     private static final int REPEATED_AT_THE_END = 100;
+    private static final int BROKERED_FROM_AFAR = 30;
+    private static final long AFAR_MICROS = 120_000;
     private static final long COMMAND_MICROS = 30_000_000;
     private static final int SHARDS = 4;
     private static final int MOST_BACKUP_TRIES = 10;
@@ -133,7 +135,8 @@ public final class MarketRun {
         var shuffler = new ShardShuffler(
                 cluster, MarketScene.SERVICE, SHARDS, coverage, dice.split(), gapMicrosOf(Loss.AMID_A_MOVE));
         deployer.install();
-        if (dice.chance(0.4)) {
+        boolean vacated = dice.chance(0.4);
+        if (vacated) {
             vacateLastGroup();
         }
         deployer.afterEach(() -> {
@@ -148,11 +151,15 @@ public final class MarketRun {
 
         archivists.start();
         archivists.meanwhile(() -> editions.put(scene.earliestStamp(), deployer.edition()));
+        onlookers.start(Collections.disjoint(plan.faults(), OF_CLOCKS));
+        if (vacated) {
+            borrowFromAfar(traders);
+        }
+
         var health = new Health(cluster);
         var nemesis = new Nemesis(cluster, plan, health, coverage, dice.split());
         nemesis.start();
         traders.start();
-        onlookers.start(Collections.disjoint(plan.faults(), OF_CLOCKS));
         items.start(true);
         labels.start(true);
         deployer.start();
@@ -172,6 +179,7 @@ public final class MarketRun {
         archivists.stop();
         checkArchive();
         traders.repeat(REPEATED_AT_THE_END);
+        traders.repeatFirstSinceTheLoss(REPEATED_AT_THE_END);
         scene.agreeOnTheTime();
         audit(scene, traders, onlookers);
         restoreOne();
@@ -208,6 +216,20 @@ public final class MarketRun {
             cluster.await("the groups to rejoin", losses::isOver);
         }
         cluster.timeline().runFor(Math.max(0, endMicros - cluster.timeline().nowMicros()));
+    }
+
+    /** The vacated group's loans of several shards overlap, and come back long after other nodes can see their writes. */
+    private void borrowFromAfar(MarketTraders traders) {
+        Set<Integer> lender = Set.of(cluster.awaitLeader(0).node());
+        Set<Integer> borrower = Set.of(cluster.awaitLeader(cluster.topology().groupNumbers().getLast()).node());
+        List<LinkFault> far = List.of(LinkFault.lag(lender, borrower, AFAR_MICROS), LinkFault.lag(borrower, lender, AFAR_MICROS));
+        far.forEach(cluster.network()::add);
+        for (int deal = 0; deal < BROKERED_FROM_AFAR; deal++) {
+            traders.broker();
+            cluster.timeline().runFor(dice.random().nextLong(AFAR_MICROS));
+        }
+        cluster.await("the brokers' deals", traders::isIdle);
+        far.forEach(cluster.network()::remove);
     }
 
     private void backUpLater(MarketDeployer deployer) {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 /** Clients who update the items. Each insists on a verdict, which must be the model's, and some ask again long after they have had it. */
 final class MarketTraders {
     private static final int CLIENTS = 8;
+    private static final String BROKERS = "brokers";
 
     private record Receipt(Request request, Deed deed, long stamp, int elections) {}
 
@@ -75,6 +76,12 @@ final class MarketTraders {
                 () -> {});
     }
 
+    /** Begins a deal at the brokers, whose group may hold none of the items. */
+    void broker() {
+        Deal deal = deals.lonePut();
+        insist(deal, requestOf(BROKERS, deal, true), () -> {});
+    }
+
     /** With no fault and no change under way, no failure is a passing one. */
     void tradeInPeace() {
         for (int client = 0; client < CLIENTS; client++) {
@@ -125,23 +132,38 @@ final class MarketTraders {
         List<Receipt> kept = receipts.stream()
                 .filter(each -> each.elections() == scene.elections())
                 .toList();
-        for (Receipt receipt : dice.some(kept, most)) {
-            scene.send(dice, receipt.request(), response -> {
-                scene.coverage.add("deals_repeated", 1);
-                boolean right = switch (response) {
-                    case Answer answer -> JsonCalls.resultOf(answer, Deed.class).equals(receipt.deed());
-                    case Failure failure -> JsonCalls.mayPass(failure);
-                };
-                if (!right && receipt.elections() == scene.elections()) {
-                    scene.broke(Rule.KEY_RUNS_ONCE, "a retry was not told " + receipt.deed());
-                }
-            });
-        }
+        dice.some(kept, most).forEach(this::repeat);
+    }
+
+    /** The first updates after a forced election have heights that the old leader knew from the lost history, whenever they were first sent. */
+    void repeatFirstSinceTheLoss(int most) {
+        receipts.stream()
+                .filter(each -> scene.truth.runsOf(each.deed().deal().number()).stream()
+                        .anyMatch(run -> run.elections() > 0 && run.deed().equals(each.deed())))
+                .limit(most)
+                .forEach(this::repeat);
+    }
+
+    private void repeat(Receipt receipt) {
+        int elections = scene.elections();
+        scene.send(dice, receipt.request(), response -> {
+            scene.coverage.add("deals_repeated", 1);
+            boolean right = switch (response) {
+                case Answer answer -> JsonCalls.resultOf(answer, Deed.class).equals(receipt.deed());
+                case Failure failure -> JsonCalls.mayPass(failure);
+            };
+            if (!right && elections == scene.elections()) {
+                scene.broke(Rule.KEY_RUNS_ONCE, "a retry was not told " + receipt.deed());
+            }
+        });
     }
 
     private void insist(Deal deal, boolean atomic, Runnable then) {
+        insist(deal, requestOf(deal, atomic), then);
+    }
+
+    private void insist(Deal deal, Request request, Runnable then) {
         busy++;
-        Request request = requestOf(deal, atomic);
         int elections = scene.elections();
         insist(request, response -> {
             conclude(request, deal, elections, response);
@@ -179,8 +201,12 @@ final class MarketTraders {
 
     private static Request requestOf(Deal deal, boolean atomic) {
         boolean brokered = atomic && deal.errands().isEmpty() && deal.number() % 3 == 0;
+        return requestOf(brokered ? BROKERS : MarketScene.SERVICE, deal, atomic);
+    }
+
+    private static Request requestOf(String service, Deal deal, boolean atomic) {
         return Request.update(
-                brokered ? "brokers" : MarketScene.SERVICE,
+                service,
                 atomic ? "atomic" : "plain",
                 JsonCalls.bytesOf(deal),
                 "deal " + deal.number());
