@@ -129,7 +129,9 @@ final class LostMajorities {
             scene.note(() -> "only " + survivor.name() + " survives");
             scene.coverage.add("elections_forced", 1);
             LinkFault away = isolate(leader);
-            long lostHeight = sudden || !leader.isUp() || dice.chance(0.2) ? 0 : leader.replica().status().height();
+            long lostHeight = sudden || !leader.isUp() || dice.chance(0.2)
+                    ? 0
+                    : leader.replica().status().height();
             empty(others.getLast());
             // No batch of the lost history is still on its way by then.
             scene.after(POLL_MICROS, () -> {
@@ -183,7 +185,10 @@ final class LostMajorities {
 
     /** An old leader keeps its memory only if it is sent a state, so the new history's log must first have left its heights behind. A group with no leader needs it at once. */
     private void whenPassed(int group, long height, Runnable then) {
-        if (height == 0 || statusOf(group).filter(status -> status.height() < height + PASSED_HEIGHTS).isEmpty()) {
+        if (height == 0
+                || statusOf(group)
+                        .filter(status -> status.height() < height + PASSED_HEIGHTS)
+                        .isEmpty()) {
             then.run();
         } else {
             scene.after(POLL_MICROS, () -> whenPassed(group, height, then));

@@ -43,6 +43,10 @@ public final class MarketRun {
     private static final int BROKERED_FROM_AFAR = 30;
     private static final long AFAR_MICROS = 120_000;
     private static final long COMMAND_MICROS = 30_000_000;
+
+    /** How long the storm may be drawn out for a step that comes while rows are lent. Half of the storms would end without one. */
+    private static final long STEP_MICROS = 10_000_000;
+
     private static final int SHARDS = 4;
     private static final int MOST_BACKUP_TRIES = 10;
     private static final Set<Fault> OF_CLOCKS = EnumSet.range(Fault.WALL_CLOCK_JUMP, Fault.CLOCKS_APART);
@@ -207,7 +211,8 @@ public final class MarketRun {
         if (loss != Loss.NONE) {
             cluster.timeline().runFor(dice.random().nextLong(plan.stormMicros() / (sudden ? 8 : 2)));
             if (sudden) {
-                losses.strikeAtAStep(loss == Loss.AMID_A_MOVE ? Status::services : Status::applications, endMicros);
+                losses.strikeAtAStep(
+                        loss == Loss.AMID_A_MOVE ? Status::services : Status::applications, endMicros + STEP_MICROS);
             } else {
                 losses.strike(false);
             }
@@ -221,8 +226,10 @@ public final class MarketRun {
     /** The vacated group's loans of several shards overlap, and come back long after other nodes can see their writes. */
     private void borrowFromAfar(MarketTraders traders) {
         Set<Integer> lender = Set.of(cluster.awaitLeader(0).node());
-        Set<Integer> borrower = Set.of(cluster.awaitLeader(cluster.topology().groupNumbers().getLast()).node());
-        List<LinkFault> far = List.of(LinkFault.lag(lender, borrower, AFAR_MICROS), LinkFault.lag(borrower, lender, AFAR_MICROS));
+        Set<Integer> borrower = Set.of(
+                cluster.awaitLeader(cluster.topology().groupNumbers().getLast()).node());
+        List<LinkFault> far =
+                List.of(LinkFault.lag(lender, borrower, AFAR_MICROS), LinkFault.lag(borrower, lender, AFAR_MICROS));
         far.forEach(cluster.network()::add);
         for (int deal = 0; deal < BROKERED_FROM_AFAR; deal++) {
             traders.broker();

@@ -205,10 +205,6 @@ final class MarketTraders {
     }
 
     private static Request requestOf(String service, Deal deal, boolean atomic) {
-        return Request.update(
-                service,
-                atomic ? "atomic" : "plain",
-                JsonCalls.bytesOf(deal),
-                "deal " + deal.number());
+        return Request.update(service, atomic ? "atomic" : "plain", JsonCalls.bytesOf(deal), "deal " + deal.number());
     }
 }
