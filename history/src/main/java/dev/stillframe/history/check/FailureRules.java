@@ -1,5 +1,6 @@
 package dev.stillframe.history.check;
 
+import dev.stillframe.history.Block;
 import dev.stillframe.history.Call;
 import dev.stillframe.history.Circumstance.Calm;
 import dev.stillframe.history.Circumstance.ClockGain;
@@ -20,6 +21,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A call fails when it must, succeeds when it must, and ends in time. */
@@ -35,6 +38,8 @@ final class FailureRules {
 
     /** The time in which the calm source of a move must tell its calm target that it has let go. */
     private static final long HAND_OVER_MICROS = 500_000;
+
+    private static final long LEAST_OUTAGE_MICROS = 1_000_000;
 
     private final History history;
     private final Setup setup;
@@ -102,12 +107,32 @@ final class FailureRules {
                 && calm.nodes().contains(call.node())
                 && (calm.proofs() || !call.proof())
                 && !ranOutOfShortDeadline(operation)
+                && !hadATokenFromAnOutage(operation, calm)
                 && Stream.concat(Stream.of(call.cell()), call.argument().reach())
                         .filter(cell -> !cell.equals(Step.NOWHERE))
                         .allMatch(cell -> calm.groups().containsAll(holders.since(cell, stampSeenBy(operation, calm))))
                 && (!call.argument().updates()
                         || calm.groups().containsAll(holders.neededToUpdate(call.cell(), stampSeenBy(operation, calm)))
                         || calms.stream().anyMatch(earlier -> wasHandedOverIn(earlier, operation, calm)));
+    }
+
+    /** Only a group that ran at a token's frame can tell it from a lost one. The logs must show that no calm group did, and another. */
+    private boolean hadATokenFromAnOutage(Operation failed, Calm calm) {
+        long frame = tokens.frameOf(failed.call());
+        return failed.reply() instanceof Reply.Failed refusal
+                && refusal.message().contains("was running when this token was given")
+                && calm.groups().stream().allMatch(group -> wasDownAt(group, frame))
+                && history.blocks().stream().anyMatch(block -> !calm.groups().contains(block.group()));
+    }
+
+    private boolean wasDownAt(String group, long frame) {
+        TreeSet<Long> stamps = history.blocks().stream()
+                .filter(block -> block.group().equals(group))
+                .map(Block::stamp)
+                .collect(Collectors.toCollection(TreeSet::new));
+        Long before = stamps.floor(frame);
+        Long after = stamps.ceiling(frame);
+        return after != null && after - (before == null ? 0 : before) > LEAST_OUTAGE_MICROS;
     }
 
     /** A call that is passed on keeps a part of its time for the way back. A leader turns an update away at once if it would be late. */

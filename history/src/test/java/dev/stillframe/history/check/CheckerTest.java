@@ -369,6 +369,19 @@ class CheckerTest {
     }
 
     @Test
+    void aCalmGroupMayDoubtOnlyATokenFromItsOwnOutage() {
+        String doubt = "g1 does not answer, and no group that does was running when this token was given";
+        story.circumstances.add(new Calm(Set.of("g0"), Set.of("g0-r0"), span(100, 1_000)));
+        story.block("g1", 900_000);
+        story.block("g0", 2_000_000);
+        story.call("cell-1", READ, 110, 120).at("g1-r0").answer(900_000, "'g1':2", UNSEEN);
+        story.call("cell-0", READ, 200, 210).token("t900000").fail("unavailable", doubt);
+        holds();
+        story.call("cell-0", READ, 200, 210).token("t50").fail("unavailable", doubt);
+        breaks(Rule.CALM_GROUPS_SERVE);
+    }
+
+    @Test
     void aCalmGroupRefusesACallThatStaysInsideIt() {
         story.circumstances.add(new Calm(Set.of("g0"), Set.of("g0-r0"), span(100, 1_000)));
         story.call("cell-0", step("cell-0", step("cell-1")).walk(), 200, 210).fail("unavailable");

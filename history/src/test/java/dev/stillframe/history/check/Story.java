@@ -136,7 +136,11 @@ final class Story {
         }
 
         void fail(String code) {
-            reply = new Reply.Failed(code, "");
+            fail(code, "");
+        }
+
+        void fail(String code, String message) {
+            reply = new Reply.Failed(code, message);
         }
     }
 }
