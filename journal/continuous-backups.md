@@ -45,6 +45,7 @@ These were settled by argument.
 ## Mistakes
 
 - A replica gave up on a frame after 0.8 s, so groups that were far apart had mostly gaps ([2320](bugs/bug-2320-archive-of-far-groups-has-gaps.md)).
+- Replicas that kept under a second of blocks ended every series at once ([2322](bugs/bug-2322-archive-never-keeps-up.md)).
 - A restart with an old `cluster.toml` began a needless series ([2321](bugs/bug-2321-old-file-begins-a-series.md)).
 
 ## Measurements
@@ -63,6 +64,7 @@ It ran on 12 groups of 3, on three shared nodes that had the same cores. No page
 | Files | About 1 MB/s | |
 | An export at the base's frame, twice | 4.2 and 4.5 s | |
 | The same after all 170 s of load | 6.7 and 6.6 s, so the replay is about 70 times as fast | 20 times |
+| The same with a heap of 96 MiB, so that most pages lie on disk, once | 3.9 and 17.3 s, which is 13 times | 20 times |
 | A restore of that moment | 9.7 s | |
 
 The nodes' cost is lost in the noise: the first two pairs are of nodes that were still warming up, and the other four differ by −16 to +3%.
@@ -75,7 +77,8 @@ The folder was deleted and copied back. Three exports and a restore from it were
 
 ## What remains
 
-- The full peak has not been measured, nor the nodes' cost on a quiet machine, nor the speed of a replay whose state exceeds its cache at the peak's rate.
+- The full peak has not been measured, nor the nodes' cost on a quiet machine.
+- A replay whose state exceeds its cache misses its goal. It has not been profiled.
 - Changes cannot be exported across a new series, even if only a group was added or removed.
 - A base copies a group with one pin, so heavy overwriting can make it fail, as for any backup. If an earlier base exists, only the command's
   output says so, and the folder grows.

@@ -6,6 +6,12 @@ import java.util.List;
 final class ArchiveBugs {
     static final List<ScriptedBug> ALL = List.of(
             bug(
+                    "it never saves more often",
+                    "updates/archive/Archiver",
+                    "intervalMicros /= 2;",
+                    "intervalMicros /= 1;",
+                    "itSavesMoreOftenIfReplicasKeepLessThanASecond"),
+            bug(
                     "a moment lacks its last blocks",
                     "updates/archive/BlockCursor",
                     "block.header().stamp() > frame",

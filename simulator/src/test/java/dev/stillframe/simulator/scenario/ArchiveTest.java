@@ -311,6 +311,20 @@ class ArchiveTest {
     }
 
     @Test
+    void itSavesMoreOftenIfReplicasKeepLessThanASecond() {
+        Limits tight = Limits.DEFAULTS.with(Limit.SNAPSHOT_WINDOW_MS, 400).with(Limit.CHECKPOINT_BYTES, 1 << 10);
+        stage = new Stage(JAR, new Topology(1, 1), tight, 256 << 20, 1);
+        archive = new SimulatedArchive(stage.cluster, 1, LONG, LONG);
+        archive.start();
+        for (int n = 0; n < 600; n++) {
+            assertThat(stage.update(0, "books.book", 0).code()).isEqualTo("ok");
+        }
+
+        assertThat(sumsAt(archive.now().minusSeconds(5))).hasSize(3);
+        assertThat(archive.read().bases()).hasSizeLessThan(4);
+    }
+
+    @Test
     void aForcedElectionBeginsANewSeries() {
         begin();
         Instant before = book();

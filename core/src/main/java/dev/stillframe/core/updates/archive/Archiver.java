@@ -18,6 +18,7 @@ public final class Archiver {
     public static final String DRAFT = ".partial-";
 
     private static final long INTERVAL_MICROS = 1_000_000;
+    private static final long LEAST_INTERVAL_MICROS = 125_000;
     private static final long RETRY_MICROS = 250_000;
     private static final long MOST_TIDY_MICROS = 600_000_000;
     private static final long MOST_BASE_PAUSE_MICROS = 16_000_000;
@@ -39,6 +40,11 @@ public final class Archiver {
 
     /** The newest from which every later moment of its series can be replayed. */
     private @Nullable Base base;
+
+    private long intervalMicros = INTERVAL_MICROS;
+
+    /** Until when a try follows the last moment with no delay of the archive's own. */
+    private long punctualUntil = Long.MIN_VALUE;
 
     private long restorableAt;
     private long baseAt;
@@ -205,8 +211,9 @@ public final class Archiver {
                 trouble = "";
             }
             restorableAt = base != null && base.series() == moment.series() ? begunAt : restorableAt;
+            punctualUntil = world.monotonicMicros() + 2 * intervalMicros;
             keepBases(moment);
-            world.after(Math.max(0, begunAt + INTERVAL_MICROS - world.monotonicMicros()), Archiver.this::save);
+            world.after(Math.max(0, begunAt + intervalMicros - world.monotonicMicros()), Archiver.this::save);
         }
 
         @Override
@@ -215,6 +222,17 @@ public final class Archiver {
             world.say("beginning a new series, with a new base, since " + why);
             last = null;
             world.after(RETRY_MICROS, Archiver.this::save);
+        }
+
+        /** Otherwise a group that writes more in a second than its replicas keep would end every series at once. */
+        @Override
+        public void outrun(String why) {
+            if (world.monotonicMicros() <= punctualUntil && intervalMicros > LEAST_INTERVAL_MICROS) {
+                intervalMicros /= 2;
+                world.say("saving every " + intervalMicros / 1000
+                        + " ms from now on, since the replicas keep so few blocks");
+            }
+            broken(why);
         }
 
         @Override

@@ -24,8 +24,11 @@ final class MomentTry {
 
         void gathered(long after, FrameOffer offer, SortedMap<Integer, Header> headers);
 
-        /** The blocks that follow the saved ones cannot be had, so only a new series will do. */
+        /** The cluster has changed in such a way that only a new series will do. */
         void broken(String why);
+
+        /** The same, since the replicas no longer have the blocks that follow the saved ones. */
+        void outrun(String why);
 
         void failed(String why);
     }
@@ -128,7 +131,7 @@ final class MomentTry {
             if (++failures < source.count()) {
                 ask();
             } else {
-                end(gap == null ? () -> listener.failed(why) : () -> listener.broken(gap));
+                end(gap == null ? () -> listener.failed(why) : () -> listener.outrun(gap));
             }
         }
 
