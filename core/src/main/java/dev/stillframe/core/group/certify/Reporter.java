@@ -34,6 +34,11 @@ public final class Reporter {
     }
 
     public void receive(Pulse pulse) {
+        if (newest != null && pulse.term() > newest.term()) {
+            // A forced election may have lost these heights, and they would keep out every mark of the new history
+            // below them.
+            waiting.removeIf(mark -> mark.height() > pulse.certified().height());
+        }
         if (newest == null
                 || pulse.term() > newest.term()
                 || (pulse.term() == newest.term() && pulse.sentAt() > newest.sentAt())) {
@@ -48,7 +53,7 @@ public final class Reporter {
         long known = waiting.isEmpty()
                 ? ledger.certified().height()
                 : waiting.getLast().height();
-        if (pulse.certified().height() > known) {
+        if (pulse.term() == newest.term() && pulse.certified().height() > known) {
             if (waiting.size() == MOST_WAITING) {
                 waiting.removeLast();
             }
