@@ -18,7 +18,7 @@ longer announces it ([bug 47](bug-047-unfinished-file.md)), and the loss is that
 
 ## Test
 
-`UnfinishedShrinkTest`, seen to fail without the fix.
+`ControllerTest.aVoteThatWasAgreedIsHeldBackWhenAReplicaIsLostJustThen`, and the script `resumed-shrink-loses-updates`.
 
 ## Scripts
 

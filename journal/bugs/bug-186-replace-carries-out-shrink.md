@@ -24,7 +24,7 @@ without its part.
 
 ## Scripts
 
-`replace-carries-out-shrink` passes, also with `CONTROL=1`. `resumed-shrink-loses-updates` in `system-tests/src/test/scripts` still passes.
+`HeldBackEpochTest.neitherAReplacementNorItsSuccessorTakesAVoteAway`. Since [the controller](../controller.md), no file has a change of votes before the nodes do.
 
 ## Cost
 

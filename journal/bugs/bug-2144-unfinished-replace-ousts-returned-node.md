@@ -18,7 +18,7 @@ While a retired key has a limit and no end, a command asks the nodes for that ma
 
 ## Test
 
-`ReplaceTest.anOldMachineThatIsBackAfterAnInterruptedOneIsNotOustedByOtherCommands`. The script is `unfinished-replace-ousts-returned-node`.
+`ReplaceTest.anOldMachineThatIsBackAfterAnInterruptedOneIsNotOustedByOtherCommands`. Since [the controller](../controller.md), `replace` writes its file only once a node has taken the successor.
 
 ## Cost
 

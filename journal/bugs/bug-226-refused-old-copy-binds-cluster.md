@@ -22,7 +22,7 @@ generations, but saw the file only afterwards.
 
 ## Scripts
 
-`refused-old-copy-binds-cluster` passes, also with `CONTROL=1`.
+Such a copy now brings itself up to date first: `OtherCopiesTest.aCopyFromBeforeAReplacementLearnsOfItBeforeItChangesAnything`.
 
 ## Cost
 

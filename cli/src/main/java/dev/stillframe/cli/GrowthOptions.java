@@ -9,7 +9,7 @@ import picocli.CommandLine.Mixin;
 
 /** What the commands that change a running cluster share. */
 final class GrowthOptions {
-    static final String AGAIN = "If the command is interrupted, run it again: it goes on from where it was.";
+    static final String AGAIN = "The cluster goes on if the command is interrupted. Run it again to follow the change.";
 
     @Mixin
     ClusterOption cluster = new ClusterOption();
@@ -20,12 +20,7 @@ final class GrowthOptions {
     /** Prints what {@code change} returns. */
     void apply(Function<Growth, String> change) {
         try (var growth = new Growth(cluster.path, wait.watch())) {
-            long epoch = growth.config().topology().epoch();
             System.out.println(change.apply(growth));
-            if (growth.config().topology().epoch() > epoch) {
-                System.err.println(
-                        "Changed cluster.toml. Running nodes know already; copy it to their hosts when it suits you.");
-            }
         }
     }
 

@@ -54,6 +54,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             GroupCommand.class,
             ReplicasCommand.class,
             LayoutCommand.class,
+            ConfigCommand.class,
+            ApplyCommand.class,
             UpgradeCommand.class,
             ReplaceCommand.class,
             ForceElectionCommand.class,

@@ -1,6 +1,5 @@
 package dev.stillframe.cli;
 
-import dev.stillframe.cluster.CatchUp;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Replacement;
 import java.nio.file.Path;
@@ -33,20 +32,20 @@ final class ReplaceCommand implements Runnable {
                     "Go on though too few of its group can be told. Updates may be lost if the old machine ever runs again.")
     boolean force;
 
+    /** Every replacement catches up now. Scripts may still say so. */
     @Option(
-            names = "--catch-up",
-            description = "First take in the replacements that were made from other copies of the folder.")
+            names = {"--catch-up"},
+            hidden = true)
     boolean catchUp;
 
     @Option(
             names = "--other-copy",
             paramLabel = "FILE",
-            description = "For --catch-up: the cluster.toml of such a copy. It may be repeated.")
+            description =
+                    "The cluster.toml of a copy that replaced machines under release 0.5.0 or earlier, for the dates of their keys.")
     List<Path> otherCopies = new ArrayList<>();
 
-    @Option(
-            names = "--other-copy-lost",
-            description = "For --catch-up: let the keys that a lost copy replaced count for frames up to now.")
+    @Option(names = "--other-copy-lost", hidden = true)
     boolean otherCopyLost;
 
     @Option(
@@ -66,14 +65,11 @@ final class ReplaceCommand implements Runnable {
     @Override
     public void run() {
         Replacement.Done done = new Replacement(node, host, port, force, sameHost.allowed, latestData, latestKeys)
-                .apply(
-                        catchUp
-                                ? new CatchUp(otherCopies, otherCopyLost, latestData).apply(cluster.open())
-                                : cluster.open());
+                .apply(cluster.open(), otherCopies);
         done.untold().forEach(untold -> System.out.println("Will hear of it from a peer, " + untold));
         NodeFolder folder = done.folder();
         System.out.printf(
-                "%s is now at %s. Copy %s to every host and %s to that one, and start it there with:%n  stillframe node %4$s%n",
-                node, folder.config().url(folder.member()), folder.clusterFile(), folder.path());
+                "%s is now at %s. Copy %s to that host, and start it there with:%n  stillframe node %3$s%n",
+                node, folder.config().url(folder.member()), folder.path());
     }
 }

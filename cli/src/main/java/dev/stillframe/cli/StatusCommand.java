@@ -2,13 +2,13 @@ package dev.stillframe.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.cluster.AdminClient;
+import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.HalfReshardings;
 import dev.stillframe.cluster.KeyCheck;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.cluster.Replacement;
-import dev.stillframe.cluster.ReturnedMachines;
 import dev.stillframe.cluster.RunningLimits;
 import dev.stillframe.cluster.ShardLoad;
 import dev.stillframe.cluster.UnfinishedRotations;
@@ -43,12 +43,17 @@ final class StatusCommand implements Runnable {
                             + " Check that it is this cluster's");
                 }
             }
-            var report = new StatusReport(folder.config(), nodes);
+            ClusterConfig file = folder.config();
+            // The file says what was under way when a command last looked, and the controller may have gone on since.
+            var report = new StatusReport(
+                    admin.progress(nodes)
+                            .map(progress -> file.with(file.changes().asOf(progress, file.topology())))
+                            .orElse(file),
+                    nodes);
             List<String> unfinished = Stream.of(
                             HalfReshardings.of(folder, nodes),
                             UnfinishedRotations.of(folder, nodes),
-                            Replacement.unfinished(folder.config(), nodes),
-                            ReturnedMachines.advice(folder.config(), admin, nodes))
+                            Replacement.unfinished(folder.config(), nodes))
                     .flatMap(List::stream)
                     .toList();
             if (json) {

@@ -135,8 +135,10 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
                     + ". Copy the latest cluster.toml and their folders to their hosts, and let their user read them.");
         }
         if (nodes.stream().anyMatch(node -> node.epoch() > topology.epoch())) {
-            lines.add("This cluster.toml is out of date: the cluster has changed since. Get the latest copy.");
-        } else if (!config.changes().unfinished().isEmpty()) {
+            lines.add(
+                    "This cluster.toml is out of date: the cluster has changed since. `stillframe config --save` updates it.");
+        }
+        if (!config.changes().unfinished().isEmpty()) {
             lines.add(Changes.adviceToRepeat(config.changes().unfinished()));
         }
         return lines;

@@ -5,7 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import dev.stillframe.core.across.change.Change;
+import dev.stillframe.core.across.change.Progress;
+import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Release;
 import java.io.IOException;
@@ -145,8 +150,7 @@ public final class AdminClient implements AutoCloseable {
     /** Refuses a copy of the cluster file from before a change that any of these nodes has taken. */
     List<NodeStatus> requireCurrent(List<NodeStatus> nodes) {
         if (nodes.stream().anyMatch(node -> node.epoch() > config.topology().epoch())) {
-            throw new ClusterException(
-                    "this copy of cluster.toml is out of date, since the cluster's nodes have changed. Use the one that was last changed");
+            throw new ClusterException("the cluster's nodes have changed" + Roster.OUT_OF_DATE);
         }
         return nodes;
     }
@@ -175,13 +179,13 @@ public final class AdminClient implements AutoCloseable {
                 .distinct();
     }
 
-    private Roster rosterOf(int node) {
+    Roster rosterOf(int node) {
         return Roster.parse(succeed(node, request(node, "/v1/admin/known-roster"), STATUS_TIMEOUT), config);
     }
 
     /** A replacement begins no epoch. Nodes that run under the file's learn nothing from it, but refuse it if it lacks one. */
     void requireKnownMachines(List<NodeStatus> nodes) {
-        ReturnedMachines.requireNone(config, this, nodes);
+
         List<Member> current = nodes.stream()
                 .filter(node -> node.epoch() == config.topology().epoch())
                 .map(NodeStatus::member)
@@ -398,34 +402,35 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    /** Has a node give a new group the applications that its own group runs. */
-    void equip(int node, int group) {
-        succeed(node, request(node, "/v1/admin/equip?group=" + group).POST(BodyPublishers.noBody()), DEPLOY_TIMEOUT);
+    /** Has a node pass a wish to the controller's group. It returns once that group has stored the wish. */
+    void wish(int node, Wish wish) {
+        String path = "/v1/admin/wish?group=" + Change.groupOf(wish.from());
+        succeed(node, request(node, path).POST(BodyPublishers.ofByteArray(wish.toBytes())), TIMEOUT);
+    }
+
+    /** What the controller says, if this replica is the first group's leader. */
+    public Optional<Progress> progress(int node, boolean attending) {
+        try {
+            HttpRequest.Builder request = request(node, "/v1/admin/change" + (attending ? "?attend=1" : ""));
+            return Optional.of(Progress.read(new Decoder(succeed(node, request, STATUS_TIMEOUT))));
+        } catch (ClusterException | MalformedException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** The same from whichever replica leads the first group. */
+    public Optional<Progress> progress(List<NodeStatus> nodes) {
+        Topology topology = config.topology();
+        return nodes.stream()
+                .filter(node ->
+                        node.isLeader() && topology.groupOf(node.member().node()) == Change.groupOf(topology))
+                .max(Comparator.comparingLong(NodeStatus::term))
+                .flatMap(leader -> progress(leader.member().node(), false));
     }
 
     /** What a new group starts with. */
     byte[] founding(int node) {
         return succeed(node, request(node, "/v1/admin/founding"), DEPLOY_TIMEOUT);
-    }
-
-    /** Has a shared node write the first data of a replica of a group that it has yet to hear of. */
-    void found(Member replica, byte[] founding) {
-        int node = config.topology().holderOf(replica.node());
-        String path = "/v1/admin/found?group=" + config.topology().groupOf(replica.node());
-        for (int offset = 0; offset < founding.length; offset += FirstData.PART_BYTES) {
-            var part = BodyPublishers.ofByteArray(
-                    founding, offset, Math.min(FirstData.PART_BYTES, founding.length - offset));
-            succeed(
-                    node,
-                    request(node, path + "&offset=" + offset + "&total=" + founding.length)
-                            .POST(part),
-                    DEPLOY_TIMEOUT);
-        }
-    }
-
-    /** Begins a planned stop, as SIGTERM does. */
-    void shutDown(int node) {
-        succeed(node, request(node, "/v1/admin/shut-down").POST(BodyPublishers.noBody()), TIMEOUT);
     }
 
     /** Replaces the node's faults. */

@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.across.backup.Pins;
 import dev.stillframe.core.across.backup.Restoration;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -69,7 +70,7 @@ public final class BackupRun {
                 throw e;
             }
             progress.accept("trying once more, when the nodes have let go of the last try");
-            LockSupport.parkNanos((Pins.SILENCE_MICROS + NodeStatus.FRAME_MARGIN_MICROS) * 1000);
+            LockSupport.parkNanos((Pins.SILENCE_MICROS + Signers.FRAME_MARGIN_MICROS) * 1000);
             deleteCopies();
             return copy(requireEveryGroup());
         }

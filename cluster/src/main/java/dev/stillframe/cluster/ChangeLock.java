@@ -5,7 +5,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 
 /**
- * Keeps apart the commands of one folder that change its nodes or their keys. A change of epoch may need a replacement to finish, so
+ * Keeps apart the commands of one folder that change its nodes or their keys. A wish may need a replacement to finish, so
  * those two lock different parts. A rotation locks all, since it would miss any node that another command made meanwhile.
  */
 final class ChangeLock implements AutoCloseable {
@@ -25,7 +25,7 @@ final class ChangeLock implements AutoCloseable {
         }
     }
 
-    static ChangeLock ofEpoch(ClusterFolder folder) {
+    static ChangeLock ofWish(ClusterFolder folder) {
         return new ChangeLock(folder, 0, 1);
     }
 

@@ -1,5 +1,7 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.across.change.Change;
+import dev.stillframe.core.across.change.Progress;
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
@@ -9,22 +11,24 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the commands that change a running cluster note in its file.
+ * What the cluster file says of changes, as the cluster last told a command.
  *
- * @param unfinished the command that began the present epoch and has not seen it through, or else empty
- * @param moving the nodes that it adds or removes
+ * @param unfinished the command whose change was under way, or else empty
+ * @param moving the nodes that it adds
  * @param signers what proofs are judged by
- * @param from what the nodes run under until the command tells them, or null if the file does not say
+ * @param from what the nodes run under until the file's new nodes have started, or null if the file's epoch has begun
+ * @param addressEpoch as a {@link Roster} has it
  */
 public record Changes(
         String unfinished,
         List<Integer> moving,
         Signers signers,
-        @Nullable Topology from) {
+        @Nullable Topology from,
+        long addressEpoch) {
     private static final String FROM = "unfinished_from";
     private static final String HELD_BY = " on ";
 
-    public static final Changes NONE = new Changes("", List.of(), Signers.NONE, null);
+    public static final Changes NONE = new Changes("", List.of(), Signers.NONE, null, 0);
 
     static Changes read(Fields file, Roster roster) {
         String unfinished = file.has("unfinished") ? file.text("unfinished") : "";
@@ -36,8 +40,9 @@ public record Changes(
         return new Changes(
                 unfinished,
                 moving,
-                SignersText.read(file),
-                file.has(FROM) ? earlier(file.table(FROM), roster.topology()) : null);
+                roster.signers(),
+                file.has(FROM) ? earlier(file.table(FROM), roster.topology()) : null,
+                roster.addressEpoch());
     }
 
     private static Topology earlier(Fields table, Topology now) {
@@ -59,29 +64,43 @@ public record Changes(
         }
     }
 
-    Changes from(@Nullable Topology earlier) {
-        return new Changes(unfinished, moving, signers, earlier);
-    }
-
     /** What {@code status} says of a command that has begun, and not ended. */
     public static String adviceToRepeat(String command) {
         return "`stillframe " + command + "` has not finished. If it is not running, run it again.";
     }
 
-    Changes doing(String command) {
-        return new Changes(command, moving, signers, from);
-    }
-
-    Changes moving(List<Integer> nodes) {
-        return new Changes(unfinished, nodes, signers, from);
-    }
-
+    /** With nothing under way. */
     Changes finished() {
-        return new Changes("", List.of(), signers, null);
+        return new Changes("", List.of(), signers, null, addressEpoch);
+    }
+
+    /** With what the controller says is under way. */
+    public Changes asOf(Progress progress, Topology ofFile) {
+        Change change = progress.change();
+        return change == null || !change.hasBegun()
+                ? finished()
+                : new Changes(
+                        change.wish().command(),
+                        change.joining().stream()
+                                .filter(ofFile::hasNode)
+                                .sorted()
+                                .toList(),
+                        signers,
+                        progress.now().epoch() < ofFile.epoch() ? progress.now() : null,
+                        addressEpoch);
+    }
+
+    Changes begun() {
+        return new Changes(unfinished, moving, signers, null, addressEpoch);
     }
 
     Changes with(Signers changed) {
-        return new Changes(unfinished, moving, changed, from);
+        return new Changes(unfinished, moving, changed, from, addressEpoch);
+    }
+
+    Changes and(Roster roster) {
+        return new Changes(
+                unfinished, moving, signers.and(roster.signers()), from, Math.max(addressEpoch, roster.addressEpoch()));
     }
 
     /** For the upgrade, after whose frame every proof must name its epoch. */
@@ -96,7 +115,7 @@ public record Changes(
         return (unfinished.isEmpty() ? "" : ClusterFileText.quoted("unfinished", unfinished))
                 + (moving.isEmpty() ? "" : nodes)
                 + (from == null ? "" : textOf(from))
-                + SignersText.of(signers);
+                + RosterText.notes(signers, addressEpoch);
     }
 
     private static String textOf(Topology earlier) {

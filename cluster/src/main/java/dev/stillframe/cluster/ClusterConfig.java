@@ -42,15 +42,23 @@ public record ClusterConfig(
     }
 
     public Roster roster() {
-        return new Roster(topology, everyMember);
+        return new Roster(topology, everyMember, changes.signers(), changes.addressEpoch());
     }
 
+    /** It keeps its own dates of keys, and adds the roster's. */
     public ClusterConfig with(Roster roster) {
         return new ClusterConfig(
-                roster.topology(), tls, limits, roster.everyMember(), clientKeys, names, changes, revocations);
+                roster.topology(),
+                tls,
+                limits,
+                roster.everyMember(),
+                clientKeys,
+                names,
+                changes.and(roster),
+                revocations);
     }
 
-    ClusterConfig with(Changes changed) {
+    public ClusterConfig with(Changes changed) {
         return new ClusterConfig(topology, tls, limits, everyMember, clientKeys, names, changed, revocations);
     }
 
@@ -131,6 +139,6 @@ public record ClusterConfig(
 
     /** What proofs are judged by. No key or voter that has left counts without end, even if its command was interrupted. */
     public Signers signers() {
-        return changes.signers().withProvisionalEnds(FormerSigners.retiredWithNoEnd(this));
+        return changes.signers().withProvisionalEnds(roster().keysWithNoEnd());
     }
 }

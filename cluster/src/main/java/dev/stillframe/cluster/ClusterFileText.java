@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,10 +34,19 @@ final class ClusterFileText {
         return text.append(of(config.clientKeys())).append(nodes(config)).toString();
     }
 
+    /** What only the file says, and the cluster does not store. */
+    static String ownPartOf(ClusterConfig config) {
+        return config.tls()
+                + config.names().toString()
+                + config.revocations().toToml()
+                + of(config.limits())
+                + of(config.clientKeys());
+    }
+
     private static String head(ClusterConfig config) {
         String names =
                 config.names().stream().collect(joining("\", \"", "names = [\"", "\"] # in every certificate\n"));
-        return "# A Stillframe cluster. Every node needs a copy. It holds no secrets.\n"
+        return "# A Stillframe cluster. It holds no secrets.\n"
                 + RosterText.head(config.topology())
                 + ("tls = " + config.tls() + " # TLS, and a key for every call. Only loopback may go without.\n")
                 + (config.names().isEmpty() ? "" : names)
@@ -88,27 +96,25 @@ final class ClusterFileText {
                 .collect(joining());
     }
 
-    /** Writes the cluster's new roster and notes over the old, and returns the folder as it then is. */
-    static ClusterFolder rewrite(ClusterFolder folder, ClusterConfig changed) {
-        edit(folder, text -> rewritten(text, folder.config(), changed));
+    /** Changes the roster and the notes as they are in the file now, and returns the folder as it then is. */
+    static ClusterFolder update(ClusterFolder folder, UnaryOperator<ClusterConfig> change) {
+        edit(folder, text -> rewritten(text, change));
         return ClusterFolder.open(folder.path());
     }
 
     /** The same, and in the same write it raises the file's version, which nothing else does. */
     static void upgrade(ClusterFolder folder, ClusterConfig changed) {
         edit(folder, text -> {
-            String rewritten = rewritten(text, folder.config(), changed);
+            String rewritten = rewritten(text, _ -> changed);
             Map<String, Object> old = TomlEdit.tree(rewritten);
             old.keySet().retainAll(List.of("version"));
             return TomlEdit.apply(rewritten, old, "version = " + Version.CURRENT + "\n");
         });
     }
 
-    private static String rewritten(String text, ClusterConfig before, ClusterConfig changed) {
+    static String rewritten(String text, UnaryOperator<ClusterConfig> change) {
         ClusterConfig found = parse(text);
-        if (!Arrays.equals(found.roster().toBytes(), before.roster().toBytes())) {
-            throw new ClusterException("another command has changed its nodes meanwhile. Try again");
-        }
+        ClusterConfig changed = change.apply(found);
         Map<String, Object> written = TomlEdit.tree(text);
         Map<String, Object> old = TomlEdit.tree(head(found) + nodes(found));
         if (!Objects.equals(written.get("format"), old.get("format"))) {
@@ -116,21 +122,9 @@ final class ClusterFileText {
             old = written;
             old.keySet().removeAll(List.of("limits", "client_keys"));
         }
-        // A `replace` may have ended a key since the caller read the file.
-        Signers signers = changed.changes()
-                .signers()
-                .keepingEnds(found.changes().signers())
-                .withLimitsOnlyFor(changed.roster().retiredKeys());
+        Signers signers =
+                changed.changes().signers().withLimitsOnlyFor(changed.roster().retiredKeys());
         return TomlEdit.apply(text, old, head(changed.with(changed.changes().with(signers))) + nodes(changed));
-    }
-
-    /** Changes the signers as they are in the file now, whatever another command has written meanwhile. */
-    static void editSigners(ClusterFolder folder, UnaryOperator<Signers> change) {
-        edit(folder, text -> {
-            ClusterConfig found = parse(text);
-            Changes notes = found.changes();
-            return rewritten(text, found, found.with(notes.with(change.apply(notes.signers()))));
-        });
     }
 
     /** Changes the client keys as they are in the file now, and notes what that takes away. */
@@ -172,9 +166,12 @@ final class ClusterFileText {
         Path file = folder.path().resolve(ClusterFile.NAME);
         try (FileChannel turn = Ownership.openLock(TextFile.target(file).resolveSibling(LOCK))) {
             turn.lock();
-            String changed = change.apply(TextFile.read(file));
+            String text = TextFile.read(file);
+            String changed = change.apply(text);
             parse(changed); // Running nodes will read it, so it must be sound.
-            TextFile.write(file, changed);
+            if (!changed.equals(text)) {
+                TextFile.write(file, changed);
+            }
         } catch (IOException e) {
             throw ClusterException.of("cannot change " + file, e);
         }

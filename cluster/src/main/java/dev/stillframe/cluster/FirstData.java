@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 
 /**
@@ -16,10 +15,7 @@ import java.util.List;
  * appears whole or not at all, and one that exists is never touched. For one thread at a time.
  */
 public record FirstData(NodeFolder node, int group) {
-    public static final int PART_BYTES = 1 << 20;
-
-    /** Takes a part of what the group starts with. The parts come in order, and may begin again. */
-    public void take(int offset, byte[] part, int totalBytes) throws IOException {
+    public void write(byte[] founding) throws IOException {
         Topology topology = node.config().topology();
         List<Integer> held = topology.heldBy(node.member().node());
         if (held.isEmpty() || topology.seats().stream().anyMatch(seat -> seat.group() == group)) {
@@ -31,25 +27,15 @@ public record FirstData(NodeFolder node, int group) {
             return;
         }
         Path draft = node.data().resolve(name + ".unfinished");
-        if (offset == 0 && Files.exists(draft)) {
+        if (Files.exists(draft)) {
             ClusterFolder.delete(draft);
         }
-        Path parts = Files.write(
-                Files.createDirectories(draft).resolve("parts"),
-                part,
-                StandardOpenOption.CREATE,
-                StandardOpenOption.APPEND);
-        if (Files.size(parts) != (long) offset + part.length) {
-            throw new IOException("the parts for " + name + " came out of order");
+        try (DataFolder data = DataFolder.lock(Files.createDirectories(draft).resolve(name))) {
+            Replica.format(data, Founding.checkpointOf(founding));
+            Identity.issue(node, name, data);
         }
-        if (Files.size(parts) == totalBytes) {
-            try (DataFolder data = DataFolder.lock(draft.resolve(name))) {
-                Replica.format(data, Founding.checkpointOf(Files.readAllBytes(parts)));
-                Identity.issue(node, name, data);
-            }
-            Files.move(draft.resolve(name), node.data().resolve(name), StandardCopyOption.ATOMIC_MOVE);
-            DataFolder.sync(node.data());
-            ClusterFolder.delete(draft);
-        }
+        Files.move(draft.resolve(name), node.data().resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        DataFolder.sync(node.data());
+        ClusterFolder.delete(draft);
     }
 }

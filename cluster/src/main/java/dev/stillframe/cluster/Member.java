@@ -39,7 +39,7 @@ public record Member(
         return publicKeys().stream().anyMatch(own -> Arrays.equals(own, key));
     }
 
-    /** Whether two copies of the cluster file have given this slot different successors. */
+    /** Whether two commands have given this slot different successors. */
     boolean rivals(Member other) {
         return !hasHad(other.publicKey) && !other.hasHad(publicKey);
     }
@@ -56,18 +56,13 @@ public record Member(
                 node, id, holder.host, holder.httpPort, holder.linkPort, holder.site, present, List.copyOf(keys));
     }
 
-    /** This slot as it was while that machine held it. */
-    Member backAt(Member machine) {
-        List<byte[]> earlier = retiredKeys.stream()
-                .takeWhile(key -> !Arrays.equals(key, machine.publicKey))
-                .toList();
-        return new Member(
-                node, id, machine.host, machine.httpPort, machine.linkPort, machine.site, machine.publicKey, earlier);
-    }
-
     /** A replica that begins on this node. */
     Member holding(int seat, String name) {
         return new Member(seat, name, host, httpPort, linkPort, site, publicKey, List.of());
+    }
+
+    public boolean hasAddressOf(Member other) {
+        return host.equals(other.host) && httpPort == other.httpPort && linkPort == other.linkPort;
     }
 
     public boolean sharesHostWith(Member other) {

@@ -67,7 +67,7 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort, boolean
             Member holder = Objects.requireNonNullElseGet(newcomers.get(process), () -> everyMember.get(process));
             everyMember.add(process == node ? holder : holder.holding(node, next.nodeName(node)));
         }
-        return new Roster(next, everyMember);
+        return config.roster().with(next, everyMember);
     }
 
     /** The same hosts, whatever nodes come and go. */

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's folder, named after it. With the cluster file beside it, it is all that the node's machine needs.
+ * One node's folder, named after it. It is all that the node's machine needs, except that a node which {@code init} made needs the cluster file beside it.
  *
  * @param member the node, or a replica that it holds. Such a replica has the node's keys, and data of its own
  */
@@ -31,6 +31,9 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
     static final String SIGNING_KEY = "signing.key";
     static final String TLS_KEY = "tls.key";
     static final String OLDEST_EDITION = "tls.oldest";
+    /** The cluster file as it was when the node joined. */
+    static final String OWN_FILE = "node.toml";
+
     private static final String GENERATION = "generation";
 
     public static NodeFolder open(Path given) {
@@ -38,7 +41,10 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         if (!Files.isDirectory(path) || path.getParent() == null || ClusterFolder.exists(path)) {
             throw new ClusterException(given + " is not a node's folder, such as DIR/g0-r0");
         }
-        ClusterFolder cluster = ClusterFolder.open(path.getParent());
+        Path file = clusterFileOf(path);
+        ClusterFolder cluster = file.endsWith(OWN_FILE)
+                ? new ClusterFolder(path.getParent(), ClusterFile.read(file))
+                : ClusterFolder.open(path.getParent());
         String id = path.getFileName().toString();
         Member member = cluster.config().everyMember().stream()
                 .filter(each -> each.id().equals(id))
@@ -164,8 +170,42 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         return number(GENERATION);
     }
 
+    /** The one beside it, unless that is missing or from before this machine joined. */
     public Path clusterFile() {
-        return path.resolveSibling(ClusterFile.NAME);
+        return clusterFileOf(path);
+    }
+
+    private static Path clusterFileOf(Path folder) {
+        Path own = folder.resolve(OWN_FILE);
+        Path beside = folder.resolveSibling(ClusterFile.NAME);
+        if (!Files.exists(own)) {
+            return beside;
+        }
+        try {
+            return Files.exists(beside) && knowsKeyIn(folder, ClusterFile.read(beside)) ? beside : own;
+        } catch (ClusterException _) {
+            return beside; // Whoever reads it says what is wrong. It may narrow a key, so it must not be passed over.
+        }
+    }
+
+    private static boolean knowsKeyIn(Path folder, ClusterConfig config) {
+        byte[] key = Keys.publicKeyOf(key(folder.resolve(SIGNING_KEY)));
+        return config.everyMember().stream().anyMatch(member -> member.hasHad(key));
+    }
+
+    /** Whether it is here, with the keys of the machine that its member is. */
+    boolean isAtHand() {
+        return Files.exists(path.resolve(CLUSTER_SECRET))
+                && Arrays.equals(Keys.publicKeyOf(key(path.resolve(SIGNING_KEY))), member.publicKey());
+    }
+
+    /** Lets it run with no other file. The cluster must have agreed on it, since it tells its peers of all that this file says. */
+    void writeOwnFile() {
+        try {
+            TextFile.write(path.resolve(OWN_FILE), ClusterFileText.of(config), path.resolveSibling(ClusterFile.NAME));
+        } catch (IOException e) {
+            throw ClusterException.of("cannot write " + path.resolve(OWN_FILE), e);
+        }
     }
 
     /** All that the node writes is in here. Each replica of a shared node has a folder inside the node's. */
@@ -241,7 +281,7 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
 
     /** This node's Ed25519 private key. */
     public byte[] signingKey() {
-        byte[] key = key(SIGNING_KEY);
+        byte[] key = key(path.resolve(SIGNING_KEY));
         if (!Arrays.equals(Keys.publicKeyOf(key), member.publicKey())) {
             throw new ClusterException(path.resolve(SIGNING_KEY)
                     + " is damaged or another node's: it does not match the public_key of " + member.id() + " in "
@@ -262,10 +302,10 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         return path.resolve(ClusterFolder.AUTHORITY_CERTIFICATE);
     }
 
-    private byte[] key(String name) {
-        String hex = PrivateFile.read(path.resolve(name));
+    private static byte[] key(Path file) {
+        String hex = PrivateFile.read(file);
         if (hex.length() != 2 * Keys.BYTES || !hex.chars().allMatch(HexFormat::isHexDigit)) {
-            throw new ClusterException(path.resolve(name) + " is damaged: it must hold 64 hexadecimal digits");
+            throw new ClusterException(file + " is damaged: it must hold 64 hexadecimal digits");
         }
         return HexFormat.of().parseHex(hex);
     }

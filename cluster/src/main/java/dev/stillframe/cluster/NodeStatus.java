@@ -12,9 +12,6 @@ import java.util.stream.Stream;
 
 /** A node's answer to {@code GET /v1/admin/status}. One that gave none has the role {@code down} or {@code unknown}, and a warning. */
 public record NodeStatus(Member member, JsonNode json) {
-    /** Covers the difference between nodes' clocks, and frames that run ahead of them. */
-    static final long FRAME_MARGIN_MICROS = 2_000_000;
-
     private static final String DOWN = "down";
 
     private static final String UNKNOWN = "unknown";

@@ -1,10 +1,15 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.across.change.Change;
+import dev.stillframe.core.across.change.Progress;
+import dev.stillframe.core.across.change.Step;
+import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.group.ledger.EpochRegister;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives a lost machine's slot to a new one. Two holders of a slot could each count toward a quorum, so the new folder
  * is written only once the old holder is fenced: any quorum with it would include a replica that knows of its
- * successor. That replica refuses it, and tells every other before they exchange anything else.
+ * successor. That replica refuses it, and tells every other before they exchange anything else. None of this needs the controller,
+ * which learns of it as any node does.
  *
  * @param host a name or an address, optionally followed by {@code @site}
  * @param port the new node's HTTP port, which its link port follows, or null to keep both
@@ -68,100 +74,154 @@ public record Replacement(
     }
 
     public Done apply(ClusterFolder cluster) {
+        return apply(cluster, List.of());
+    }
+
+    /** @param otherFiles other copies of the cluster file, which alone date the keys that they replaced under release 0.5.0 or earlier */
+    public Done apply(ClusterFolder stale, List<Path> otherFiles) {
         Address address = Address.parse(host);
+        try (var admin = new AdminClient(stale.requireUpgraded())) {
+            Refresh refresh = Refresh.askAll(stale.config(), admin);
+            int node = refresh.appliedTo(stale.config(), _ -> true).process(id).node();
+            try (var _ = ChangeLock.ofNode(stale, node)) {
+                ClusterFolder cluster = Refresh.write(
+                        stale, file -> refresh.appliedTo(withDatesIn(otherFiles, file), each -> each == node));
+                requireNoOtherSuccessor(stale.config(), cluster.config(), node);
+                return replace(cluster, admin.with(cluster.config()), address, refresh);
+            }
+        }
+    }
+
+    /** Its new machine may only have yet to start. */
+    private void requireNoOtherSuccessor(ClusterConfig before, ClusterConfig now, int node) {
+        Member holder = now.member(node);
+        if (before.topology().hasNode(node) && !before.member(node).hasHad(holder.publicKey())) {
+            throw new ClusterException("nothing was changed: this copy of cluster.toml was out of date, and " + id
+                    + " is already generation " + holder.generation() + " on " + holder.host()
+                    + ". If that machine is lost too, run this again");
+        }
+    }
+
+    private static ClusterConfig withDatesIn(List<Path> otherFiles, ClusterConfig file) {
+        Signers dates = otherFiles.stream()
+                .map(other -> ClusterFile.read(other).changes().signers())
+                .map(other ->
+                        new Signers(List.of(), other.keyStarts(), other.keyEnds(), 0, List.of(), 0, other.keyLimits()))
+                .reduce(file.changes().signers(), Signers::and);
+        return file.with(file.changes().with(dates));
+    }
+
+    private Done replace(ClusterFolder cluster, AdminClient admin, Address address, Refresh refresh) {
         Member old = cluster.config().process(id);
         boolean voter = !cluster.config().topology().isApart(old.node());
         if (voter && cluster.config().topology().replicas() == 1) {
             throw new ClusterException(id + " has no peer to take its state from. Use `stillframe restore`");
         }
-        try (var _ = ChangeLock.ofNode(cluster, old.node());
-                var admin = new AdminClient(cluster.requireUpgraded())) {
-            List<NodeStatus> nodes =
-                    admin.requireCurrent(admin.survey(cluster.config().members()));
-            ReturnedMachines.requireNone(cluster.config(), admin, nodes);
-            var issuer = new Issuer(cluster, nodes, latestKeys);
-            requireNoGroupAwaited(cluster.config(), nodes);
-            Topology topology = cluster.config().topology();
-            requireNoAgreedSuccessor(cluster.config(), admin, old);
-            Topology running = running(cluster.config(), nodes, old);
-            List<Fence> fences = Stream.of(running, topology)
-                    .flatMap(each -> Fence.around(old, each))
-                    .distinct()
-                    .toList();
-            List<Member> siblings = fences.stream()
-                    .flatMap(fence -> fence.nodes().stream())
-                    .distinct()
-                    .map(cluster.config()::member)
-                    .toList();
-            List<NodeStatus> group = admin.status(
-                    Stream.concat(Stream.of(old), siblings.stream()).toList());
-            if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.isDown())) {
-                throw new ClusterException(id + " is still running. Stop it first");
+        List<NodeStatus> nodes =
+                admin.requireCurrent(admin.survey(cluster.config().members()));
+        var issuer = new Issuer(cluster, nodes, latestKeys);
+        requireNoGroupAwaited(cluster.config(), nodes);
+        Topology topology = cluster.config().topology();
+        admin.progress(nodes).ifPresent(progress -> requireNoAgreedSuccessor(progress, old));
+        Topology running = running(cluster.config(), nodes, old);
+        List<Fence> fences = Stream.of(running, topology)
+                .flatMap(each -> Fence.around(old, each))
+                .distinct()
+                .toList();
+        List<Member> siblings = fences.stream()
+                .flatMap(fence -> fence.nodes().stream())
+                .distinct()
+                .map(cluster.config()::member)
+                .toList();
+        List<NodeStatus> group =
+                admin.status(Stream.concat(Stream.of(old), siblings.stream()).toList());
+        if (group.stream().anyMatch(node -> node.member().node() == old.node() && !node.isDown())) {
+            throw new ClusterException(id + " is still running. Stop it first");
+        }
+
+        List<Member> up = group.stream()
+                .filter(node -> !node.isDown())
+                .map(NodeStatus::member)
+                .toList();
+        fences.forEach(fence -> require(fence, up, List.of()));
+
+        long lastStamp = LastStamp.of(cluster, nodes, latestData);
+        List<byte[]> retired = keysToRetire(old, admin, refresh);
+        byte[] signingKey = Keys.newKey();
+        var members = new ArrayList<>(cluster.config().everyMember());
+        members.set(old.node(), successorOf(old, address, signingKey, retired));
+        var replaced = cluster.config().roster().with(topology, members).withReplicasHeldUnder(running);
+        if (!allowSameHost) {
+            HostSpread.of(replaced)
+                    .requireNoHarmSince(HostSpread.of(cluster.config().roster()), "Name another host");
+        }
+        Signers begun = cluster.config()
+                .changes()
+                .signers()
+                .withKeysBegun(
+                        List.of(Keys.publicKeyOf(signingKey)), FormerSigners.successorsStart(cluster.config(), nodes))
+                .withKeysLimited(retired, FormerSigners.predecessorsLimit(nodes, lastStamp));
+        Roster claimed = replaced.with(begun);
+        Roster roster = claimed.under(running);
+        List<Member> deciding = voter
+                ? siblings
+                : cluster.config().membersOf(topology.groupNumbers().getFirst());
+        Map<Member, String> unreached = claimSlot(admin, deciding, roster, () -> note(cluster, claimed));
+        List<Member> told = deciding.stream()
+                .filter(member -> !unreached.containsKey(member))
+                .toList();
+        fences.forEach(fence -> require(fence, told, unreached.values()));
+        List<Member> others = cluster.config().processes().stream()
+                .filter(member -> member.node() != old.node() && running.hasNode(member.node()))
+                .toList();
+        ClusterConfig changed = note(cluster, claimed).config();
+        List<String> reasons = List.copyOf(admin.announceToAll(others, roster).values());
+
+        long end = FormerSigners.predecessorsEnd(admin.with(changed).survey(changed.members()), lastStamp);
+        Signers ended = begun.withKeysEnded(retired, end);
+        NodeFolder folder = note(cluster, claimed.with(ended)).node(old.node());
+        admin.announceToAll(others, roster.with(ended));
+        issuer.issue(folder, signingKey);
+        folder.writeOwnFile();
+        return new Done(folder, reasons);
+    }
+
+    /** Adds the successor to the file, whatever another command has written there meanwhile. */
+    private static ClusterFolder note(ClusterFolder cluster, Roster claimed) {
+        return ClusterFileText.update(cluster, file -> file.with(file.roster().merge(claimed)));
+    }
+
+    /** A node takes no successor that leaves out the one it knows. So if two commands have split the nodes between theirs, all must go. */
+    private static List<byte[]> keysToRetire(Member old, AdminClient admin, Refresh refresh) {
+        var keys = new ArrayList<>(old.publicKeys());
+        for (Member other : refresh.holdersOf(old)
+                .filter(holder -> !Arrays.equals(holder.publicKey(), old.publicKey()))
+                .toList()) {
+            if (!admin.reaching(other).survey(List.of(other)).getFirst().isDown()) {
+                throw new ClusterException(
+                        "nothing was changed: " + other.id() + " is running on " + other.host() + ". Stop it first");
             }
+            other.publicKeys().stream()
+                    .filter(key -> keys.stream().noneMatch(had -> Arrays.equals(had, key)))
+                    .forEachOrdered(keys::add);
+        }
+        return List.copyOf(keys);
+    }
 
-            List<Member> up = group.stream()
-                    .filter(node -> !node.isDown())
-                    .map(NodeStatus::member)
-                    .toList();
-            fences.forEach(fence -> require(fence, up, List.of()));
-
-            long lastStamp = LastStamp.of(cluster, nodes, latestData);
-            List<byte[]> retired = Rivals.keysToRetire(old, admin, nodes);
-            byte[] signingKey = Keys.newKey();
-            var members = new ArrayList<>(cluster.config().everyMember());
-            members.set(old.node(), successorOf(old, address, signingKey, retired));
-            var replaced = new Roster(topology, members).withReplicasHeldUnder(running);
-            if (!allowSameHost) {
-                HostSpread.of(replaced)
-                        .requireNoHarmSince(HostSpread.of(cluster.config().roster()), "Name another host");
-            }
-            Changes notes = cluster.config().changes();
-            Signers begun = notes.signers()
-                    .withKeysBegun(
-                            List.of(Keys.publicKeyOf(signingKey)),
-                            FormerSigners.successorsStart(cluster.config(), nodes))
-                    .withKeysLimited(retired, FormerSigners.predecessorsLimit(nodes, lastStamp));
-            ClusterFolder changed = ClusterFileText.rewrite(
-                    cluster, cluster.config().with(replaced).with(notes.with(begun)));
-            Roster roster = changed.config().roster().under(running);
-            List<Member> deciding = voter
-                    ? siblings
-                    : cluster.config().membersOf(topology.groupNumbers().getFirst());
-            Map<Member, String> unreached = claimSlot(admin, deciding, roster, cluster, changed);
-            List<Member> told = deciding.stream()
-                    .filter(member -> !unreached.containsKey(member))
-                    .toList();
-            fences.forEach(fence -> require(fence, told, unreached.values()));
-            List<String> reasons = List.copyOf(admin.announceToAll(
-                            cluster.config().processes().stream()
-                                    .filter(member -> member.node() != old.node() && running.hasNode(member.node()))
-                                    .toList(),
-                            roster)
-                    .values());
-
-            long end =
-                    FormerSigners.predecessorsEnd(admin.survey(changed.config().members()), lastStamp);
-            ClusterFileText.editSigners(changed, signers -> signers.withKeysEnded(retired, end));
-            NodeFolder folder = changed.node(old.node());
-            issuer.issue(folder, signingKey);
-            return new Done(folder, reasons);
+    /** A change of layout gives slots new machines too. */
+    private void requireNoAgreedSuccessor(Progress progress, Member old) {
+        Change change = progress.change();
+        Step step = change == null ? null : change.pendingAt(progress.now());
+        if (change != null
+                && step != null
+                && NodeSets.moved(progress.now(), step.topology()).stream()
+                        .anyMatch(replica -> progress.now().holderOf(replica) == old.node())) {
+            throw new ClusterException("nothing was changed: the cluster has agreed on `stillframe "
+                    + change.wish().command() + "`, which does without " + id + ". Run that again");
         }
     }
 
-    /** A change of layout gives slots new machines too, and its command may have ended before it wrote the file. */
-    private void requireNoAgreedSuccessor(ClusterConfig config, AdminClient admin, Member old) {
-        EpochAgreement.ask(admin, EpochRegister.groupOf(config.topology()), ProposedEpoch.NONE)
-                .filter(agreed -> agreed.epoch() == config.topology().epoch() + 1)
-                .map(agreed -> agreed.appliedTo(config))
-                .filter(next -> NodeSets.moved(config.topology(), next.topology()).stream()
-                        .anyMatch(replica -> config.topology().holderOf(replica) == old.node()))
-                .ifPresent(next -> {
-                    throw new ClusterException("nothing was changed: the cluster has agreed on `stillframe "
-                            + next.changes().unfinished() + "`, which does without " + id + ". Run that again");
-                });
-    }
-
-    /** The file's epoch, unless its command has yet to tell the nodes. Only that command knows when it may begin. */
+    /** The file's epoch, unless that awaits its new nodes. Only the controller knows when it may begin. */
     private static Topology running(ClusterConfig config, List<NodeStatus> nodes, Member old) {
         Topology from = config.changes().from();
         if (from == null || !from.hasNode(old.node())) {
@@ -184,7 +244,7 @@ public record Replacement(
                         && joining.contains(
                                 config.topology().holderOf(node.member().node()))
                         && !config.holderOf(node.member()).id().equals(id));
-        if (config.changes().unfinished().equals("group add") && !begun && awaited) {
+        if (config.changes().unfinished().equals(Wish.ADD_GROUPS) && !begun && awaited) {
             throw new ClusterException(
                     "`stillframe group add` has not finished. Start its nodes, or undo it with `stillframe group remove`");
         }
@@ -193,24 +253,29 @@ public record Replacement(
     /**
      * Tells these nodes in turn, before any other, and returns those that it could not reach. Each takes one successor for
      * a slot, and any two fences share a node. So of two commands at once only one goes on, even in a group with no leader.
+     *
+     * @param claimed hears when the first has taken it
      */
-    private Map<Member, String> claimSlot(
-            AdminClient admin, List<Member> deciding, Roster roster, ClusterFolder before, ClusterFolder changed) {
+    private Map<Member, String> claimSlot(AdminClient admin, List<Member> deciding, Roster roster, Runnable claimed) {
         var unreached = new LinkedHashMap<Member, String>();
         boolean taken = false;
         for (Member member : deciding) {
             try {
                 admin.announce(member.node(), roster);
-                taken = true;
             } catch (ClusterException e) {
                 if (!AdminClient.isLasting(e)) {
                     unreached.put(member, member.id() + ": " + ClusterException.reason(e));
                 } else if (taken) {
                     throw ClusterException.of("nodes differ on who replaces " + id + ", so run this again", e);
                 } else {
-                    ClusterFileText.rewrite(changed, before.config());
+
                     throw ClusterException.of("nothing was changed", e);
                 }
+                continue;
+            }
+            if (!taken) {
+                taken = true;
+                claimed.run();
             }
         }
         return unreached;

@@ -2,12 +2,17 @@ package dev.stillframe.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stillframe.core.base.cluster.Epoch;
 import dev.stillframe.core.base.cluster.NodeSets;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Transition;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -15,10 +20,12 @@ import java.util.stream.Collectors;
  * each seat's latest generation.
  *
  * @param everyMember by node number, with those that have left
+ * @param addressEpoch the last in which {@code stillframe apply} set the addresses, or 0
  */
-public record Roster(Topology topology, List<Member> everyMember) {
+public record Roster(Topology topology, List<Member> everyMember, Signers signers, long addressEpoch) {
     /** Ends the refusal of a roster that an operator made from an old cluster file. */
-    public static final String OUT_OF_DATE = ", so this copy of cluster.toml is out of date";
+    public static final String OUT_OF_DATE =
+            ", so this copy of cluster.toml is out of date. `stillframe config --save` updates it";
 
     /** Where a node keeps its latest, in its data folder. */
     public static final String FILE = "roster.toml";
@@ -31,6 +38,18 @@ public record Roster(Topology topology, List<Member> everyMember) {
                         ? member.heldBy(given.get(topology.holderOf(member.node())))
                         : member)
                 .toList();
+    }
+
+    public Roster(Topology topology, List<Member> everyMember) {
+        this(topology, everyMember, Signers.NONE, 0);
+    }
+
+    Roster with(Topology changed, List<Member> members) {
+        return new Roster(changed, List.copyOf(members), signers, addressEpoch);
+    }
+
+    Roster with(Signers changed) {
+        return new Roster(topology, everyMember, changed, addressEpoch);
     }
 
     /** The cluster version under which this text was written. */
@@ -59,15 +78,80 @@ public record Roster(Topology topology, List<Member> everyMember) {
         return new Roster(config.topology(), List.copyOf(members));
     }
 
-    /** Within one generation this roster's address stands, so an operator can move a node by editing the file. */
+    /** Within one generation this roster's address stands, unless the other's was applied later. So an operator can move a node by editing the file. */
     public Roster merge(Roster heard) {
         requireSameHistory(heard);
         Roster later = heard.topology.epoch() > topology.epoch() ? heard : this;
         var members = new ArrayList<Member>();
         for (int node = 0; node < later.topology.nodes(); node++) {
-            members.add((heard.generationOf(node) > generationOf(node) ? heard : this).everyMember.get(node));
+            int lead = Integer.compare(heard.generationOf(node), generationOf(node));
+            members.add((lead > 0 || (lead == 0 && heard.addressEpoch > addressEpoch) ? heard : this)
+                    .everyMember.get(node));
         }
-        return new Roster(later.topology, List.copyOf(members));
+        return new Roster(
+                later.topology,
+                List.copyOf(members),
+                signers.and(heard.signers),
+                Math.max(addressEpoch, heard.addressEpoch));
+    }
+
+    /**
+     * What the controller's epoch makes of this roster. It takes from the epoch only the machines that are news, since a node may have
+     * been replaced after they were listed.
+     */
+    public Roster reaching(Epoch epoch, ClusterConfig config) {
+        Signers dates = signers.and(epoch.signers());
+        if (epoch.number() <= topology.epoch()) {
+            return with(dates);
+        }
+        Topology next = epoch.topology();
+        Roster planned = epoch.machines().length == 0 ? this : parse(epoch.machines(), config);
+        if (planned.everyMember.size() < next.nodes() && everyMember.size() < next.nodes()) {
+            throw new ClusterException("it lacks the machines of " + next);
+        }
+        var members = new ArrayList<Member>();
+        for (int node = 0; node < next.nodes(); node++) {
+            boolean isNews = node >= everyMember.size()
+                    || (!next.isHeld(node) && planned.generationOf(node) > generationOf(node))
+                    || (planned.addressEpoch > addressEpoch && planned.hasMachineOf(everyMember.get(node)));
+            members.add((isNews ? planned : this).everyMember.get(node));
+        }
+        return new Roster(next, List.copyOf(members), dates, Math.max(addressEpoch, planned.addressEpoch));
+    }
+
+    /** Whether each process that the epoch brings follows the last machine that this roster knows in its seat. */
+    public boolean fits(Epoch epoch, ClusterConfig config) {
+        try {
+            Roster next = reaching(epoch, config);
+            return new Transition(topology, epoch.topology())
+                    .newProcesses().stream()
+                            .filter(node -> node < everyMember.size())
+                            .allMatch(node -> next.generationOf(node) > generationOf(node)
+                                    && next.everyMember
+                                            .get(node)
+                                            .hasHad(everyMember.get(node).publicKey()));
+        } catch (ClusterException _) {
+            return false;
+        }
+    }
+
+    /** Whether it has that very machine in its seat. */
+    boolean hasMachineOf(Member member) {
+        return member.node() < everyMember.size()
+                && Arrays.equals(everyMember.get(member.node()).publicKey(), member.publicKey());
+    }
+
+    /** The keys of the machines that have left, and whose last frame is not noted. */
+    public List<byte[]> keysWithNoEnd() {
+        Set<ByteBuffer> inUse = topology.processes().stream()
+                .map(node -> ByteBuffer.wrap(everyMember.get(node).publicKey()))
+                .collect(Collectors.toSet());
+        // A shared node goes on using the key of a replica that has left it.
+        return everyMember.stream()
+                .flatMap(member ->
+                        (topology.hasNode(member.node()) ? member.retiredKeys() : member.publicKeys()).stream())
+                .filter(key -> !signers.hasEnd(key) && !inUse.contains(ByteBuffer.wrap(key)))
+                .toList();
     }
 
     /**
@@ -77,7 +161,7 @@ public record Roster(Topology topology, List<Member> everyMember) {
     public Roster under(Topology earlier) {
         return earlier.epoch() < topology.epoch()
                         && NodeSets.moved(earlier, topology).isEmpty()
-                ? new Roster(earlier, List.copyOf(everyMember.subList(0, earlier.nodes())))
+                ? with(earlier, everyMember.subList(0, earlier.nodes()))
                 : this;
     }
 
@@ -114,14 +198,15 @@ public record Roster(Topology topology, List<Member> everyMember) {
         }
         if (!agree) {
             throw new ClusterException("two accounts of the cluster disagree: " + topology + ", and " + other
-                    + ". Only Stillframe's commands may change its groups and replicas, and from one cluster.toml");
+                    + ". Only Stillframe's commands may change its groups and replicas");
         }
     }
 
     public byte[] toBytes() {
         return everyMember.stream()
                 .map(member -> RosterText.of(member, topology))
-                .collect(Collectors.joining("", RosterText.head(topology), ""))
+                .collect(
+                        Collectors.joining("", RosterText.head(topology) + RosterText.notes(signers, addressEpoch), ""))
                 .getBytes(UTF_8);
     }
 }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import dev.stillframe.core.base.cluster.ReaderChoice;
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Seat.Kind;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class RosterText {
     private static final int PUBLIC_KEY_BYTES = 32;
     static final Pattern REPLICA_ID = Pattern.compile("g([0-9]{1,3})-r([0-9]{1,2})");
     private static final Pattern ID = Pattern.compile(REPLICA_ID.pattern() + "|(reader|node)-([0-9]{1,5})");
+    private static final String ADDRESS_EPOCH = "addresses_of_epoch";
     private static final String HELD = "held_replicas";
 
     private record Listed(Seat seat, Member member) {}
@@ -48,6 +50,13 @@ final class RosterText {
                         topology.foundingGroups(),
                         topology.epoch(),
                         Version.CURRENT);
+    }
+
+    static String notes(Signers signers, long addressEpoch) {
+        return (addressEpoch == 0
+                        ? ""
+                        : ADDRESS_EPOCH + " = " + addressEpoch + " # when `stillframe apply` last set them\n")
+                + SignersText.of(signers);
     }
 
     static String of(Member member, Topology topology) {
@@ -92,7 +101,8 @@ final class RosterText {
             claim(owners, member, member.httpPort());
             claim(owners, member, member.linkPort());
         }
-        return roster;
+        long addressEpoch = file.has(ADDRESS_EPOCH) ? file.number(ADDRESS_EPOCH, 0, Long.MAX_VALUE) : 0;
+        return new Roster(roster.topology(), roster.everyMember(), SignersText.read(file), addressEpoch);
     }
 
     /** The cluster version that a file records, or 1 if it is from before there were any. An older file's nodes mean what they did. */

@@ -1,6 +1,7 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Secrets;
+import dev.stillframe.core.base.cluster.Signers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,7 +102,7 @@ public final class Rotation {
             spread("use the new key", now);
             long clockMicros =
                     status().stream().mapToLong(NodeStatus::clockMicros).max().orElseThrow();
-            var ended = new Secrets.Retired(now.previous().getFirst(), clockMicros + NodeStatus.FRAME_MARGIN_MICROS);
+            var ended = new Secrets.Retired(now.previous().getFirst(), clockMicros + Signers.FRAME_MARGIN_MICROS);
             retired = Stream.concat(Stream.of(ended), retired.stream())
                     .limit(MOST_RETIRED)
                     .toList();
@@ -237,7 +238,8 @@ public final class Rotation {
 
     private NodeStatus requireSameNodes(NodeStatus node) {
         if (node.epoch() > folder.config().topology().epoch()) {
-            throw new ClusterException("the cluster's nodes have changed. Run this again with the latest cluster.toml");
+            throw new ClusterException(
+                    "the cluster's nodes have changed. Run `stillframe config --save`, gather the new nodes' folders here, and run this again");
         }
         return node;
     }

@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.across.change.Wait;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -12,9 +13,13 @@ import java.util.function.Supplier;
  * @param patience for each thing that it waits for
  */
 public record Watch(Duration patience, Consumer<String> progress) {
-    private static final long POLL_NANOS = 200_000_000;
-    private static final long REPORT_NANOS = 5_000_000_000L;
-    private static final int MOST_NAMED = 8;
+    static final long POLL_NANOS = 200_000_000;
+    static final long REPORT_NANOS = 5_000_000_000L;
+
+    /** The same, for something that may take this long even when all is well. */
+    Watch atLeast(Duration least) {
+        return patience.compareTo(least) >= 0 ? this : new Watch(least, progress);
+    }
 
     /** Returns once {@code missing} names no node or group. */
     public void await(String what, Supplier<List<String>> missing) {
@@ -36,8 +41,6 @@ public record Watch(Duration patience, Consumer<String> progress) {
     }
 
     static String some(List<String> names) {
-        return names.size() <= MOST_NAMED
-                ? String.join(", ", names)
-                : String.join(", ", names.subList(0, MOST_NAMED)) + " and " + (names.size() - MOST_NAMED) + " more";
+        return Wait.some(names);
     }
 }

@@ -86,7 +86,7 @@ class ClusterFileEditTest {
     void noRotationRunsBesideACommandThatMakesNodes() throws IOException {
         ClusterFolder folder = create(text -> text);
         var rotation = new Rotation(folder, new Watch(Duration.ZERO, _ -> {}));
-        try (var _ = new Epochs(folder.path(), new Watch(Duration.ZERO, _ -> {}))) {
+        try (var _ = ChangeLock.ofWish(folder)) {
             assertThatThrownBy(rotation::clusterKey).hasMessageContaining("another command is changing this cluster");
         }
     }
@@ -142,7 +142,7 @@ class ClusterFileEditTest {
                 1, new Member(1, old.id(), "localhost", 7100, 7101, "east", Keys.newKey(), List.of(old.publicKey())));
         ClusterConfig changed = folder.config().with(new Roster(folder.config().topology(), members));
 
-        assertThat(ClusterFileText.rewrite(folder, changed).config())
+        assertThat(ClusterFileText.update(folder, _ -> changed).config())
                 .usingRecursiveComparison()
                 .isEqualTo(changed);
         assertSameBut(List.of("nodes"), before, style);

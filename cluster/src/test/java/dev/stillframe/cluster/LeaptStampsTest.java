@@ -1,20 +1,13 @@
 package dev.stillframe.cluster;
 
 import static dev.stillframe.core.runtime.time.ClusterClock.HISTORY_MICROS;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.sun.net.httpserver.HttpServer;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class LeaptStampsTest {
@@ -51,37 +44,5 @@ class LeaptStampsTest {
 
         assertThat(LastStamp.of(cluster, List.of(new NodeStatus(cluster.config().member(0), json)), true))
                 .isEqualTo(HISTORY_MICROS);
-    }
-
-    @Test
-    @Timeout(300)
-    void aLeaderThatHasMissedALeapIsNamedAndNotOutwaited(@TempDir Path dir) throws IOException {
-        ClusterPlan plan = ClusterPlan.loopback(2, 1, 7000).withReaders(0);
-        ClusterFolder cluster = plan.withFirstPort(FreePorts.find(plan.ports())).create(dir);
-        List<HttpServer> leaders = List.of(
-                startLeader(cluster.config().member(0), HISTORY_MICROS),
-                startLeader(cluster.config().member(1), 0));
-        try (var admin = new AdminClient(cluster)) {
-            var watch = new Watch(Duration.ofSeconds(1), _ -> {});
-
-            assertThatThrownBy(() -> FormerSigners.awaitReadsUnderWay(cluster.config(), admin, watch))
-                    .hasMessageContaining("the cluster's clock: g1-r0");
-        } finally {
-            leaders.forEach(server -> server.stop(0));
-        }
-    }
-
-    private static HttpServer startLeader(Member member, long aheadMicros) throws IOException {
-        var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), member.httpPort()), 0);
-        server.createContext("/", exchange -> {
-            byte[] body = "{\"role\":\"leader\",\"stamp\":%d}"
-                    .formatted(System.currentTimeMillis() * 1000 + aheadMicros)
-                    .getBytes(UTF_8);
-            exchange.sendResponseHeaders(200, body.length);
-            exchange.getResponseBody().write(body);
-            exchange.close();
-        });
-        server.start();
-        return server;
     }
 }

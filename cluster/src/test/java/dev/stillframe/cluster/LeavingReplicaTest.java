@@ -18,10 +18,10 @@ class LeavingReplicaTest {
         ClusterConfig config = cluster.config();
         Topology running = config.topology();
         List<Integer> leaving = config.membersOf(1).stream().map(Member::node).toList();
-        ClusterFolder removing = ClusterFileText.rewrite(
+        ClusterFolder removing = ClusterFileText.update(
                 cluster,
-                config.with(new Roster(NextEpoch.removeGroup(running, 1), config.everyMember()))
-                        .with(new Changes("group remove g1", leaving, Signers.NONE, running)));
+                _ -> config.with(new Roster(NextEpoch.removeGroup(running, 1), config.everyMember()))
+                        .with(new Changes("group remove g1", leaving, Signers.NONE, running, 0)));
 
         new Replacement("node-1", "127.0.0.1", null, true, false, true, true).apply(removing);
 

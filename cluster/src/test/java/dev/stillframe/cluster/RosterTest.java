@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.core.base.cluster.Epoch;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Transition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,14 +74,14 @@ class RosterTest {
                                         new Signers.FormerSize(5, 99, 200)),
                                 330,
                                 Map.of()),
-                        null));
+                        null,
+                        2));
 
-        ClusterFolder last = ClusterFileText.rewrite(ClusterFileText.rewrite(folder, grown), shrunk);
+        ClusterFolder last = ClusterFileText.update(ClusterFileText.update(folder, _ -> grown), _ -> shrunk);
 
         assertThat(last.config()).usingRecursiveComparison().isEqualTo(shrunk);
         assertThat(last.config().topology().groupNumbers()).containsExactly(0, 2);
         assertThat(dir.resolve(ClusterFile.NAME)).content().contains("# The shop's cluster.", "# deep enough");
-        assertThatThrownBy(() -> ClusterFileText.rewrite(folder, grown)).hasMessageContaining("another command");
     }
 
     @Test
@@ -102,6 +105,87 @@ class RosterTest {
                 List.of(withReader, NextEpoch.resize(first.topology(), 1), NextEpoch.addGroups(first.topology(), 1))) {
             assertThatThrownBy(() -> one.merge(after(first, other).roster())).hasMessageContaining("disagree");
         }
+    }
+
+    @Test
+    void anEpochKeepsAReplacementThatItsMachinesDoNotKnow() throws IOException {
+        ClusterConfig first = ClusterFile.parse(FIRST_FORMAT);
+        Roster planned =
+                after(first, NextEpoch.addReadersApart(first.topology(), 1)).roster();
+        var epoch = new Epoch(planned.topology(), Signers.NONE, planned.toBytes());
+        Roster replaced = withSuccessor(first.roster(), 1);
+
+        assertThat(replaced.fits(epoch, first)).isTrue();
+        assertThat(replaced.reaching(epoch, first).everyMember())
+                .map(Member::generation)
+                .containsExactly(0, 1, 0, 0);
+    }
+
+    @Test
+    void aMoveDoesNotFitOnceItsOldNodeHasBeenReplaced(@TempDir Path other) {
+        ClusterConfig shared = ClusterPlan.loopback(2, 3, 7000)
+                .withSharedNodes(3)
+                .create(other)
+                .config();
+        Topology next = NextEpoch.move(shared.topology(), 0, 0);
+        var keys = new HashMap<Integer, byte[]>();
+        new Transition(shared.topology(), next).newProcesses().forEach(node -> keys.put(node, Keys.newKey()));
+        var epoch = new Epoch(
+                next,
+                Signers.NONE,
+                Newcomers.BESIDE_THE_REST.seat(shared, next, keys).toBytes());
+
+        assertThat(shared.roster().fits(epoch, shared)).isTrue();
+        assertThat(withSuccessor(shared.roster(), shared.member("node-0").node())
+                        .fits(epoch, shared))
+                .isFalse();
+    }
+
+    @Test
+    void aFilesOwnAddressStandsUnlessOthersWereAppliedLater() throws IOException {
+        Roster file = ClusterFile.parse(FIRST_FORMAT).roster();
+        Roster moved = ClusterFile.parse(FIRST_FORMAT.replace("http_port = 7001", "http_port = 7101"))
+                .roster();
+        var applied = new Roster(moved.topology(), moved.everyMember(), Signers.NONE, 1);
+
+        assertThat(file.merge(moved).everyMember().get(1).httpPort()).isEqualTo(7001);
+        assertThat(file.merge(applied).everyMember().get(1).httpPort()).isEqualTo(7101);
+        assertThat(applied.merge(file).everyMember().get(1).httpPort()).isEqualTo(7101);
+    }
+
+    @Test
+    void aFileGivesUpAnEpochThatNeverBeganOnceTheClusterHasTakenAnother() throws IOException {
+        ClusterConfig first = ClusterFile.parse(FIRST_FORMAT);
+        ClusterConfig ahead = after(first, NextEpoch.addGroups(first.topology(), 1))
+                .with(new Changes("group add", List.of(3, 4, 5), Signers.NONE, first.topology(), 0));
+        Roster other =
+                after(first, NextEpoch.addReadersApart(first.topology(), 1)).roster();
+
+        assertThat(new Refresh(List.of(first.roster()))
+                        .appliedTo(ahead)
+                        .changes()
+                        .from())
+                .isEqualTo(first.topology());
+        ClusterConfig refreshed = new Refresh(List.of(other)).appliedTo(ahead);
+        assertThat(refreshed.topology()).isEqualTo(other.topology());
+        assertThat(refreshed.changes().unfinished()).isEmpty();
+    }
+
+    private static Roster withSuccessor(Roster roster, int node) {
+        var members = new ArrayList<>(roster.everyMember());
+        Member old = members.get(node);
+        members.set(
+                node,
+                new Member(
+                        node,
+                        old.id(),
+                        old.host(),
+                        old.httpPort(),
+                        old.linkPort(),
+                        null,
+                        Keys.publicKeyOf(Keys.newKey()),
+                        old.publicKeys()));
+        return new Roster(roster.topology(), members);
     }
 
     private static ClusterConfig after(ClusterConfig config, Topology next) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.NodeSets;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -132,7 +133,7 @@ class SharedNodesTest {
             while (!NextEpoch.hasSize(config.topology(), size)) {
                 Topology before = config.topology();
                 config = after(config, NextEpoch.resize(before, size))
-                        .with(Changes.NONE.doing("replicas").from(before));
+                        .with(new Changes("replicas", List.of(), Signers.NONE, before, 0));
                 ClusterConfig read = ClusterFile.parse(ClusterFileText.of(config));
                 assertThat(read).usingRecursiveComparison().isEqualTo(config);
                 assertThat(Roster.parse(read.roster().under(before).toBytes(), read)

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.core.base.cluster.Signers;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,16 +14,52 @@ class UnfinishedReplacementTest {
     private static final long LIMIT = 100;
 
     @Test
-    void noChangeOfTheNodesBeginsUntilTheReplacedKeyHasItsEnd(@TempDir Path dir) {
-        ClusterPlan plan = ClusterPlan.loopback(1, 3, 7000);
-        ClusterFolder cluster = plan.withFirstPort(FreePorts.find(plan.ports())).create(dir);
-        ClusterConfig config = halfReplaced(cluster.config(), cluster.config().member(2));
-        try (var admin = new AdminClient(cluster)) {
-            var watch = new Watch(Duration.ofSeconds(1), _ -> {});
+    void itIsNamedWhileItsSuccessorIsDown(@TempDir Path dir) {
+        ClusterConfig before = ClusterPlan.loopback(1, 3, 7000).create(dir).config();
+        ClusterConfig config = halfReplaced(before, before.member(2));
 
-            assertThatThrownBy(() -> FormerSigners.begun(config, config.topology(), List.of(), admin, watch))
-                    .hasMessageContaining("`stillframe replace g0-r2` has not finished");
-        }
+        assertThat(Replacement.unfinished(config, List.of(NodeStatus.down(config.member(2), "refused"))))
+                .singleElement()
+                .asString()
+                .contains("`stillframe replace g0-r2` has not finished");
+    }
+
+    @Test
+    void aChangeOfTheNodesProlongsNoKeyThatItHasLimited(@TempDir Path dir) {
+        ClusterConfig before = ClusterPlan.loopback(1, 3, 7000).create(dir).config();
+        ClusterConfig config = halfReplaced(before, before.member(2));
+
+        ClusterConfig changed = config.with(config.roster().with(Signers.NONE.withRetiringUntil(2 * LIMIT)));
+
+        assertThat(changed.signers().counts(before.member(2).publicKey(), LIMIT + 1))
+                .isFalse();
+    }
+
+    @Test
+    void oneThatNoNodeHasHeardOfIsTakenBackAndLeavesItsKeyNoLimit(@TempDir Path dir) {
+        ClusterConfig before = ClusterPlan.loopback(1, 3, 7000).create(dir).config();
+        Member old = before.member(2);
+        ClusterConfig file = halfReplaced(before, old);
+
+        ClusterConfig unheard = new Refresh(List.of(before.roster())).appliedTo(file);
+        ClusterConfig heard = new Refresh(List.of(before.roster(), file.roster())).appliedTo(before);
+
+        assertThat(unheard.member(2).generation()).isZero();
+        assertThat(unheard.signers().counts(old.publicKey(), LIMIT + 1)).isTrue();
+        assertThat(heard.member(2).generation()).isOne();
+        assertThat(heard.signers().counts(old.publicKey(), LIMIT + 1)).isFalse();
+    }
+
+    @Test
+    void twoThatHaveSplitTheNodesBarEverythingButAnother(@TempDir Path dir) {
+        ClusterConfig before = ClusterPlan.loopback(1, 3, 7000).create(dir).config();
+        var split = new Refresh(List.of(
+                halfReplaced(before, before.member(2)).roster(),
+                halfReplaced(before, before.member(2)).roster()));
+
+        assertThatThrownBy(() -> split.appliedTo(before)).hasMessageContaining("run `stillframe replace g0-r2` again");
+        assertThat(split.appliedTo(before, node -> node == 2).member(2).generation())
+                .isOne();
     }
 
     @Test
@@ -32,7 +67,7 @@ class UnfinishedReplacementTest {
         ClusterPlan plan = ClusterPlan.loopback(1, 3, 7000);
         ClusterFolder cluster = plan.withFirstPort(FreePorts.find(plan.ports())).create(dir);
         Member old = cluster.config().member(2);
-        ClusterFolder interrupted = ClusterFileText.rewrite(cluster, halfReplaced(cluster.config(), old));
+        ClusterFolder interrupted = ClusterFileText.update(cluster, file -> halfReplaced(file, old));
 
         new Replacement("g0-r1", "127.0.0.1", null, true, false, true, true).apply(interrupted);
 
@@ -40,33 +75,6 @@ class UnfinishedReplacementTest {
         assertThat(signers.counts(old.publicKey(), LIMIT)).isTrue();
         assertThat(signers.counts(old.publicKey(), LIMIT + 1)).isFalse();
         assertThat(signers.retiringUntil()).isZero();
-    }
-
-    @Test
-    void norDoesAChangeThatWasUnderWay(@TempDir Path dir) {
-        ClusterPlan plan = ClusterPlan.loopback(1, 3, 7000);
-        ClusterFolder cluster = plan.withFirstPort(FreePorts.find(plan.ports())).create(dir);
-        Member old = cluster.config().member(2);
-        ClusterConfig config = halfReplaced(cluster.config(), old);
-        try (var admin = new AdminClient(cluster)) {
-            Signers ended = FormerSigners.ended(config, admin, new Watch(Duration.ofSeconds(1), _ -> {}));
-            ClusterConfig finished = config.with(config.changes().with(ended.withRetiringUntil(2 * LIMIT)));
-
-            assertThat(ended.hasEnd(old.publicKey())).isFalse();
-            assertThat(finished.signers().counts(old.publicKey(), LIMIT + 1)).isFalse();
-        }
-    }
-
-    @Test
-    void oneThatIsTakenBackLeavesItsKeyNoLimit(@TempDir Path dir) {
-        ClusterFolder cluster = ClusterPlan.loopback(1, 3, 7000).create(dir);
-        Member old = cluster.config().member(2);
-        ClusterFolder begun = ClusterFileText.rewrite(cluster, halfReplaced(cluster.config(), old));
-
-        ClusterFolder refused = ClusterFileText.rewrite(begun, cluster.config());
-
-        assertThat(refused.config().signers().counts(old.publicKey(), LIMIT + 1))
-                .isTrue();
     }
 
     private static ClusterConfig halfReplaced(ClusterConfig config, Member old) {

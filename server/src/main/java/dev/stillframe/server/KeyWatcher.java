@@ -27,13 +27,13 @@ import org.slf4j.LoggerFactory;
 final class KeyWatcher implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(KeyWatcher.class);
 
-    private final Path file;
     private final NodeFolder folder;
     private final BiConsumer<List<ClientKey>, Boolean> keys;
     private final Consumer<Revocations> tellPeers;
     private volatile Revocations known;
     private volatile Revocations recorded;
     private volatile boolean recordDue;
+    private Path file;
     private ClusterConfig config;
 
     /** By its text, not by its time, which a copy may keep or round, and which two writes may share. */
@@ -77,6 +77,8 @@ final class KeyWatcher implements Runnable {
 
     @Override
     public void run() {
+        // A node that began with its own file takes the cluster's once that lies beside it, and never goes back.
+        file = file.endsWith(ClusterFile.NAME) ? file : folder.clusterFile();
         try {
             take(TextFile.read(file));
         } catch (IOException e) {

@@ -8,6 +8,7 @@ import dev.stillframe.cluster.Identity;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Roster;
+import dev.stillframe.core.across.change.Change;
 import dev.stillframe.core.base.cluster.Kinship;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
@@ -59,6 +60,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,6 +90,7 @@ final class NodeLoop {
     private final FaultyInbox inbox;
     private final Membership membership;
     private final Links links;
+    private final RealDirectory directory;
     private final NodeReplicas replicas;
     /** That of its own seat. */
     private final Replica replica;
@@ -119,7 +122,7 @@ final class NodeLoop {
     private boolean tasked;
 
     NodeLoop(NodeFolder folder, NodeOptions options) throws IOException {
-        Member self = folder.member();
+
         long heapBytes = Runtime.getRuntime().maxMemory();
         RosterFile.requireOwnGeneration(folder);
         nodeKeys = NodeKeys.read(folder);
@@ -135,6 +138,7 @@ final class NodeLoop {
         conversion.finish();
         ClusterConfig config = rosterFile.load();
         newest = config;
+        Member self = config.member(folder.member().node());
         Settings whole = NodeSettings.of(folder, config, options);
         largeRuns = NodeSettings.largeRunsOf(whole);
         storeBorrows = NodeSettings.storeBorrows(config, folder.member(), options);
@@ -158,6 +162,8 @@ final class NodeLoop {
         inbox = new FaultyInbox(membership, options.linkDelayMicros(), loop, new ReplicaInbox());
         links = new Links(
                 membership, self.node(), settings::secrets, heapBytes, transport, tls, threads("resolver", 4), inbox);
+        Executor aside = threads("reports", 1);
+        directory = new RealDirectory(folder, membership, links, loop, aside, this::stop);
         // Recover before listening: a peer or client that is refused goes elsewhere at once.
         replicas = NodeReplicas.start(settings, seats);
         replica = replicas.own().replica();
@@ -165,8 +171,8 @@ final class NodeLoop {
             Adoption.adopt(folder, data, replica, () -> loop.run(ADOPTION_WAIT_NANOS));
         }
         links.listen(address(self, self.linkPort()));
+        knockIfNew(config.changes().from());
 
-        Executor aside = threads("reports", 1);
         var access = new Access(
                 config,
                 Identity.fingerprintOf(folder),
@@ -270,8 +276,25 @@ final class NodeLoop {
                         tls.name());
     }
 
+    /** The controller waits to hear from a new reader or group before it begins their epoch. */
+    private void knockIfNew(@Nullable Topology before) {
+        if (before != null && !before.hasNode(settings.self())) {
+            links.knockAt(
+                    before.votersOf(Change.groupOf(before)).stream()
+                            .map(before::holderOf)
+                            .toList(),
+                    () -> replica.isReady()
+                            && held.size()
+                                    == settings.topology()
+                                            .heldBy(settings.self())
+                                            .size()
+                            && held.values().stream()
+                                    .allMatch(life -> life.replica().isReady()));
+        }
+    }
+
     private RealHost newHost(Path scratchFolder, Disk disk, ServiceRunner service) {
-        return new RealHost(links, inbox, knownKeys, disk, scratchFolder, loop, log, service);
+        return new RealHost(links, directory, inbox, knownKeys, disk, scratchFolder, loop, log, service);
     }
 
     private void started(HostedReplica life) {
@@ -412,6 +435,12 @@ final class NodeLoop {
         }
         if (!settings.hasRoomFor(next)) {
             LOG.info("restarting: the cluster has more than doubled since this node started");
+            Restart.now();
+        }
+        if (!roster.everyMember()
+                .get(settings.self())
+                .hasAddressOf(membership.config().member(settings.self()))) {
+            LOG.info("restarting: the cluster has given this node another address");
             Restart.now();
         }
         if (next.epoch() > settings.topology().epoch()) {

@@ -1,5 +1,6 @@
 package dev.stillframe.server;
 
+import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.KeyRights;
@@ -25,6 +26,7 @@ final class RealHost implements Host {
     private final Uptime uptime = Uptime.ofThisMachine();
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     private final Links links;
+    private final Directory directory;
     private final FaultyInbox faults;
     private final KeyRights keyRights;
     private final Disk disk;
@@ -40,6 +42,7 @@ final class RealHost implements Host {
 
     RealHost(
             Links links,
+            Directory directory,
             FaultyInbox faults,
             KeyRights keyRights,
             Disk disk,
@@ -48,6 +51,7 @@ final class RealHost implements Host {
             Worker logWorker,
             ServiceRunner serviceWorker) {
         this.links = links;
+        this.directory = directory;
         this.faults = faults;
         this.keyRights = keyRights;
         this.disk = disk;
@@ -65,6 +69,11 @@ final class RealHost implements Host {
     @Override
     public KeyRights keyRights() {
         return keyRights;
+    }
+
+    @Override
+    public Directory directory() {
+        return directory;
     }
 
     @Override

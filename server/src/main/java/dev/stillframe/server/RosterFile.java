@@ -2,18 +2,21 @@ package dev.stillframe.server;
 
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.Identity;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.RevocationsFile;
 import dev.stillframe.cluster.Roster;
+import dev.stillframe.core.across.change.Wait;
 import dev.stillframe.core.base.cluster.Topology;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +53,34 @@ record RosterFile(NodeFolder folder, DataFolder data) {
         }
         data.delete(NEXT);
         requireMember(roster);
+        warnOfIgnoredLines(roster);
         return folder.config().with(roster);
+    }
+
+    /** An old file cannot be told from an edited one. */
+    private void warnOfIgnoredLines(Roster roster) {
+        ClusterConfig file = folder.config();
+        Path beside = folder.path().resolveSibling(ClusterFile.NAME);
+        if (!folder.clusterFile().equals(beside) && Files.exists(beside)) {
+            LOG.warn("{} is from before this node joined, so it goes by {}", beside, folder.clusterFile());
+        }
+        List<String> ignored = file.processes().stream()
+                .filter(node ->
+                        roster.topology().hasNode(node.node()) && roster.generationOf(node.node()) == node.generation())
+                .filter(node -> !node.hasAddressOf(roster.everyMember().get(node.node()))
+                        || !Objects.equals(
+                                node.site(),
+                                roster.everyMember().get(node.node()).site())
+                        || file.topology().isReader(node.node())
+                                != roster.topology().isReader(node.node()))
+                .map(Member::id)
+                .toList();
+        if (!ignored.isEmpty()) {
+            LOG.warn(
+                    "{} is older than the cluster, so it ignores the address, zone or reader's role there of {}. `stillframe apply` changes those",
+                    folder.clusterFile(),
+                    Wait.some(ignored));
+        }
     }
 
     /** The same, but it writes nothing. */
@@ -96,7 +126,7 @@ record RosterFile(NodeFolder folder, DataFolder data) {
     }
 
     /**
-     * Only the command knows when its change may begin. If it has begun, the peers will say so. But more replicas are never
+     * Only the controller knows when a change may begin. If it has begun, the peers will say so. But more replicas are never
      * held back: they have no vote yet, and an old disk that did not know of them could serve without asking them.
      */
     private Roster heldBack(Roster roster, @Nullable Roster known) {

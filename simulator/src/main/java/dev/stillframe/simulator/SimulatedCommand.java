@@ -105,7 +105,10 @@ public final class SimulatedCommand {
         }
         waiting = progress.waiting();
         Epoch ahead = progress.awaitingNodes();
-        if (ahead != null) {
+        if (ahead != null
+                && !new Transition(progress.now(), ahead.topology())
+                        .awaitedProcesses()
+                        .isEmpty()) {
             cluster.reach(ahead.topology());
         }
         switch (progress.fateOf(wish)) {

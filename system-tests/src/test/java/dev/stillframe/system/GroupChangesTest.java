@@ -1,6 +1,5 @@
 package dev.stillframe.system;
 
-import static dev.stillframe.system.GrowthTest.config;
 import static dev.stillframe.system.GrowthTest.urls;
 import static dev.stillframe.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,13 +74,14 @@ class GroupChangesTest {
             }
             cluster.nodes.kill(0);
 
+            // Each waits for the silent node before it agrees on anything, so they overlap.
             var one = CompletableFuture.supplyAsync(() -> Cli.run("group", "remove", "g1", "--cluster", first));
             Cli other = Cli.run("group", "remove", "g2", "--cluster", second);
 
             boolean firstWon = one.join().status() == 0;
             (firstWon ? one.join() : other).output();
-            assertThat((firstWon ? other : one.join()).complaint()).contains("out of date");
-            assertThat(config(firstWon ? second : first).topology().epoch()).isEqualTo(1);
+            assertThat((firstWon ? other : one.join()).complaint())
+                    .containsAnyOf("has taken its place", "has not finished", "changed meanwhile");
             int kept = firstWon ? 2 : 1;
             eventually("the removed nodes exit", () -> !cluster.nodes.isRunning(firstWon ? 3 : 6));
             assertThat(List.of(0, 1, 2)).allMatch(replica -> cluster.nodes.isRunning(3 * kept + replica));
@@ -106,11 +106,12 @@ class GroupChangesTest {
                     .contains("new nodes to start: g1-r0");
 
             assertThat(Cli.run("reader", "add", "--cluster", folder).complaint())
-                    .contains("agreed on `stillframe group add`");
-            assertThat(folder.resolve("cluster.toml")).hasContent(before);
+                    .contains("`stillframe group add` has not finished");
             assertThat(folder.resolve("reader-0")).doesNotExist();
 
-            assertThat(Cli.run("group", "add", "--cluster", folder).complaint()).contains("undo it from here");
+            assertThat(Cli.run("group", "add", "--wait-s", 0, "--cluster", folder)
+                            .complaint())
+                    .contains("undo it from here");
             Cli.run("group", "remove", "g1", "--cluster", folder).output();
             assertThat(cluster.admin().status(0).epoch()).isEqualTo(2);
         }

@@ -127,8 +127,9 @@ class GrowthTest {
                 Path ofFive = proof(cluster, "five.json");
                 cluster.nodes.start(1);
                 cluster.nodes.start(2);
-                assertThat(Cli.run("reader", "add", "--cluster", stale).complaint())
-                        .contains("out of date");
+                assertThat(Cli.run("status", "--cluster", stale).output()).contains("out of date");
+                Cli.run("config", "--save", "--cluster", stale).output();
+                assertThat(verdictOn(ofFive, stale)).contains("verified");
                 assertThat(verdictOn(ofThree, folder)).contains("verified");
 
                 Cli.run("replicas", 3, "--cluster", folder).output();

@@ -2,15 +2,11 @@ package dev.stillframe.system;
 
 import static dev.stillframe.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FreePorts;
-import dev.stillframe.cluster.Growth;
 import dev.stillframe.cluster.LocalCluster;
-import dev.stillframe.cluster.Newcomers;
-import dev.stillframe.cluster.Watch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,58 +65,22 @@ class HeldBackEpochTest {
     @Test
     void neitherAReplacementNorItsSuccessorTakesAVoteAway() {
         try (TestCluster cluster = TestCluster.start(TestCluster.plan(1, 3), dir)) {
-            var watch = new Watch(TestCluster.PATIENCE, line -> {
-                if (line.contains("vote from now on")) {
-                    cluster.nodes.kill(1);
-                } else if (line.contains("will vote to be ready") && epochInFile() == 1) {
-                    throw new IllegalStateException("interrupted");
-                }
-            });
-            try (var growth = new Growth(dir, watch)) {
-                assertThatThrownBy(() -> growth.resize(2, Newcomers.BESIDE_THE_REST))
-                        .hasMessage("interrupted");
-            }
+            cluster.nodes.kill(1);
+            assertThat(Cli.run("replicas", 2, "--wait-s", 1, "--cluster", dir).complaint())
+                    .contains("the replicas that will vote to be ready: g0-r1");
 
             Cli.run("replace", "g0-r1", "--host", "127.0.0.1", "--cluster", dir).output();
             assertThat(cluster.admin().status(0).epoch()).isZero();
             cluster.succeed(0, "update/cell-0/put", "{\"key\": \"a\", \"value\": \"1\"}");
 
             cluster.nodes.start(1);
-            eventually("it is ready", () -> cluster.admin().status(1).isReady());
-            assertThat(cluster.admin().status()).allMatch(node -> node.epoch() == 0);
+            eventually(
+                    "the cluster has shrunk by itself",
+                    () -> cluster.admin().status(0).epoch() == 2);
 
             Cli.run("replicas", 2, "--cluster", dir).output();
             assertThat(cluster.admin().status(0).epoch()).isEqualTo(2);
         }
-    }
-
-    @Test
-    void aReplicaThatHasJustBeenLostGetsNoVote() {
-        var plan = TestCluster.plan(1, 2).withFirstPort(FreePorts.find(6));
-        try (var nodes = LocalCluster.start(plan.create(dir), TestCluster.OPTIONS)) {
-            var watch = new Watch(TestCluster.PATIENCE, line -> {
-                if (line.startsWith("new: ")) {
-                    nodes.follow();
-                } else if (line.contains("vote from now on")) {
-                    nodes.kill(2);
-                } else if (line.contains("will vote to be ready") && epochInFile() == 2) {
-                    throw new IllegalStateException("interrupted");
-                }
-            });
-            try (var growth = new Growth(dir, watch)) {
-                assertThatThrownBy(() -> growth.resize(3, Newcomers.BESIDE_THE_REST))
-                        .hasMessage("interrupted");
-            }
-            assertThat(nodes.admin().status(0).epoch()).isOne();
-
-            nodes.start(2);
-            Cli.run("replicas", 3, "--cluster", dir).output();
-            assertThat(nodes.admin().status(0).epoch()).isEqualTo(2);
-        }
-    }
-
-    private long epochInFile() {
-        return ClusterFolder.open(dir).config().topology().epoch();
     }
 
     private static void runUntilItWaitsForNewNodes(LocalCluster nodes, String command, String argument) {

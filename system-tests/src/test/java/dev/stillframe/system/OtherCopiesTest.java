@@ -17,8 +17,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies of the cluster file that are behind the cluster, or ahead of it. */
 class OtherCopiesTest {
@@ -121,7 +119,7 @@ class OtherCopiesTest {
     }
 
     @Test
-    void aCopyFromBeforeAReplacementHasNoChangeAgreed() throws IOException {
+    void aCopyFromBeforeAReplacementLearnsOfItBeforeItChangesAnything() throws IOException {
         var plan = TestCluster.plan(2, 2).withFirstPort(FreePorts.find(8));
         try (var nodes = LocalCluster.start(plan.create(dir.resolve("cluster")), TestCluster.OPTIONS)) {
             Path folder = nodes.folder().path();
@@ -131,16 +129,17 @@ class OtherCopiesTest {
             nodes.start(1);
             eventually("it is ready", () -> nodes.admin().status(1).isReady());
 
-            assertThat(run("group remove g1", stale).complaint()).contains("g0-r1 is already generation 1");
+            run("reader remove g1-r0", stale).output();
 
-            run("reader remove g1-r0", folder).output();
+            assertThat(ClusterFolder.open(stale).config().member(1).generation())
+                    .isOne();
+            assertThat(nodes.admin().status(1).isReady()).isTrue();
             assertThat(nodes.admin().status(0).epoch()).isOne();
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void itCanCatchUpWithThatReplacement(boolean otherIsLost) throws IOException {
+    @Test
+    void andBeforeItReplacesAnotherNodeWithTheDatesOfTheOldKey() throws IOException {
         try (var nodes =
                 LocalCluster.start(TestCluster.plan(1, 3).create(dir.resolve("cluster")), TestCluster.OPTIONS)) {
             Path folder = nodes.folder().path();
@@ -153,17 +152,7 @@ class OtherCopiesTest {
             Files.writeString(folder.resolve(ClusterFile.NAME), before);
             nodes.kill(2);
 
-            assertThat(run("replace g0-r2 --host 127.0.0.1", folder).complaint())
-                    .contains("--catch-up");
-            String catchUp = "replace g0-r2 --host 127.0.0.1 --catch-up";
-            assertThat(run(catchUp, folder).complaint()).contains("nothing was changed", "--other-copy");
-            run(
-                            catchUp
-                                    + (otherIsLost
-                                            ? " --other-copy-lost"
-                                            : " --other-copy " + other.resolve(ClusterFile.NAME)),
-                            folder)
-                    .output();
+            run("replace g0-r2 --host 127.0.0.1", folder).output();
 
             var config = ClusterFolder.open(folder).config();
             assertThat(config.members()).map(member -> member.generation()).containsExactly(0, 1, 1);
@@ -171,11 +160,10 @@ class OtherCopiesTest {
                             .signers()
                             .counts(config.member(1).retiredKeys().getFirst(), Long.MAX_VALUE - 1))
                     .isFalse();
-            if (!otherIsLost) {
-                var exact = ClusterFolder.open(other).config().signers();
-                assertThat(config.signers().keyEnds()).containsAllEntriesOf(exact.keyEnds());
-                assertThat(config.signers().keyStarts()).containsAllEntriesOf(exact.keyStarts());
-            }
+
+            var exact = ClusterFolder.open(other).config().signers();
+            assertThat(config.signers().keyEnds()).containsAllEntriesOf(exact.keyEnds());
+            assertThat(config.signers().keyStarts()).containsAllEntriesOf(exact.keyStarts());
         }
     }
 

@@ -8,6 +8,7 @@ import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.LocalCluster;
+import dev.stillframe.cluster.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -105,11 +106,12 @@ class ReplaceTest {
 
             int winner = runs.getFirst().status() == 0 ? 0 : 1;
             assertThat(runs.get(1 - winner).complaint()).contains("nothing was changed", "out of date");
-            assertThat(ClusterFolder.open(desks.get(1 - winner))
+            Member successor = ClusterFolder.open(desks.get(winner)).config().member(LOST);
+            assertThat(successor.hasHad(ClusterFolder.open(desks.get(1 - winner))
                             .config()
                             .member(LOST)
-                            .generation())
-                    .isZero();
+                            .publicKey()))
+                    .isTrue();
             try (var newHost = new LocalCluster(ClusterFolder.open(desks.get(winner)), TestCluster.OPTIONS)) {
                 newHost.start(LOST);
                 newHost.awaitReady(TestCluster.PATIENCE);
@@ -184,14 +186,10 @@ class ReplaceTest {
             cluster.nodes.awaitReady(TestCluster.PATIENCE);
             cluster.nodes.kill(2);
 
-            String advice = "the old machine is running";
-            assertThat(Cli.run("reader", "add", "--wait-s", 5, "--cluster", desk)
-                            .complaint())
-                    .contains(advice);
-            assertThat(replace("g0-r2", desk).complaint()).contains(advice);
-            assertThat(Cli.run("status", "--cluster", desk).output()).contains(advice);
+            Cli.run("reader", "add", "g0-r0", "--cluster", desk).output();
+            replace("g0-r2", desk).output();
 
-            replace("g0-r2", desk, "--catch-up").output();
+            assertThat(cluster.nodes.isRunning(LOST)).isTrue();
             assertThat(ClusterFolder.open(desk).config().member(LOST).generation())
                     .isZero();
             assertThat(desk.resolve(ClusterFile.NAME)).content().doesNotContain("replacing_until");
@@ -200,7 +198,7 @@ class ReplaceTest {
     }
 
     @Test
-    void aResumedChangeYieldsToTheSuccessorThatARivalHasMade() throws IOException {
+    void aFileWithAChangeUnderWayYieldsToTheSuccessorThatARivalHasMade() throws IOException {
         int port = FreePorts.find(8);
         try (TestCluster cluster = TestCluster.start(ClusterPlan.loopback(1, 3, port), dir.resolve("hosts"))) {
             Path rival = copy(cluster.folder().path(), dir.resolve("rival"));
@@ -215,7 +213,11 @@ class ReplaceTest {
             awaitAnswers(cluster, 0, 2);
             replace("g0-r1", rival, "--latest-data").output();
 
-            assertThat(addReader(desk, port + 6).complaint()).contains("another copy has put g0-r1", "out of date");
+            assertThat(Cli.run("config", "--save", "--cluster", desk).output()).isEmpty();
+
+            assertThat(ClusterFolder.open(desk).config().member(LOST).publicKeys())
+                    .containsExactlyElementsOf(
+                            ClusterFolder.open(rival).config().member(LOST).publicKeys());
         }
     }
 

@@ -45,7 +45,7 @@ class StrictRequestsTest {
             POST | /v1/admin/move?group=0                     | cell-0 |                           | needs the parameter to
             POST | /v1/admin/stop                             |    |                               | needs the parameter group
             POST | /v1/admin/stop?group=0                     | {"dry_run": true} |                | takes no body
-            POST | /v1/admin/shut-down                        | g1-r0 |                            | takes no body
+            POST | /v1/admin/force-election                   | g1-r0 |                            | takes no body
             POST | /v1/admin/drop                             | x  | Idempotency-Key: k            | header Idempotency-Key
             POST | /v1/admin/faults                           | {"drop": ["a"], "drop": []} |      | given twice
             POST | /v1/admin/faults                           | {} {"drop": []} |                  | nothing after

@@ -7,11 +7,13 @@ import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.runtime.host.Directory;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -23,10 +25,12 @@ import javax.crypto.spec.SecretKeySpec;
  * no use on another connection.
  *
  * <pre>
- * dialler:  hello = magic, version, cluster version twice, epoch, from, to, nonce
+ * dialler:  hello = magic, version, cluster version twice, epoch, from, to, whether it is ready, nonce
  * acceptor: nonce, HMAC(acceptor, hello, nonce)
  * dialler:  HMAC(dialler, hello, nonce)
  * </pre>
+ *
+ * <p>A new node whose epoch has yet to begin gets no link. Its handshake is a <em>knock</em>, which tells the controller that it runs.
  */
 final class Handshake {
     static final int MAX_FRAME_BYTES = 256;
@@ -40,7 +44,16 @@ final class Handshake {
     private static final String HMAC = "HmacSHA256";
 
     /** What all of a node's handshakes share. */
-    record Identity(Supplier<Topology> topology, int self, Supplier<Secrets> secrets, SecureRandom random) {
+    record Identity(
+            Supplier<Topology> topology,
+            int self,
+            Supplier<Secrets> secrets,
+            SecureRandom random,
+            BooleanSupplier ready) {
+        Identity(Supplier<Topology> topology, int self, Supplier<Secrets> secrets, SecureRandom random) {
+            this(topology, self, secrets, random, () -> false);
+        }
+
         boolean isSibling(int node) {
             return node < topology.get().nodes() && Kinship.shareAGroup(topology.get(), node, self);
         }
@@ -56,6 +69,7 @@ final class Handshake {
     private final Identity identity;
     private Awaiting awaiting;
     private int peer;
+    private Directory.Knock knock = Directory.Knock.UNHEARD;
     private byte[] hello = {};
     private byte[] acceptorsNonce = {};
 
@@ -77,6 +91,11 @@ final class Handshake {
         return awaiting == Awaiting.NOTHING;
     }
 
+    /** What the dialler said of itself, if it only knocks. */
+    Directory.Knock knock() {
+        return knock;
+    }
+
     boolean isWithSibling() {
         return identity.isSibling(peer);
     }
@@ -96,7 +115,8 @@ final class Handshake {
                     .putLong(identity.topology().get().epoch())
                     .putInt(identity.self())
                     .putInt(peer)
-                    .put(nonce())
+                    .put((byte) (identity.ready().getAsBoolean() ? 1 : 0))
+                    .put(nonce(), 0, NONCE_BYTES - 1)
                     .array();
             send.accept(hello);
         }
@@ -134,10 +154,15 @@ final class Handshake {
                         + ". All nodes must run releases of one cluster version");
         long epoch = in.getLong();
         int from = in.getInt();
+        Topology topology = identity.topology().get();
+        boolean knocks = from >= topology.nodes() && epoch == topology.epoch() + 1;
         require(
-                from != identity.self() && identity.topology().get().admits(from, epoch),
+                from != identity.self() && (knocks || topology.admits(from, epoch)),
                 "it is no peer, or has yet to be announced");
         require(in.getInt() == identity.self(), "it meant to reach another node, so the cluster files differ");
+        if (knocks) {
+            knock = in.get() == 1 ? Directory.Knock.READY : Directory.Knock.RUNNING;
+        }
         return from;
     }
 

@@ -3,6 +3,7 @@ package dev.stillframe.server.link;
 import dev.stillframe.cluster.Holder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
 import io.netty.buffer.ByteBuf;
@@ -48,6 +49,9 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
 
         /** Takes the peer's notice, or throws to close the link. */
         void noticed(int node, byte[] notice);
+
+        /** Hears of a node that gets no link yet. */
+        default void knocked(int node, boolean ready) {}
 
         void established(Link link);
 
@@ -286,7 +290,10 @@ final class Link extends ChannelInboundHandlerAdapter implements FrameReader.Sin
         }
         if (!handshake.isDone()) {
             handshake.receive(Arrays.copyOf(bytes, length), this::send);
-            if (handshake.isDone()) {
+            if (handshake.isDone() && handshake.knock() != Directory.Knock.UNHEARD) {
+                listener.knocked(peer(), handshake.knock() == Directory.Knock.READY);
+                close(null);
+            } else if (handshake.isDone()) {
                 holder = Tls.peerOf(channel);
                 told = listener.notice();
                 tell(fingerprintOf(told));

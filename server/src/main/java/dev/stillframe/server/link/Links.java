@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,12 @@ public final class Links {
     private final Arrivals arrivals;
     private final Buffers buffers = new Buffers();
     private final Renewal renewal = new Renewal();
+    private final Knocks knocks = new Knocks();
+    private BooleanSupplier ready = () -> false;
+
+    /** Whom it dials unasked, until one of them admits it. */
+    private List<Integer> doors = List.of();
+
     private Peer[] peers = {};
 
     /** Accepted links that have proved nothing yet, oldest first. */
@@ -72,7 +79,8 @@ public final class Links {
             Executor resolver,
             Inbox inbox) {
         this.membership = membership;
-        this.identity = new Handshake.Identity(membership::topology, self, secrets, new SecureRandom());
+        this.identity = new Handshake.Identity(
+                membership::topology, self, secrets, new SecureRandom(), () -> ready.getAsBoolean());
         this.transport = transport;
         this.tls = tls;
         this.addresses = new Addresses(resolver, transport.loop());
@@ -94,6 +102,16 @@ public final class Links {
 
     public void listen(InetSocketAddress address) {
         transport.listen(address, this::accept);
+    }
+
+    /** For a new node whose epoch may not have begun: knocks at these nodes until one admits it. */
+    public void knockAt(List<Integer> nodes, BooleanSupplier isReady) {
+        doors = nodes;
+        ready = isReady;
+    }
+
+    public Knocks knocks() {
+        return knocks;
     }
 
     /** Never calls the inbox before it returns. */
@@ -159,10 +177,15 @@ public final class Links {
         ousted.forEach(node -> peers[node].ousted());
     }
 
-    /** Takes an operator's roster, unless it is out of date. Peers that turned this node away may now listen. */
+    /** Takes an operator's roster, unless it is out of date. */
     public void announce(byte[] text) {
         Roster roster = Roster.parse(text, membership.config());
         membership.requireCurrent(roster);
+        take(roster);
+    }
+
+    /** Peers that turned this node away may now listen. */
+    public void take(Roster roster) {
         learn(roster);
         for (int node : membership.topology().nodeNumbers()) {
             if (peers[node].endBackoff()) {
@@ -186,6 +209,14 @@ public final class Links {
         complaints = 0;
         arrivals.sweep();
         renewal.sweep();
+        knocks.sweep();
+        if (doors.stream()
+                .anyMatch(node ->
+                        peers[node].link() != null || !membership.topology().hasNode(node))) {
+            doors = List.of();
+            ready = () -> false;
+        }
+        doors.forEach(this::open);
         for (Peer peer : peers) {
             peer.sweep();
         }
@@ -342,6 +373,11 @@ public final class Links {
         void opened(Link link) {
             strangers.remove(link);
             peers[link.peer()].accept(link);
+        }
+
+        @Override
+        public void knocked(int node, boolean isReady) {
+            knocks.hear(node, isReady);
         }
 
         @Override

@@ -137,12 +137,17 @@ public final class Membership {
                 .filter(node ->
                         !merged.topology().hasNode(node) || merged.generationOf(node) > before.generationOf(node))
                 .toList();
-        if ((ousted.isEmpty() && merged.topology().epoch() == before.topology().epoch()) || !take.test(merged)) {
+        boolean sameNodes = ousted.isEmpty()
+                && merged.topology().epoch() == before.topology().epoch();
+        boolean sameNotes = merged.signers().equals(before.signers()) && merged.addressEpoch() == before.addressEpoch();
+        if ((sameNodes && sameNotes) || !take.test(merged)) {
             return List.of();
         }
         config = config.with(merged);
         notice = new Notice(merged, revocations, vouched).toBytes();
-        LOG.info("the cluster is now {}", merged.topology());
+        if (!sameNodes) {
+            LOG.info("the cluster is now {}", merged.topology());
+        }
         ousted.stream()
                 .filter(merged.topology()::hasNode)
                 .map(this::member)
@@ -163,8 +168,7 @@ public final class Membership {
                             || claimant.hasHad(member(claimant.node()).publicKey()));
             if (!mayFollow && !Arrays.equals(member(claimant.node()).publicKey(), claimant.publicKey())) {
                 throw outOfDate(claimant.id() + " is already generation " + generation + " on "
-                        + member(claimant.node()).host()
-                        + " (if no copy has every replacement, use `replace --catch-up`)");
+                        + member(claimant.node()).host());
             }
         }
         if (proposed.topology().epoch() < topology().epoch()) {

@@ -2,11 +2,12 @@ package dev.stillframe.server.routes;
 
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Faults;
-import dev.stillframe.cluster.FirstData;
+import dev.stillframe.core.across.change.Progress;
+import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.across.message.Triage;
-import dev.stillframe.core.across.move.Retirement;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.catalog.Consent;
 import dev.stillframe.core.group.catalog.Homes;
@@ -49,7 +50,6 @@ public final class AdminRoutes {
             case "/v1/admin/status" -> head.get((_, done) -> reports.status(done));
             case "/v1/admin/log" -> ofVoter(log(head));
             case "/v1/admin/deploy" -> head.post(deploy(head, key));
-            case "/v1/admin/equip" -> ofVoter(head.post(equip(head)));
             case "/v1/admin/drop" -> head.post(Route.withSmallBody((name, done) -> drop(name, key, done)));
             case "/v1/admin/messages/list" -> triage(head, key, Triage.Verb.LIST);
             case "/v1/admin/messages/retry" -> triage(head, key, Triage.Verb.RETRY);
@@ -64,9 +64,8 @@ public final class AdminRoutes {
             case "/v1/admin/move" -> move(head, key);
             case "/v1/admin/shards" -> toLeader(head, key, Command.DescribeShards::new);
             case "/v1/admin/reshard" -> reshard(head, key);
-            case "/v1/admin/retire" -> retire(head, key);
-            case "/v1/admin/write-off" -> writeOff(head, key);
-            case "/v1/admin/epoch" -> proposeEpoch(head, key);
+            case "/v1/admin/wish" -> wish(head);
+            case "/v1/admin/change" -> change(head);
             case "/v1/admin/roster" ->
                 head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
             case "/v1/admin/known-roster" ->
@@ -75,8 +74,6 @@ public final class AdminRoutes {
                         "application/toml",
                         node.folder().get().config().roster().toBytes())));
             case "/v1/admin/founding" -> ofVoter(head.get((_, done) -> replica.run(it -> done.accept(founding(it)))));
-            case "/v1/admin/found" -> head.post(found(head));
-            case "/v1/admin/shut-down" -> head.post(Route.withNoBody((_, done) -> shutDown(done)));
             case "/v1/admin/force-election" -> ofVoter(head.post(Route.withNoBody((_, done) -> forceElection(done))));
             case "/v1/admin/lost" ->
                 ofVoter(head.get((_, done) ->
@@ -105,36 +102,6 @@ public final class AdminRoutes {
         return recovering != null
                 ? Reply.of(recovering)
                 : new Reply(200, "application/octet-stream", replica.founding());
-    }
-
-    private Route found(Head head) {
-        int group = (int) head.parameter("group", 0, Topology.MOST_GROUPS - 1);
-        int total = (int) head.parameter("total", 1, Integer.MAX_VALUE);
-        int offset = (int) head.parameter("offset", 0, total);
-        return new Route(
-                FirstData.PART_BYTES,
-                "1 MiB",
-                (part, done) -> reports.aside.reply(
-                        () -> {
-                            try {
-                                new FirstData(node.folder().get(), group).take(offset, part, total);
-                                return Reply.OK;
-                            } catch (ClusterException | MalformedException e) {
-                                return Reply.failure(Code.BAD_REQUEST, ClusterException.reason(e));
-                            }
-                        },
-                        done));
-    }
-
-    private void shutDown(Consumer<Reply> done) {
-        done.accept(Reply.OK);
-        node.stop().run();
-    }
-
-    private Route equip(Head head) {
-        int group = (int) head.parameter("group", 0, Topology.MOST_GROUPS - 1);
-        return Route.withNoBody((_, done) ->
-                replica.run(it -> it.equip(group, response -> done.accept(Reply.of(response)))));
     }
 
     private Route deploy(Head head, long key) {
@@ -170,24 +137,6 @@ public final class AdminRoutes {
         return toLeader(head, key, service -> new Command.ReshardService(service, shards));
     }
 
-    private Route retire(Head head, long key) {
-        long epoch = head.parameter("epoch", 0, Long.MAX_VALUE - 1);
-        return toLeader(head, key, new Command.RetireGroup(epoch));
-    }
-
-    private Route writeOff(Head head, long key) {
-        long epoch = head.parameter("epoch", 0, Long.MAX_VALUE - 1, Retirement.ANY_EPOCH);
-        int silent = (int) head.parameter("silent", 0, Topology.MOST_GROUPS - 1);
-        boolean dropMessages = head.parameter("drop_messages", 0, 1, 0) == 1;
-        return toLeader(head, key, new Command.WriteOff(silent, epoch, dropMessages));
-    }
-
-    private Route proposeEpoch(Head head, long key) {
-        long epoch = head.parameter("epoch", 0, Long.MAX_VALUE);
-        Route route = toLeader(head, key, change -> new Command.ProposeEpoch(epoch, change));
-        return new Route(ROSTER_BYTES, "4 MiB", route.handler());
-    }
-
     /** Makes a command of the body, for the leader of the group that the query names. */
     private Route toLeader(Head head, long key, Function<String, Command> command) {
         int group = (int) head.parameter("group", 0, Topology.MOST_GROUPS - 1);
@@ -200,6 +149,29 @@ public final class AdminRoutes {
     /** The same for a command that has no body. */
     private Route toLeader(Head head, long key, Command command) {
         return Route.withNoBody(toLeader(head, key, _ -> command).handler());
+    }
+
+    private Route wish(Head head) {
+        int group = (int) head.parameter("group", 0, Topology.MOST_GROUPS - 1);
+        return head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> {
+            try {
+                var wish = new Command.MakeWish(Wish.read(new Decoder(body)));
+                command(done, (it, then) -> it.administer(group, wish, then));
+            } catch (MalformedException e) {
+                done.accept(Reply.failure(Code.BAD_REQUEST, "this is no wish: " + ClusterException.reason(e)));
+            }
+        }));
+    }
+
+    private Route change(Head head) {
+        boolean attending = head.parameter("attend", 0, 1, 0) == 1;
+        return head.get((_, done) -> replica.run(it -> {
+            Progress progress = it.progress(attending);
+            done.accept(
+                    progress == null
+                            ? Reply.failure(Code.UNAVAILABLE, "this replica does not lead")
+                            : new Reply(200, "application/octet-stream", progress.toBytes()));
+        }));
     }
 
     private Route torn(Head head) {

@@ -252,6 +252,7 @@ public final class Run {
         Restores restores = new Restores(cluster, coverage, violations::add, dice.split());
         restores.start();
         runStorm(placement);
+        nemesis.operator().awaitResizing();
         clients.stop();
         alarms.ifPresent(AlarmClients::stop);
         nemesis.stop();

@@ -164,14 +164,6 @@ final class GroupBugs {
                     "aFreshReadWaitsForNoTimer"),
             new ScriptedBug(
                     new PlantedBug(
-                            "Members: a second change takes an epoch that has one",
-                            "group/ledger/EpochRegister.java",
-                            "epoch > read(state, cluster).epoch()",
-                            "epoch >= read(state, cluster).epoch()"),
-                    "RacingOperatorsTest",
-                    "theFirstChangeStandsThoughItsLeaderLosesItsDisk"),
-            new ScriptedBug(
-                    new PlantedBug(
                             "Members: a sole replica leads at once after a restart",
                             "group/consensus/Election.java",
                             "return Timing.ALONE_MICROS;",

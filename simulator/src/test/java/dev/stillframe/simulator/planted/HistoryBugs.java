@@ -169,7 +169,7 @@ final class HistoryBugs {
                     new PlantedBug(
                             "Losses: a new group hears of none",
                             "group/catalog/Equipment.java",
-                            "LostTime.asHeard(deployment.lost())",
+                            "LostTime.ofNewGroup(Deployment.of(state.get(Deployment.key())).lost())",
                             "List.of()"),
                     "LostMajorityTest",
                     "soDoesOneFromAGroupThatWasAddedSince"),

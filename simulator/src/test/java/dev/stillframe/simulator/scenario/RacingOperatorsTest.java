@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.base.cluster.NextEpoch;
-import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.examples.probe.Probe;
 import dev.stillframe.simulator.Machine;
@@ -12,24 +11,10 @@ import dev.stillframe.simulator.SimulatedCluster;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Of two changes for one epoch the cluster takes one, and the other leaves nothing behind. */
+/** A removal that loses its epoch to another change leaves nothing behind. */
 class RacingOperatorsTest {
     private final Stage stage = new Stage(ApplicationJar.of(Probe.class), 1);
     private final SimulatedCluster cluster = stage.cluster;
-
-    @Test
-    void theFirstChangeStandsThoughItsLeaderLosesItsDisk() {
-        Machine leader = cluster.awaitLeader(0);
-        assertThat(agreedOn(leader.node(), 1, "first")).isEqualTo("first");
-
-        leader.cutPower();
-        leader.drive().insert(new MemoryDisk());
-        int other = (leader.node() + 1) % 3;
-
-        assertThat(agreedOn(other, 1, "second")).isEqualTo("first");
-        assertThat(agreedOn(other, 0, "")).isEqualTo("first");
-        assertThat(agreedOn(other, 2, "third")).isEqualTo("third");
-    }
 
     @Test
     void aGroupWhoseRemovalLostTakesShardsAgain() {
@@ -45,16 +30,9 @@ class RacingOperatorsTest {
         cluster.begin(NextEpoch.removeGroup(cluster.topology(), 1));
         announce();
 
-        assertThat(retire(2).message()).contains("out of date");
+        assertThat(retire(2).message()).contains("changed meanwhile");
         stage.runFor(3_000);
         assertThat(hasMovedTo(2)).isTrue();
-    }
-
-    private String agreedOn(int node, long epoch, String change) {
-        return stage.administer(node, 0, new Command.ProposeEpoch(epoch, change))
-                .body()
-                .path("change")
-                .asText();
     }
 
     private Stage.Reply retire(int group) {

@@ -4,7 +4,6 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Equipment;
-import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
@@ -29,9 +28,7 @@ public final class Founding {
 
     /** The same without the applications, which the group copies once it runs. It is small enough for a row and a message. */
     public static byte[] bare(AppliedBlock block) {
-        List<LostTime> lost = Deployment.of(block.state().get(Deployment.key())).lost();
-        Deployment none =
-                lost.isEmpty() ? Deployment.of(null) : Deployment.of(null).lost(LostTime.asHeard(lost));
+        Deployment none = Deployment.of(null).lost(Equipment.lostTimesOfNewGroup(block.state()));
         return of(block.header(), List.of(new Entry(Deployment.key(), none.toBytes())), block.state());
     }
 

@@ -53,6 +53,16 @@ public record Change(
         return running && step != null;
     }
 
+    /** Whether a goal redirects or undoes it. Any other would build on an epoch whose new nodes may never have run. */
+    public boolean mayBeFollowedBy(Goal other, Topology from) {
+        return wish.goal().isGradual() ? wish.goal().getClass() == other.getClass() : other.removesOnly(joining, from);
+    }
+
+    /** The refusal of an unrelated wish. */
+    public String whyNoOther() {
+        return "`stillframe " + wish.command() + "` has not finished. Run it again to see what it waits for";
+    }
+
     /** The step that is agreed, and not yet in effect under this topology. */
     public @Nullable Step pendingAt(Topology now) {
         return step != null && step.epoch().number() > now.epoch() ? step : null;
@@ -120,7 +130,7 @@ public record Change(
     }
 
     private boolean isUndoing() {
-        return !joining.isEmpty() && wish.removesOnly(joining);
+        return !joining.isEmpty() && wish.goal().removesOnly(joining, wish.from());
     }
 
     /** A removal undoes only its own part of an addition. The rest goes on. */

@@ -23,11 +23,8 @@ public final class ChangeRow {
             return DONE;
         }
         Change begun = last != null && last.hasBegun() && !last.isOvertakenBy(now) ? last : null;
-        if (begun != null && !mayFollow(begun, wish)) {
-            throw new Refusal(
-                    Code.CONFLICT,
-                    "`stillframe " + begun.wish().command()
-                            + "` has not finished. Run it again to see what it waits for");
+        if (begun != null && !begun.mayBeFollowedBy(wish.goal(), wish.from())) {
+            throw new Refusal(Code.CONFLICT, begun.whyNoOther());
         }
         Step pending = begun == null ? null : begun.pendingAt(now);
         Topology base = pending == null ? now : pending.topology();
@@ -51,12 +48,6 @@ public final class ChangeRow {
 
     private static Change.Refused displaced(Change last, Wish wish) {
         return new Change.Refused(last.wish().id(), "`stillframe " + wish.command() + "` has taken its place");
-    }
-
-    /** Any other change would build on an epoch whose new nodes may never have run. */
-    private static boolean mayFollow(Change begun, Wish wish) {
-        Goal goal = begun.wish().goal();
-        return goal.isGradual() ? goal.getClass() == wish.goal().getClass() : wish.removesOnly(begun.joining());
     }
 
     private static boolean isSame(Topology one, Topology other) {

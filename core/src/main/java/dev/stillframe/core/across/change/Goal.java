@@ -3,6 +3,7 @@ package dev.stillframe.core.across.change;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import java.util.List;
@@ -62,6 +63,16 @@ public sealed interface Goal {
     /** Whether it takes several epochs, between which a goal of its kind may take its place. */
     default boolean isGradual() {
         return this instanceof Size || this instanceof Layout;
+    }
+
+    /** Whether its next step only takes away some of these seats. */
+    default boolean removesOnly(List<Integer> seats, Topology now) {
+        Topology next = isGradual() ? null : next(now);
+        if (next == null) {
+            return false;
+        }
+        var step = new Transition(now, next);
+        return step.joining().isEmpty() && !step.leaving().isEmpty() && seats.containsAll(step.leaving());
     }
 
     static Goal read(Decoder in) {

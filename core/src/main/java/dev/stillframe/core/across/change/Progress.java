@@ -26,6 +26,11 @@ public record Progress(Topology now, @Nullable Change change, Wait waiting) {
         record Unknown() implements Fate {}
     }
 
+    /** Whether the cluster is part of the way through a change. */
+    public boolean hasBegun() {
+        return change != null && change.hasBegun();
+    }
+
     public Fate fateOf(Wish wish) {
         if (change != null && change.refused() != null && change.refused().wishId() == wish.id()) {
             return new Fate.Failed(change.refused().reason());
@@ -47,20 +52,21 @@ public record Progress(Topology now, @Nullable Change change, Wait waiting) {
         return wish.isMetBy(now) ? new Fate.Fulfilled() : new Fate.Unknown();
     }
 
-    /** The agreed epoch whose new nodes must start before it can begin, if there is one. */
+    /** The agreed epoch whose new readers or groups must be in place before it can begin, if there is one. A cluster file lists those early. */
     public @Nullable Epoch awaitingNodes() {
         Step step = change == null ? null : change.pendingAt(now);
-        return step == null
-                        || new Transition(now, step.topology())
-                                .awaitedProcesses()
-                                .isEmpty()
-                ? null
-                : step.epoch();
+        if (step == null) {
+            return null;
+        }
+        var transition = new Transition(now, step.topology());
+        return transition.awaitedProcesses().isEmpty() && transition.newGroups().isEmpty() ? null : step.epoch();
     }
 
     public static Progress read(Decoder in) {
         return new Progress(
-                Topology.read(in), in.bool() ? Change.read(in) : null, new Wait(in.string(), in.list(Decoder::string)));
+                Topology.read(in),
+                in.bool() ? Change.read(in) : null,
+                new Wait(in.string(), in.list(Decoder::string), in.bool()));
     }
 
     public byte[] toBytes() {
@@ -72,6 +78,7 @@ public record Progress(Topology now, @Nullable Change change, Wait waiting) {
         }
         return out.string(waiting.what())
                 .list(waiting.on(), (name, to) -> to.string(name))
+                .bool(waiting.passing())
                 .toBytes();
     }
 }

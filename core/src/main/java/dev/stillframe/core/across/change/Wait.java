@@ -1,22 +1,36 @@
 package dev.stillframe.core.across.change;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Why the controller does not take its next step.
  *
  * @param what follows the words "waiting for"
  * @param on the nodes or groups, or their own reasons
+ * @param passing whether it ends by itself within seconds, so that no command gives up over it
  */
-public record Wait(String what, List<String> on) {
+public record Wait(String what, List<String> on, boolean passing) {
     /** For the moment between two steps. */
-    public static final Wait NEXT_STEP = new Wait("the first group", List.of("it is taking the next step"));
+    public static final Wait NEXT_STEP = new Wait("the first group", List.of("it is taking the next step"), true);
 
     /** The command answers this one with a wish that brings the machines. */
     public static final Wait NEW_MACHINES =
             new Wait("the command", List.of("run it again, to make the folders of the new nodes"));
 
+    /** The controller has told them to. */
+    public static final String NODES_TO_STOP = "these nodes to stop";
+
     private static final int MOST_NAMED = 8;
+
+    public Wait(String what, List<String> on) {
+        this(what, on, false);
+    }
+
+    /** The same, marked as one that ends by itself. */
+    public static @Nullable Wait briefly(@Nullable Wait wait) {
+        return wait == null ? null : new Wait(wait.what, wait.on, true);
+    }
 
     /** A few of them, for a message. */
     public static String some(List<String> names) {

@@ -2,10 +2,8 @@ package dev.stillframe.core.across.change;
 
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -37,14 +35,10 @@ public record Wish(long id, String command, Goal goal, Topology from, Signers si
                                         .equals(wanted.seats().get(node))));
     }
 
-    /** Whether it only takes away some of these seats. */
-    boolean removesOnly(List<Integer> seats) {
-        Topology next = goal.isGradual() ? null : goal.next(from);
-        if (next == null) {
-            return false;
-        }
-        var step = new Transition(from, next);
-        return step.joining().isEmpty() && !step.leaving().isEmpty() && seats.containsAll(step.leaving());
+    public byte[] toBytes() {
+        var out = new Encoder();
+        write(out);
+        return out.toBytes();
     }
 
     public static Wish read(Decoder in) {

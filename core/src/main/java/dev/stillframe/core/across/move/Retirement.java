@@ -172,8 +172,7 @@ public final class Retirement {
     private static List<String> check(Rows state, Catalog catalog, long stamp, int group, long epoch, Node node)
             throws Refusal {
         if (epoch < node.topology().epoch()) {
-            throw new Refusal(
-                    Code.BAD_REQUEST, "the cluster has changed meanwhile, so this copy of cluster.toml is out of date");
+            throw new Refusal(Code.BAD_REQUEST, "the cluster's nodes have changed meanwhile");
         }
         List<String> underWay = Move.mustWait(state, stamp)
                 ? List.of("a resharding, a deployment, a drop or `group add` is under way")

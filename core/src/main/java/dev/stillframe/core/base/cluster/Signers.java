@@ -249,47 +249,10 @@ public record Signers(
         return new Signers(voters, keyStarts, keyEnds, frame, formerSizes, retiringUntil, keyLimits);
     }
 
-    /** For notes that come from another copy of the file, which may have missed a replacement or the upgrade. */
-    public Signers keeping(Signers own) {
-        return new Signers(
-                        voters,
-                        union(keyStarts, own.keyStarts),
-                        keyEnds,
-                        own.oldProofsUntil,
-                        formerSizes,
-                        retiringUntil,
-                        keyLimits)
-                .keepingEnds(own);
-    }
-
-    /** Adds what another copy of the file says of when these keys began, and those ended. */
-    public Signers withDatesOf(Signers other, List<byte[]> begun, List<byte[]> retired) {
-        return new Signers(
-                voters,
-                union(only(begun, other.keyStarts), keyStarts),
-                union(only(retired, other.keyEnds), keyEnds),
-                oldProofsUntil,
-                formerSizes,
-                retiringUntil,
-                laterOfEach(only(retired, other.keyLimits), keyLimits));
-    }
-
     private static Map<String, Long> only(List<byte[]> keys, Map<String, Long> frames) {
         var some = new HashMap<>(frames);
         some.keySet().retainAll(keys.stream().map(Signers::nameOf).toList());
         return some;
-    }
-
-    /** No key that has ended counts again. */
-    public Signers keepingEnds(Signers earlier) {
-        return new Signers(
-                voters,
-                keyStarts,
-                union(keyEnds, earlier.keyEnds),
-                oldProofsUntil,
-                formerSizes,
-                Math.max(retiringUntil, earlier.retiringUntil),
-                union(earlier.keyLimits, keyLimits));
     }
 
     private static Map<String, Long> union(Map<String, Long> later, Map<String, Long> earlier) {

@@ -102,12 +102,14 @@ public final class Equipment {
         if (!deployment.lost().isEmpty()) {
             shared.put(
                     Deployment.key(),
-                    deployment
-                            .apart(false)
-                            .lost(LostTime.ofNewGroup(deployment.lost()))
-                            .toBytes());
+                    deployment.apart(false).lost(lostTimesOfNewGroup(state)).toBytes());
         }
         return rowsOf(shared);
+    }
+
+    /** The frames whose tokens a new group must refuse or doubt from its first block on. */
+    public static List<LostTime> lostTimesOfNewGroup(Rows state) {
+        return LostTime.ofNewGroup(Deployment.of(state.get(Deployment.key())).lost());
     }
 
     public static boolean isJar(Entry row) {

@@ -76,7 +76,7 @@ public enum PlatformRow {
     BORROWERS(in(Space.BORROWERS).andMore()),
     LATE_RETURNS(in(Space.SETBACK).tag("returns").andMore()),
 
-    // The cluster's nodes and groups.
+    // The cluster's nodes and groups. Only releases 0.3.0 to 0.5.0 wrote AGREED_EPOCH.
     CHANGE(in(Space.CHANGE)),
     RETIREMENT(in(Space.RETIRED)),
     AGREED_EPOCH(in(Space.RETIRED).tag(1)),

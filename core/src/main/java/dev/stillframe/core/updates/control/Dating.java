@@ -42,7 +42,7 @@ final class Dating {
         long leftMicros = wishedAtClock - oldestFrame();
         return leftMicros <= 0
                 ? null
-                : new Wait("the reads that are under way", List.of(Math.ceilDiv(leftMicros, 1_000_000) + " s"));
+                : new Wait("the reads that are under way", List.of(Math.ceilDiv(leftMicros, 1_000_000) + " s"), true);
     }
 
     /** For an epoch that is about to be agreed. If it changes the votes, every group has settled under the present ones. */
@@ -70,7 +70,9 @@ final class Dating {
             Signers ended = signers.withVotersEnded(lastEnd).withKeysEnded(directory.keysWithNoEnd(), lastEnd);
             directory.learn(new Epoch(node.topology(), ended, new byte[0]));
         }
-        return node.clock().now() > lastEnd ? null : new Wait("the last frames of what has left", List.of("a moment"));
+        return node.clock().now() > lastEnd
+                ? null
+                : new Wait("the last frames of what has left", List.of("a moment"), true);
     }
 
     private long oldestFrame() {

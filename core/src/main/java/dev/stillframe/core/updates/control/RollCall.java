@@ -81,8 +81,8 @@ final class RollCall {
     /** A link carries its sender's epoch first. So once all have answered or are silent, no node within reach has a later one. */
     @Nullable
     Wait untilAllAreHeard() {
-        return untilNone(
-                "nodes to answer", node.topology().nodeNumbers(), seat -> answerOf(seat) == null && !isSilent(seat));
+        return Wait.briefly(untilNone(
+                "nodes to answer", node.topology().nodeNumbers(), seat -> answerOf(seat) == null && !isSilent(seat)));
     }
 
     @Nullable

@@ -35,7 +35,7 @@ final class Vacating {
                 .filter(seat -> now.isVoter(seat) && !moving.contains(seat))
                 .toList();
         List<Integer> leaving = moving.stream().map(now::holderOf).distinct().toList();
-        Wait running = roll.untilNone("these nodes to stop", leaving, process -> !roll.isSilent(process));
+        Wait running = roll.untilNone(Wait.NODES_TO_STOP, leaving, process -> !roll.isSilent(process));
         Wait unready = roll.untilReady("the other replicas to be ready", staying);
         if (running == null) {
             return unready != null ? unready : untilLevel(staying);

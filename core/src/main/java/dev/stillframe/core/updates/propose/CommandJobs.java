@@ -7,7 +7,6 @@ import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.reshard.Resharder;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.group.catalog.Equipment;
-import dev.stillframe.core.group.ledger.EpochRegister;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.ShardlessBars;
@@ -99,10 +98,6 @@ final class CommandJobs {
                                         move.group(),
                                         move.follows())
                                 .toAnswer());
-            case Command.ProposeEpoch next ->
-                new RequestJob(
-                        ticket,
-                        cut -> EpochRegister.propose(cut.writes(), node.settings(), next.epoch(), next.change()));
             case Command.MakeWish make ->
                 new RequestJob(ticket, cut -> ChangeRow.wish(cut.writes(), node.topology(), node.group(), make.wish()));
             case Command.AdvanceChange advance ->

@@ -117,9 +117,6 @@ public sealed interface Command {
     /** Readies a group to be removed by the change that follows an epoch, or asks how far that has come. */
     record RetireGroup(long epoch) implements Command {}
 
-    /** Offers a change as the one that begins an epoch, and asks which was taken. */
-    record ProposeEpoch(long epoch, String change) implements Command {}
-
     /**
      * Has a group vouch that another, which cannot be asked, holds nothing, and give it nothing until an epoch ends.
      *
@@ -162,7 +159,7 @@ public sealed interface Command {
             case 6 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE));
             case 20 -> new MoveShard(in.string(), in.below(Integer.MAX_VALUE), true);
             case 11 -> new RetireGroup(in.i64());
-            case 12 -> new ProposeEpoch(in.i64(), in.string());
+
             case 24 -> new MakeWish(Wish.read(in));
             case 25 -> new AdvanceChange(in.i64(), Change.read(in));
             case 26 -> new InheritChange(Change.read(in));
@@ -226,7 +223,6 @@ public sealed interface Command {
             case MoveShard move ->
                 out.u8(move.follows() ? 20 : 6).string(move.shard()).varint(move.group());
             case RetireGroup retire -> out.u8(11).i64(retire.epoch());
-            case ProposeEpoch propose -> out.u8(12).i64(propose.epoch()).string(propose.change());
             case MakeWish make -> make.wish().write(out.u8(24));
             case AdvanceChange advance -> advance.next().write(out.u8(25).i64(advance.wishId()));
             case InheritChange inherit -> inherit.change().write(out.u8(26));
@@ -245,7 +241,7 @@ public sealed interface Command {
             case Install install -> install.jar().length;
             case Equip equip ->
                 equip.rows().stream().mapToInt(row -> row.value().length).sum();
-            case ProposeEpoch propose -> propose.change().length();
+
             case MakeWish make -> make.wish().enrolment().machines().length;
             case Barrier _,
                     AdvanceChange _,

@@ -1,0 +1,301 @@
+package dev.stillframe.cluster;
+
+import dev.stillframe.core.across.change.Change;
+import dev.stillframe.core.across.change.Enrolment;
+import dev.stillframe.core.across.change.Goal;
+import dev.stillframe.core.across.change.Progress;
+import dev.stillframe.core.across.change.Wait;
+import dev.stillframe.core.across.change.Wish;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Transition;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a command that changes the cluster's nodes: it states a wish, and shows how far the controller has come. The change
+ * goes on if the run ends. One at a time holds a folder, since it writes new nodes' folders there.
+ */
+final class WishRun implements AutoCloseable {
+    /** The folder's last wish, until a command has seen its end. So {@code group add}, run again, adds no second group. */
+    private static final String LAST_WISH = ".change.wish";
+
+    private static final String FIRST_GROUP = "a majority of the group that agrees on changes";
+
+    /** What a command wants, worked out from the cluster as it is now. */
+    interface Plan {
+        Goal goal();
+
+        /** For the epoch that the goal takes next. */
+        Enrolment enrol(Topology next);
+    }
+
+    private final ChangeLock lock;
+    private final ControllerClient controller;
+    private final Watch watch;
+    private Progress progress;
+
+    /** Returns once the folder's file is up to date, and the controller answers. */
+    WishRun(Path path, Watch watch) {
+        this.watch = watch;
+        this.lock = ChangeLock.ofWish(ClusterFolder.open(path).requireUpgraded());
+        ControllerClient opened = null;
+        try {
+            opened = new ControllerClient(ClusterFolder.open(path));
+            this.controller = opened;
+            controller.exchangeRosters();
+            this.progress = awaitController(controller, watch, lastWish(path));
+        } catch (RuntimeException e) {
+            if (opened != null) {
+                opened.close();
+            }
+            lock.close();
+            throw e;
+        }
+    }
+
+    /** New nodes may run under an epoch that the first group has forgotten, with its majority. That epoch is then wished for again. */
+    private static Progress awaitController(ControllerClient controller, Watch watch, @Nullable Wish last) {
+        var told = new AtomicReference<Progress>();
+        watch.atLeast(Duration.ofSeconds(5)).await(FIRST_GROUP, () -> {
+            ClusterConfig file = controller.folder().config();
+            boolean awaited = last != null
+                    && file.changes().from() != null
+                    && file.topology().epoch() == last.enrolment().epoch();
+            Progress progress = controller.ask(awaited);
+            if (progress != null
+                    && last != null
+                    && awaited
+                    && progress.now().epoch() == last.from().epoch()
+                    && !progress.hasBegun()) {
+                controller.state(last);
+            } else if (progress != null && controller.note(progress)) {
+                told.set(progress);
+                return List.of();
+            }
+            return List.of(Topology.groupName(Change.groupOf(file.topology())));
+        });
+        return Objects.requireNonNull(told.get());
+    }
+
+    ClusterConfig config() {
+        return controller.folder().config();
+    }
+
+    AdminClient admin() {
+        return controller.admin();
+    }
+
+    Roster rosterOfController() {
+        return controller.roster();
+    }
+
+    NewMachines newMachines() {
+        return new NewMachines(controller.folder(), controller.admin());
+    }
+
+    /** The change that the cluster is part of the way through, or that this folder has not seen the end of, or else empty. */
+    String unfinished() {
+        Wish last = lastWish(controller.folder().path());
+        Change change = progress.change();
+        return change != null && change.hasBegun()
+                ? change.wish().command()
+                : last != null && isOpen(last) ? last.command() : "";
+    }
+
+    /** Returns the nodes that have joined, once the cluster has the shape that the plan asks for. */
+    List<Member> fulfil(String command, Supplier<Plan> plans) {
+        Wish last = lastWish(controller.folder().path());
+        Change change = progress.change();
+        Wish wish;
+        if (last != null && last.command().equals(command) && isOpen(last)) {
+            wish = resuming(last);
+        } else if (change != null
+                && change.hasBegun()
+                && change.wish().command().equals(command)) {
+            wish = resuming(change.wish());
+        } else {
+            wish = state(command, change != null && change.hasBegun() ? planAfter(change, plans) : planAnew(plans));
+        }
+        List<Integer> joined = follow(wish, plans);
+        forget();
+        List<Member> members = joined.stream()
+                .filter(config().topology()::hasNode)
+                .map(config()::member)
+                .toList();
+        members.stream()
+                .filter(member -> !config().changes().moving().contains(member.node()))
+                .forEach(member -> controller.folder().node(member.node()).noteBegun());
+        return members;
+    }
+
+    private boolean isOpen(Wish wish) {
+        Progress.Fate fate = progress.fateOf(wish);
+        return fate instanceof Progress.Fate.UnderWay || fate instanceof Progress.Fate.Fulfilled;
+    }
+
+    private Wish resuming(Wish wish) {
+        watch.progress().accept("going on with the `" + wish.command() + "` that was begun earlier");
+        return wish;
+    }
+
+    /** The cluster would refuse too, but only after this command had written folders, perhaps over those of the change under way. */
+    private Plan planAfter(Change begun, Supplier<Plan> plans) {
+        Plan plan;
+        try {
+            plan = plans.get();
+        } catch (ClusterException e) {
+            throw new ClusterException(ClusterException.reason(e) + "\n" + begun.whyNoOther());
+        }
+        if (!begun.mayBeFollowedBy(plan.goal(), config().topology())) {
+            throw new ClusterException(begun.whyNoOther());
+        }
+        return plan;
+    }
+
+    /** A change could remove a node that is half replaced, whose old key could then never get its end. */
+    private Plan planAnew(Supplier<Plan> plans) {
+        List<String> advice = config().changes().signers().keyLimits().isEmpty()
+                ? List.of()
+                : Replacement.unfinished(config(), admin().survey(config().members()));
+        if (!advice.isEmpty()) {
+            throw new ClusterException("the nodes cannot change yet: " + String.join(" ", advice));
+        }
+        return plans.get();
+    }
+
+    private Wish state(String command, Plan plan) {
+        Topology now = config().topology();
+        Goal goal = plan.goal();
+        Topology next = goal.next(now);
+        Change change = progress.change();
+        boolean behind = change != null && change.hasBegun() && change.epoch() > now.epoch();
+        Enrolment enrolment = next == null || behind ? Enrolment.NONE : plan.enrol(next);
+        var wish = new Wish(
+                new SecureRandom().nextLong(),
+                command,
+                goal,
+                now,
+                config().changes().signers(),
+                enrolment);
+        remember(wish);
+        send(wish);
+        return wish;
+    }
+
+    private void send(Wish wish) {
+        watch.atLeast(Duration.ofSeconds(5)).await(FIRST_GROUP, () -> {
+            try {
+                if (controller.ask(true) != null && controller.state(wish)) {
+                    return List.of();
+                }
+            } catch (ClusterException e) {
+                throw giveUp(wish, ClusterException.reason(e));
+            }
+            return List.of(Topology.groupName(Change.groupOf(wish.from())));
+        });
+    }
+
+    private List<Integer> follow(Wish first, Supplier<Plan> plans) {
+        var joined = new TreeSet<Integer>();
+        if (first.goal() instanceof Goal.OneEpoch(Topology wanted)) {
+            joined.addAll(new Transition(first.from(), wanted).joining());
+        }
+        var account = new ChangeAccount(watch, config());
+        for (Wish wish = first; ; account.pause()) {
+            Progress told = controller.ask(true);
+            if (told == null || (differs(told) && !controller.note(told))) {
+                account.tell(controller.folder());
+                account.waitFor(
+                        new Wait(FIRST_GROUP, List.of(Topology.groupName(Change.groupOf(config().topology())))));
+                continue;
+            }
+            progress = told;
+            joined.addAll(config().changes().moving());
+            account.tell(controller.folder());
+            switch (told.fateOf(wish)) {
+                case Progress.Fate.Fulfilled _ -> {
+                    return List.copyOf(joined);
+                }
+                case Progress.Fate.Failed(String reason) -> throw giveUp(wish, reason);
+                case Progress.Fate.Unknown _ -> send(wish);
+                case Progress.Fate.UnderWay _
+                when told.waiting().equals(Wait.NEW_MACHINES) -> {
+                    newMachines().discard(wish.enrolment());
+                    wish = state(wish.command(), plans.get());
+                }
+                case Progress.Fate.UnderWay _ -> {}
+            }
+            account.waitFor(told.waiting());
+        }
+    }
+
+    /** Whether the file may have to change. */
+    private boolean differs(Progress told) {
+        Change change = told.change();
+        Change before = progress.change();
+        return told.now().epoch() != progress.now().epoch()
+                || change == null
+                || before == null
+                || change.revision() != before.revision()
+                || !told.waiting().equals(progress.waiting());
+    }
+
+    private ClusterException giveUp(Wish wish, String reason) {
+        Progress told = controller.ask(false);
+        if (told != null
+                && controller.note(told)
+                && (!told.hasBegun() || !(told.fateOf(wish) instanceof Progress.Fate.UnderWay))) {
+            newMachines().discard(wish.enrolment());
+            forget();
+        }
+        return new ClusterException(reason);
+    }
+
+    private static @Nullable Wish lastWish(Path folder) {
+        Path file = folder.resolve(LAST_WISH);
+        try {
+            return Files.exists(file)
+                    ? Wish.read(new Decoder(Base64.getDecoder().decode(PrivateFile.read(file))))
+                    : null;
+        } catch (IllegalArgumentException | MalformedException e) {
+            throw ClusterException.of(file + " is damaged. Delete it", e);
+        }
+    }
+
+    private void remember(Wish wish) {
+        Path folder = controller.folder().path();
+        PrivateFile.write(folder.resolve(LAST_WISH), Base64.getEncoder().encodeToString(wish.toBytes()));
+        try {
+            DataFolder.sync(folder);
+        } catch (IOException e) {
+            throw ClusterException.of("cannot write " + folder.resolve(LAST_WISH), e);
+        }
+    }
+
+    private void forget() {
+        Path file = controller.folder().path().resolve(LAST_WISH);
+        try {
+            Files.deleteIfExists(file);
+        } catch (IOException e) {
+            throw ClusterException.of("cannot delete " + file, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        controller.close();
+        lock.close();
+    }
+}
