@@ -52,6 +52,10 @@ class ConversionTest {
             assertThat(cluster.call(0, "update/desk/note", "[1]").code()).isEqualTo("unavailable");
             assertThat(cluster.get(0, "/v1/health").statusCode()).isEqualTo(200);
             assertThat(cluster.call(0, "admin/upgrade", "").code()).isEqualTo("unauthorized");
+            // It has reached no peer, so not even the admin key counts without the cluster's secret.
+            assertThat(cluster.callWithoutKey(0, "admin/upgrade", "", "Authorization", "Bearer " + folder.adminKey())
+                            .code())
+                    .isEqualTo("unauthorized");
             assertThat(Cli.run("status", "--cluster", folder.path()).output())
                     .contains(
                             "g0: waiting for `stillframe upgrade`",

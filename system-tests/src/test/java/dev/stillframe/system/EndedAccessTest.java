@@ -116,12 +116,14 @@ class EndedAccessTest {
                 eventually(
                         "it tells its operator",
                         () -> !cluster.admin().status(node).isDown());
-                assertThat(List.of("/v1/nodes", "/metrics", "/v1/admin/status", "/v1/admin/log"))
+                assertThat(List.of("/v1/nodes", "/metrics", "/v1/survey"))
                         .allMatch(path -> cluster.get(node, path, leaked).statusCode() == 503);
                 assertThat(List.of("force-election", "shut-down", "roster"))
                         .allMatch(command -> cluster.callWithoutKey(node, "admin/" + command, "", leaked)
                                 .code()
-                                .equals("unavailable"));
+                                .equals("unauthorized"));
+                assertThat(cluster.get(node, "/v1/admin/status", leaked).statusCode())
+                        .isEqualTo(403);
             }
             assertThat(Cli.run("status", "--cluster", dir).out()).contains("which keys are revoked");
 
@@ -155,7 +157,7 @@ class EndedAccessTest {
                 assertThat(List.of("found?group=0&total=1&offset=0", "roster"))
                         .map(command -> cluster.callWithoutKey(2, "admin/" + command, "", leaked)
                                 .code())
-                        .containsOnly("unavailable");
+                        .containsOnly("unauthorized");
             }
             List.of(0, 1).forEach(cluster.nodes::resume);
             cluster.nodes.awaitReady(TestCluster.PATIENCE);

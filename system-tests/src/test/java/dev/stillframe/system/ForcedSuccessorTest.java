@@ -61,6 +61,11 @@ class ForcedSuccessorTest {
             assertThat(Cli.run("force-election", "g0-r0", "--cluster", dir).complaint())
                     .contains("the old machine of g0-r1");
             assertThat(Cli.run("force-election", "g0-r0", "--cluster", old).complaint())
+                    .contains("cluster.key");
+            Files.copy(
+                    dir.resolve("g0-r0/cluster.key"),
+                    Files.createDirectory(old.resolve("g0-r0")).resolve("cluster.key"));
+            assertThat(Cli.run("force-election", "g0-r0", "--cluster", old).complaint())
                     .contains("the old machine of g0-r1");
             Cli.run("force-election", "g0-r0", "--old-machines-gone", "--cluster", dir)
                     .output();

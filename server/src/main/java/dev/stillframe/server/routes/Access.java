@@ -199,9 +199,7 @@ public final class Access {
 
     Principal principal(HttpHeaders headers) {
         String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
-        if (!vouched.getAsBoolean() && !isOperatorOrSelf(authorization, headers)) {
-            throw new Refusal(Code.UNAVAILABLE, UNVOUCHED);
-        }
+        requireVouched(headers, Code.UNAVAILABLE);
         if (authorization == null) {
             if (isFromListedPage(headers)) {
                 throw unidentified("this page must send its user's token, in the header 'Authorization: Bearer TOKEN'");
@@ -241,7 +239,18 @@ public final class Access {
         return new Principal(user.key(), user, _ -> true);
     }
 
-    private boolean isOperatorOrSelf(@Nullable String authorization, HttpHeaders headers) {
+    boolean isVouchedFor() {
+        return vouched.getAsBoolean();
+    }
+
+    private void requireVouched(HttpHeaders headers, Code code) {
+        if (!isVouchedFor() && !isOperatorOrSelf(headers)) {
+            throw new Refusal(code, UNVOUCHED);
+        }
+    }
+
+    private boolean isOperatorOrSelf(HttpHeaders headers) {
+        String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
         if (authorization == null || !authorization.startsWith(BEARER)) {
             return false;
         }
@@ -251,6 +260,7 @@ public final class Access {
     }
 
     void requireAdmin(HttpHeaders headers) {
+        requireVouched(headers, Code.UNAUTHORIZED); // A command would take any other refusal for a node that is down.
         if (!headers.contains(HttpHeaderNames.AUTHORIZATION)) {
             throw unidentified("this needs the admin key: send the header 'Authorization: Bearer KEY'");
         }
@@ -260,6 +270,7 @@ public final class Access {
     }
 
     void requireAdminUnlessKeyless(HttpHeaders headers) {
+        requireVouched(headers, Code.UNAVAILABLE);
         if (!keyless) {
             requireAdmin(headers);
         }

@@ -131,7 +131,7 @@ public final class Routes implements Function<HttpRequest, Route> {
             case "/", "/console" -> head.get((_, done) -> done.accept(Reply.redirect("." + CONSOLE)));
             case "/v1/survey" -> survey(head);
             case "/v1/openapi.json" -> openApi(head);
-            case "/v1/ready" -> head.get((_, done) -> reports.readiness(done));
+            case "/v1/ready" -> head.get((_, done) -> readiness(done));
             case "/v1/nodes" -> nodes(head);
             case KeyReport.PATH -> keys(head);
             case "/metrics" -> metrics(head);
@@ -152,6 +152,14 @@ public final class Routes implements Function<HttpRequest, Route> {
         Route route = TableRoutes.route(path, head, access.caller(head.headers()), replica);
         return route.handledBy((body, done) ->
                 route.handler().handle(body, reply -> done.accept(Objects.requireNonNullElse(who.refusal(), reply))));
+    }
+
+    private void readiness(Consumer<Reply> done) {
+        if (access.isVouchedFor()) {
+            reports.readiness(done);
+        } else {
+            done.accept(Reply.failure(Code.UNAVAILABLE, "this node takes no key yet; see `stillframe status`"));
+        }
     }
 
     private Route nodes(Head head) {
