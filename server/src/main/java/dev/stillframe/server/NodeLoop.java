@@ -202,7 +202,7 @@ final class NodeLoop {
         Function<HostedReplica, Shared> routesOf = life -> {
             ReplicaGuard guard = use -> Halt.onFailure(() -> life.run(use));
             boolean isOwn = life.seat() == self.node();
-            Predicate<Replica> isReady = it -> membership.isVouchedFor() && (isOwn ? replicas.isReady() : it.isReady());
+            Predicate<Replica> isReady = isOwn ? _ -> replicas.isReady() : Replica::isReady;
             Path path = folder.replica(membership.config(), life.seat()).data();
             var reports = new Reports(
                     membership::config,
