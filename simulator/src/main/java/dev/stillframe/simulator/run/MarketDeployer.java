@@ -132,6 +132,9 @@ final class MarketDeployer {
                     } else if (scene.mayHaveLostADeployment()
                             && ((Failure) response).message().contains("which was erased")) {
                         deploy(new MarketEdition(next.naming(), false, true), () -> deploy(next, then));
+                    } else if (scene.mayHaveLostADeployment()
+                            && ((Failure) response).message().contains("finish with `stillframe drop " + LABELS)) {
+                        drop(() -> deploy(next, then));
                     } else if (!next.equals(present)
                             && scene.warnsOf("lost a deployment")
                             && ((Failure) response).message().contains("when that is done")) {

@@ -297,6 +297,8 @@ public final class MarketRun {
             if (!Pins.isPassing(backup.refusals().getFirst().message())) {
                 scene.broke(Rule.RECOVERS, "a backup got " + backup.refusals());
             }
+            // As the command does, since the other groups may have pinned this try's frame.
+            calm.timeline().runFor(Pins.SILENCE_MICROS);
         }
         scene.broke(Rule.RECOVERS, "no backup finishes");
     }
