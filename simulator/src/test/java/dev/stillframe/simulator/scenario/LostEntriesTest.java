@@ -12,14 +12,18 @@ import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** On old disks, g0 gives back a row of g1 as unchanged, though g1 has its changed entries. Only node 3 remembers g0's lost blocks. */
+/** On old disks, g0 gives back a row of g1 as unchanged, though g1 has its changed entries. Only one node remembers g0's lost blocks. */
 class LostEntriesTest {
     private static final byte[] JAR = TestJars.compile("""
             @Application(name = "shop", services = {Till.class, Vault.class, Safe.class}) class Shop {}
@@ -41,48 +45,64 @@ class LostEntriesTest {
     private Stage stage;
     private SimulatedCluster cluster;
 
-    private void tearTheRowFromItsEntries(Topology topology) {
+    private void tearTheRowFromItsEntries(Topology topology, int witness) {
         stage = new Stage(JAR, topology, Limits.DEFAULTS, 256 << 20, 1).withoutWitnesses();
         cluster = stage.cluster;
-        Machine borrower = cluster.machine(0);
-        List<Machine> lenders = List.of(cluster.machine(1), cluster.machine(2));
+        List<Machine> borrower = cluster.group(0);
+        List<Machine> lenders = Stream.concat(cluster.group(1).stream(), cluster.group(2).stream())
+                .toList();
         stage.administer(0, 2, new Command.MoveShard("vault-1", 1)).body();
         stage.administer(0, 3 % topology.groupCount(), new Command.MoveShard("safe", 2))
                 .body();
         stage.runFor(3_000);
         stage.update(0, "till.pay", 1).body();
         stage.runFor(3_000);
-        borrower.kill();
-        MemoryDisk old = borrower.drive().disk().copy();
-        borrower.start();
+        List<Machine> peers = cluster.machines().stream()
+                .filter(each -> each.group() == 3 && each.node() != witness)
+                .toList();
+        cluster.isolate(nodesOf(peers)::contains);
+        borrower.forEach(Machine::kill);
+        Map<Machine, MemoryDisk> old = new HashMap<>();
+        borrower.forEach(each -> old.put(each, each.drive().disk().copy()));
+        borrower.forEach(Machine::start);
         stage.runFor(5_000);
+        if (!peers.isEmpty()) {
+            // With no leader of its own, a voter listens to other groups only for a read.
+            stage.read(witness, "vault.found", 1).body();
+        }
         for (int i = 0; i < 100; i++) {
             stage.startUpdate(0, "till.pay", 1, null);
             stage.runFor(1);
         }
-        cluster.network().add(LinkFault.cut(Set.of(0), Set.of(1, 2)));
+        cluster.network().add(LinkFault.cut(nodesOf(borrower), nodesOf(lenders)));
         stage.runFor(100);
         lenders.forEach(Machine::kill);
         stage.runFor(500);
-        borrower.kill();
-        borrower.drive().insert(old);
+        borrower.forEach(Machine::kill);
+        borrower.forEach(each -> each.drive().insert(old.get(each)));
         stage.runFor(2_000);
         cluster.network().heal();
-        cluster.isolate(node -> node == 3);
-        borrower.start();
+        cluster.isolate(node -> node == witness);
+        borrower.forEach(Machine::start);
         lenders.forEach(Machine::start);
         stage.runFor(12_000);
         assertThat(found()).isEqualTo("0");
     }
 
-    @Test
-    void theIndexIsFilledAgainThoughItsTableWasReshardedFirst() {
-        // A resharding needs every group, so the witness is none.
-        tearTheRowFromItsEntries(new Topology(3, 1).withReadersApart(1));
+    /** A resharding needs every group, so the witness is a reader, or one voter of a group of three. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theIndexIsFilledAgainThoughItsTableWasReshardedFirst(boolean witnessVotes) {
+        int witness = witnessVotes ? 11 : 3;
+        tearTheRowFromItsEntries(witnessVotes ? new Topology(4, 3) : new Topology(3, 1).withReadersApart(1), witness);
         stage.administer(1, 1, new Command.ReshardService("vault", 4)).body();
         stage.runFor(8_000);
         assertThat(cluster.machine(1).replica().catalog().service("vault")).hasSize(4);
 
+        // A voter that follows speaks to other groups only for a read.
+        if (witnessVotes) {
+            stage.startRead(witness, "vault.found", 1);
+        }
         assertMended();
     }
 
@@ -90,7 +110,7 @@ class LostEntriesTest {
     @ParameterizedTest
     @CsvSource({"vault-0, 1, 2, 80", "safe, 2, 1, 5000"})
     void andThoughAShardMovesBeforeItsGroupHasHeard(String shard, int from, int to, int lagMillis) {
-        tearTheRowFromItsEntries(new Topology(4, 1));
+        tearTheRowFromItsEntries(new Topology(4, 1), 3);
         cluster.network().heal();
         long term = cluster.machine(1).replica().status().term();
         runUntil(() -> cluster.machine(1).replica().status().term() > term);
@@ -104,6 +124,10 @@ class LostEntriesTest {
         runUntil(() -> stage.count(Counter.SHARDS_TAKEN_OVER) == 1);
 
         assertMended();
+    }
+
+    private static Set<Integer> nodesOf(List<Machine> machines) {
+        return machines.stream().map(Machine::node).collect(Collectors.toSet());
     }
 
     private void runUntil(BooleanSupplier condition) {
