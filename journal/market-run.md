@@ -19,7 +19,7 @@ until one failed. Each has been caught, but no one commit has been seen to catch
 | `read-after-outage-has-old-time` | Not in 83 | 6 | `STALENESS_LIMIT` |
 | `rejoin-and-deployment-wait-for-each-other` | Not in 119 | 76 | `RECOVERS` |
 
-Without the edits, each seed in the table passes. At `8a1a908b`, the search for the retry ran only the seeds with a gradual loss, and
+The run has since been changed to [catch the two that it missed](eased-checks.md#the-two-undone-fixes). Without the edits, each seed in the table passes. At `8a1a908b`, the search for the retry ran only the seeds with a gradual loss, and
 that for the rejoin only those with two groups and a loss amid a deployment.
 
 The old time needed reads at the moment that a node returns, and the manual's bound on a fresh read's time. The rejoin became
@@ -57,7 +57,7 @@ Two more failed at `a3a31182`, and replay only there. Seed 8098 was bug [2125](b
 Seed 8571 was the model's fault. A deployment brought an erased field back. g1 switched by stamp 2,470,000 and wrote the field at 2,480,000. At that
 frame a read in g0, which switched at about 2,505,000, scanned an index. Such a scan decodes rows with its caller's code, which had no such field.
 The model now lets a scan of an index lack the field in all of its rows, from the start of an erasure until a deployment with the field has
-answered. `MarketModelTest` shows that it excuses nothing else.
+answered. The scanning code must also [say that it lacks the field](eased-checks.md#the-missing-field).
 
 ## Excuses
 
