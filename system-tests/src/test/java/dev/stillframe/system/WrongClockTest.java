@@ -57,6 +57,10 @@ class WrongClockTest {
         cluster.update(3, "cell-1", new Argument.Put("b", "before"));
         G1.forEach(cluster.nodes::kill);
         G1.forEach(cluster.nodes::start);
+        TestCluster.eventually(
+                "it waits for its witness",
+                () -> cluster.nodes.admin().status(G1.getFirst()).awaitsWitnesses());
+        cluster.nodes.admin().forceElection(G1.getFirst());
         cluster.nodes.awaitReady(TestCluster.PATIENCE);
     }
 
