@@ -41,6 +41,8 @@ A group of one replica needs its witnesses at every start.
 - The reviewer's one line in the election was not enough. A paused leader that woke beside two blank followers committed with them, and so
   lost what they had committed without it. The rule belongs in `Quorum`.
 - The row first counted as work to reproduce. That cost a slow, idle group a round trip for each seal, and `LateGroupTest` failed.
+- A consented loss could ask again, when a returning node showed that it had begun a little earlier than the survivor's log ended. That stopped one
+  market seed in 1,400. The first consent now covers every block from before it.
 - Each forced campaign waited 300 ms for objections, so an operator who repeated the command sooner never got a leader. It now wins at once if all voters back it.
 
 ## What could be deleted

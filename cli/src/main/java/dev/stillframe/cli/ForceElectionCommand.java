@@ -83,6 +83,9 @@ final class ForceElectionCommand implements Runnable {
 
     /** Only a leader can take the consent that it waits for, whichever of its replicas was named. */
     private static Optional<Integer> waitingLeader(ClusterConfig config, AdminClient admin, int replica) {
+        if (!config.topology().isVoter(replica)) {
+            return Optional.empty();
+        }
         return admin.status(config.membersOf(config.topology().groupOf(replica))).stream()
                 .filter(status -> status.isLeader() && status.awaitsConsent())
                 .map(status -> status.member().node())

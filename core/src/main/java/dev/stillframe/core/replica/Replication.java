@@ -215,7 +215,7 @@ final class Replication implements Raft.Events {
                 && ledger.certified().header().term() == ledTerm
                 && clockPoll.isSure()
                 && clockSearch.settle(ledger.tip())
-                && !missing.holdsBackLeader()) {
+                && !missing.holdsBackLeader(false)) {
             if (Conversion.isDue(ledger.certified())) {
                 conversion.turn();
                 return;
@@ -254,7 +254,7 @@ final class Replication implements Raft.Events {
 
     /** The second half: proposes, replicates, and tells the others. */
     void emit() {
-        if (proposer != null && applier.hasState() && clockPoll.isSure() && !missing.holdsBackLeader()) {
+        if (proposer != null && applier.hasState() && clockPoll.isSure() && !missing.holdsBackLeader(true)) {
             proposer.cut();
         }
         applier.turn();

@@ -7,6 +7,14 @@ final class WitnessBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Witnesses: a consented loss asks again",
+                            "across/rejoin/MissingBlocks.java",
+                            "lostSeal < last.noticedAt()",
+                            "lostSeal < 0"),
+                    "WaitingGroupTest",
+                    "oneLossNeedsOnlyOneConsent"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Witnesses: one undamaged disk makes a quorum",
                             "group/consensus/Quorum.java",
                             "isEveryone() && !mayHaveForgotten()",
@@ -44,7 +52,7 @@ final class WitnessBugs {
                             "if (witnessed != null)",
                             "if (witnessed != null && tick < 0)"),
                     "WaitingGroupTest",
-                    "itIsWholeAgainWhenTheDisksOfItsMajorityReturn"),
+                    "oneRightDiskIsEnoughBesideOldOnes"),
             new ScriptedBug(
                     new PlantedBug(
                             "Witnesses: one of two is enough",
@@ -68,7 +76,7 @@ final class WitnessBugs {
                             "raft.needsWitnesses() && !raft.lacksDisks()));",
                             "raft.needsWitnesses() && raft.lacksDisks()));"),
                     "WaitingGroupTest",
-                    "groupsThatRestartOneAfterAnotherNeedNoCommand"),
+                    "mostOfItsWitnessesAreEnough"),
             new ScriptedBug(
                     new PlantedBug(
                             "Witnesses: a new name wipes out the last",

@@ -130,10 +130,16 @@ class WaitingGroupTest {
     /** The first consent was to go on without a witness, and did not cover what the group took afterwards. */
     @Test
     void aLossThatShowsAfterItHasServedNeedsAnotherConsent() {
+        List.of(0L, 3_600_000_000L).forEach(this::serveAloneAndLearnOfALoss);
+    }
+
+    private void serveAloneAndLearnOfALoss(long slowMicros) {
         begin(new Topology(2, 1));
         Map<Machine, MemoryDisk> old = disksOf(cluster.group(0));
+        stage.runFor(20_000);
         moveThePrice();
         cluster.isolate(node -> node == 0);
+        cluster.machine(0).clocks().misset(-slowMicros);
         restartAllWith(old);
         stage.forgoWitnessesAfter(0);
         stage.runFor(1_000);
@@ -141,10 +147,40 @@ class WaitingGroupTest {
 
         cluster.network().heal();
         stage.runFor(3_000);
+        assertThat(stage.read(0, "price.get", "{}").outcome()).isNotEqualTo("'alone'");
         restartAllWith(Map.of());
 
         assertWaits(Consenter.Wait.DISKS, "has served without them");
         Consenter.lookOnce(cluster, Consenter.Wait.DISKS);
+        assertServes("kept");
+    }
+
+    /** The survivor's log goes on past the start of the lost leader's term, so only a witness shows where the loss began. */
+    @Test
+    void oneLossNeedsOnlyOneConsent() {
+        List.of(0, 60, 120, 180).forEach(this::loseTheSuccessorsOfACutOffLeader);
+    }
+
+    private void loseTheSuccessorsOfACutOffLeader(int phaseMillis) {
+        begin(new Topology(2, 3));
+        stage.runFor(phaseMillis);
+        cluster.isolate(node -> node == 0);
+        for (int step = 0; step < 30; step++) {
+            cluster.administer(0, 0, new Command.Barrier(false), _ -> {});
+            stage.runFor(20);
+        }
+        stage.runFor(2_000);
+        for (Machine lost : cluster.group(0).subList(1, 3)) {
+            lost.kill();
+            lost.drive().insert(new MemoryDisk());
+            lost.start();
+        }
+        cluster.network().heal();
+        stage.runFor(2_000);
+
+        Consenter.lookOnce(cluster, Consenter.Wait.DISKS);
+
+        stage.runFor(10_000);
         assertServes("kept");
     }
 
@@ -184,6 +220,7 @@ class WaitingGroupTest {
         restartAllWith(old);
 
         assertWaits(Consenter.Wait.DISKS, "are old copies");
+        assertThat(cluster.leader(0)).isEmpty();
     }
 
     @ParameterizedTest
@@ -202,9 +239,14 @@ class WaitingGroupTest {
         assertThat(lastLoss()).isZero();
     }
 
-    @ParameterizedTest
-    @CsvSource({"2, false", "3, false", "4, true"})
-    void mostOfItsWitnessesAreEnough(int groups, boolean serves) {
+    @Test
+    void mostOfItsWitnessesAreEnough() {
+        restartWithoutTheSecondGroup(2, false);
+        restartWithoutTheSecondGroup(3, false);
+        restartWithoutTheSecondGroup(4, true);
+    }
+
+    private void restartWithoutTheSecondGroup(int groups, boolean serves) {
         begin(new Topology(groups, 1));
         cluster.machines().forEach(Machine::kill);
 

@@ -11,8 +11,8 @@ import dev.stillframe.core.runtime.frame.NamedSeal;
  * of a certified block. So if any node knows a seal of this group for which the log has no block, or one of another
  * {@linkplain Lineage name}, the group has lost that block.
  *
- * <p>A leader whose log ends before such a seal waits for the right disks, or for consent. One whose log has gone past it can no longer
- * take those disks back, and might forget the sign. So it goes apart at once, and waits there.
+ * <p>A leader that has yet to serve waits for the right disks, or for consent. One that has served can no longer take those disks back,
+ * and would go on answering reads. So it goes apart at once, and waits there.
  */
 public final class MissingBlocks {
     private static final long NONE = Long.MAX_VALUE;
@@ -48,7 +48,7 @@ public final class MissingBlocks {
     }
 
     /** Whether a leader must make no block, since it may lack some. This may end its term with a leap. */
-    public boolean holdsBackLeader() {
+    public boolean holdsBackLeader(boolean hasServed) {
         boolean beyond = isBehind();
         if ((beyond || keptUntil != NONE || raft.hasConsent()) && HistoryLoss.keepsApart(ledger.certified())) {
             return false;
@@ -56,7 +56,7 @@ public final class MissingBlocks {
         keptUntil = keptUntil != NONE && isNoticed(keptUntil + 1) && isNoticed(lostSeal) ? NONE : keptUntil;
         if (beyond) {
             round = round == NONE ? horizon.beginRound(true) : round;
-            if (horizon.isConfirmed(round) && raft.hasConsent()) {
+            if (horizon.isConfirmed(round) && (hasServed || raft.hasConsent())) {
                 lose(keptBeforeOwnSeal(), horizon.ownSeal());
             }
         }
@@ -84,6 +84,12 @@ public final class MissingBlocks {
     /** The stamp up to which the group has kept all that it showed, given that of its last block. */
     public long keptUntil(long lastStamp) {
         return Math.min(keptUntil, lastStamp);
+    }
+
+    /** Whether an operator has agreed to the loss that it has found: just now, or when the group last went on without those blocks. */
+    public boolean isConsented(Rows state) {
+        HistoryLoss last = HistoryLoss.of(state);
+        return raft.hasConsent() || (keptUntil != NONE && lostSeal < last.noticedAt() && !last.awaitsConsent());
     }
 
     /** The group may have served on its old disks before this start too. */

@@ -434,7 +434,7 @@ public final class Proposer {
         HistoryLoss.noticed(
                         raft.term(),
                         node.clock().now(),
-                        raft.hasConsent(),
+                        missing.isConsented(tip.state()),
                         node.host().wallMicros())
                 .enter(cut.writes(), missing.keptUntil(tip.stamp()));
         cut.want();

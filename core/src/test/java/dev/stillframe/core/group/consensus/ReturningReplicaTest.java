@@ -188,9 +188,12 @@ class ReturningReplicaTest {
         assertThat(group.leader()).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {3, 5, 7})
-    void aMajorityOfEmptyDisksElectsNobodyUntilOneReturns(int replicas) {
+    @Test
+    void aMajorityOfEmptyDisksElectsNobodyUntilOneReturns() {
+        IntStream.of(3, 5, 7).forEach(this::emptyAMajority);
+    }
+
+    private void emptyAMajority(int replicas) {
         Group group = Group.running(replicas);
         List<Machine> majority = group.machines.subList(0, replicas / 2 + 1);
         group.lost = letter -> letter.to() >= majority.size();
@@ -210,9 +213,12 @@ class ReturningReplicaTest {
     }
 
     /** The leader cannot know what the others did without it. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aLeaderThatWakesBesideAMajorityThatHasRestartedCommitsNothing(boolean wiped) {
+    @Test
+    void aLeaderThatWakesBesideAMajorityThatHasRestartedCommitsNothing() {
+        List.of(true, false).forEach(this::wakeBesideARestartedMajority);
+    }
+
+    private void wakeBesideARestartedMajority(boolean wiped) {
         Group group = Group.running(3);
         Raft hung = group.raft(0);
         long committed = hung.commitIndex();
