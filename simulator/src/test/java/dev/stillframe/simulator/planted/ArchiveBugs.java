@@ -36,10 +36,10 @@ final class ArchiveBugs {
                     "return loan == null || loan.borrower() >= 0 ?",
                     "eachMomentHoldsExactlyTheUpdatesOfItsFrame"),
             bug(
-                    "an export looks for a moved shard where it began",
-                    "updates/archive/TableLayout",
-                    ".filter(shard -> shard.group() == group)",
-                    ".filter(shard -> shard.firstGroup() == group)",
+                    "changes stay with the first layout",
+                    "updates/archive/PastTables",
+                    "Deployment.mayChangeIn(block.changes())",
+                    "false",
                     "eachMomentHoldsExactlyTheUpdatesOfItsFrame"),
             bug(
                     "changes come group by group",
