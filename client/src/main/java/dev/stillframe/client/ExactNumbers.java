@@ -15,7 +15,7 @@ import java.math.BigInteger;
  * prints as the very same text, as a node's doubles and floats do, and otherwise a {@code BigDecimal}.
  */
 final class ExactNumbers extends JsonParserDelegate {
-    private ExactNumbers(JsonParser in) {
+    ExactNumbers(JsonParser in) {
         super(in);
     }
 
@@ -120,19 +120,23 @@ final class ExactNumbers extends JsonParserDelegate {
         }
     }
 
-    /** The value must print as the number that was read, or be exactly that number. */
     private <N extends Number> N requireSame(N value, String type) throws IOException {
-        String printed = value.toString();
-        if (printed.equals(getText())) {
-            return value;
-        }
-        BigDecimal read = new BigDecimal(getText());
-        if (!Double.isFinite(value.doubleValue())
-                || (read.compareTo(new BigDecimal(printed)) != 0
-                        && read.compareTo(new BigDecimal(value.doubleValue())) != 0)) {
+        if (!isSame(value, getText())) {
             throw unfit(type);
         }
         return value;
+    }
+
+    /** Whether a float or a double prints as the number that was read, or is exactly that number. */
+    static boolean isSame(Number value, String text) {
+        String printed = value.toString();
+        if (printed.equals(text)) {
+            return true;
+        }
+        BigDecimal read = new BigDecimal(text);
+        return Double.isFinite(value.doubleValue())
+                && (read.compareTo(new BigDecimal(printed)) == 0
+                        || read.compareTo(new BigDecimal(value.doubleValue())) == 0);
     }
 
     private JsonParseException unfit(String type) throws IOException {

@@ -17,6 +17,7 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.ContextualDeserializer;
 import com.fasterxml.jackson.databind.deser.std.StdScalarDeserializer;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,8 +28,7 @@ import java.time.OffsetDateTime;
 import java.time.Period;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
-import java.util.Date;
+import java.time.ZonedDateTime;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
@@ -42,7 +42,7 @@ final class ExactTexts extends BeanDeserializerModifier {
     private static final Map<Class<?>, Function<String, ?>> VALUES = Map.ofEntries(
             entry(UUID.class, printedAlike(UUID::fromString)),
             entry(Instant.class, ExactTexts::instantOf),
-            entry(Date.class, ExactTexts::dateOf),
+            entry(ZonedDateTime.class, ZonedDateTime::parse),
             entry(LocalDate.class, LocalDate::parse),
             entry(LocalTime.class, LocalTime::parse),
             entry(LocalDateTime.class, LocalDateTime::parse),
@@ -55,18 +55,26 @@ final class ExactTexts extends BeanDeserializerModifier {
             Byte.class, printedAlike(Byte::valueOf),
             Short.class, printedAlike(Short::valueOf),
             Integer.class, printedAlike(Integer::valueOf),
-            Long.class, printedAlike(Long::valueOf));
+            Long.class, printedAlike(Long::valueOf),
+            BigInteger.class, printedAlike(BigInteger::new),
+            Float.class, unrounded(Float::valueOf),
+            Double.class, unrounded(Double::valueOf));
+
+    private static @Nullable Function<String, ?> parserOf(Class<?> type) {
+        Function<Instant, ?> maker = OldTimes.makerOf(type);
+        return maker == null ? VALUES.get(type) : text -> maker.apply(momentOf(text));
+    }
 
     @Override
     public JsonDeserializer<?> modifyDeserializer(
             DeserializationConfig config, BeanDescription bean, JsonDeserializer<?> usual) {
-        Function<String, ?> parse = VALUES.get(bean.getBeanClass());
+        Function<String, ?> parse = parserOf(bean.getBeanClass());
         return parse == null ? usual : new Reader(bean.getType(), parse, usual);
     }
 
     @Override
     public KeyDeserializer modifyKeyDeserializer(DeserializationConfig config, JavaType type, KeyDeserializer usual) {
-        Function<String, ?> parse = VALUES.getOrDefault(type.getRawClass(), ONLY_KEYS.get(type.getRawClass()));
+        Function<String, ?> parse = ONLY_KEYS.getOrDefault(type.getRawClass(), parserOf(type.getRawClass()));
         return parse == null
                 ? usual
                 : new KeyDeserializer() {
@@ -104,14 +112,28 @@ final class ExactTexts extends BeanDeserializerModifier {
         return Instant.parse(text);
     }
 
-    private static Date dateOf(String text) {
-        Instant instant = text.contains("T")
+    private static Instant momentOf(String text) {
+        return text.contains("T")
                 ? instantOf(text)
                 : LocalDate.parse(text).atStartOfDay().toInstant(ZoneOffset.UTC);
-        if (!instant.truncatedTo(ChronoUnit.MILLIS).equals(instant)) {
-            throw new DateTimeException("a Date holds only milliseconds");
-        }
-        return Date.from(instant);
+    }
+
+    private static Function<String, ?> unrounded(Function<String, Number> parse) {
+        return text -> {
+            Number value = parse.apply(text);
+            if (!ExactNumbers.isSame(value, text)) {
+                throw new IllegalArgumentException("it would become " + value);
+            }
+            return value;
+        };
+    }
+
+    /** Whether a class's author has said what form a field has. To say only that it is a text is to say nothing. */
+    static boolean hasOwnFormat(@Nullable BeanProperty field) {
+        JsonFormat format = field == null ? null : field.getAnnotation(JsonFormat.class);
+        return format != null
+                && (!format.pattern().isEmpty()
+                        || (format.shape() != JsonFormat.Shape.ANY && format.shape() != JsonFormat.Shape.STRING));
     }
 
     private static final class Reader extends StdScalarDeserializer<Object> implements ContextualDeserializer {
@@ -124,19 +146,18 @@ final class ExactTexts extends BeanDeserializerModifier {
             this.usual = usual;
         }
 
-        /** A class's author may have said how a field is to be read. */
         @Override
         public JsonDeserializer<?> createContextual(DeserializationContext context, @Nullable BeanProperty field)
                 throws JsonMappingException {
-            return field != null && field.getAnnotation(JsonFormat.class) != null
+            return hasOwnFormat(field)
                     ? context.handleSecondaryContextualization(usual, field, getValueType(context))
                     : this;
         }
 
         @Override
         public Object deserialize(JsonParser in, DeserializationContext context) throws IOException {
-            if (handledType() == Date.class && in.hasToken(JsonToken.VALUE_NUMBER_INT)) {
-                return Date.from(Instant.ofEpochMilli(in.getLongValue()));
+            if (in.hasToken(JsonToken.VALUE_NUMBER_INT) && OldTimes.makerOf(handledType()) != null) {
+                return parsed(Instant.ofEpochMilli(in.getLongValue()).toString(), parse, handledType(), context);
             }
             return in.hasToken(JsonToken.VALUE_STRING)
                     ? parsed(in.getText(), parse, handledType(), context)

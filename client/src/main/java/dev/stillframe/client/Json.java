@@ -52,15 +52,13 @@ final class Json {
             .maxStringLength(Integer.MAX_VALUE)
             .build();
 
-    // Jackson would remember thousands of the names that it has parsed, and a map's keys are names.
-    static final ObjectMapper MAPPER = JsonMapper.builder(ExactNumbers.factory(new JsonFactoryBuilder()
-                    .streamReadConstraints(ANY_LENGTH)
-                    .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)))
+    static final ObjectMapper MAPPER = new JsonMapper.Builder(exactMapper())
             .addModules(
                     new Jdk8Module(),
                     new JavaTimeModule(),
                     months(),
                     ownTypes(),
+                    new SimpleModule("whole values").setDeserializerModifier(new WholeValues()),
                     Maps.module()
                             .addSerializer(Set.class, new Order.SetWriter())
                             .addAbstractTypeMapping(Set.class, LinkedHashSet.class))
@@ -83,6 +81,18 @@ final class Json {
     private static final Set<String> DATA = Set.of("result", "rows", "changes", "answers");
 
     private Json() {}
+
+    /** Jackson would remember thousands of the names that it has parsed, and a map's keys are names. */
+    private static JsonMapper exactMapper() {
+        JsonFactory parsers = ExactNumbers.factory(new JsonFactoryBuilder()
+                .streamReadConstraints(ANY_LENGTH)
+                .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES));
+        return new JsonMapper(parsers) {
+            {
+                _deserializationContext = new ExactContext();
+            }
+        };
+    }
 
     /** Jackson leaves the sign off a month beyond the year 9999. */
     private static SimpleModule months() {
@@ -179,6 +189,7 @@ final class Json {
     private static SimpleModule ownTypes() {
         SimpleModule module = new SimpleModule("own types");
         module.setSerializers(new OwnTypeWriters());
+        module.setKeySerializers(new OwnTypeWriters.Keys());
         module.setDeserializers(new OwnTypeReaders());
         module.setKeyDeserializers(new OwnTypeReaders.Keys());
         return module.setDeserializerModifier(new ExactTexts());

@@ -101,7 +101,7 @@ final class Maps {
                     context.readValue(in, context.getTypeFactory().constructCollectionType(List.class, entry));
             Map<Object, Object> map = new LinkedHashMap<>();
             entries.forEach(each -> map.put(each.key(), each.value()));
-            return map;
+            return map.size() == entries.size() ? map : context.reportInputMismatch(type, "two keys would become one");
         }
     }
 }

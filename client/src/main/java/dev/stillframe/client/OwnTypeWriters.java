@@ -26,8 +26,8 @@ final class OwnTypeWriters extends SimpleSerializers {
         if (Shapes.isEnum(raw)) {
             return new ConstantWriter();
         }
-        if (raw.getName().equals("java.sql.Timestamp")) {
-            return new TimestampWriter();
+        if (OldTimes.isPrinted(raw)) {
+            return new DateWriter();
         }
         return raw.isRecord() ? new RecordWriter(Shapes.isVariant(raw)) : null;
     }
@@ -39,8 +39,24 @@ final class OwnTypeWriters extends SimpleSerializers {
         }
     }
 
-    /** Jackson would cut it to milliseconds. It is known by its name, since a program may lack its module. */
-    private static final class TimestampWriter extends JsonSerializer<Date> implements ContextualSerializer {
+    /** Writes the moments that are a map's keys. */
+    static final class Keys extends SimpleSerializers {
+        @Override
+        public @Nullable JsonSerializer<?> findSerializer(
+                SerializationConfig config, JavaType type, BeanDescription bean) {
+            return !OldTimes.isPrinted(type.getRawClass())
+                    ? null
+                    : new JsonSerializer<Date>() {
+                        @Override
+                        public void serialize(Date key, JsonGenerator out, SerializerProvider provider)
+                                throws IOException {
+                            out.writeFieldName(OldTimes.print(key));
+                        }
+                    };
+        }
+    }
+
+    private static final class DateWriter extends JsonSerializer<Date> implements ContextualSerializer {
         @Override
         public JsonSerializer<?> createContextual(SerializerProvider provider, @Nullable BeanProperty field)
                 throws JsonMappingException {
@@ -51,7 +67,7 @@ final class OwnTypeWriters extends SimpleSerializers {
 
         @Override
         public void serialize(Date time, JsonGenerator out, SerializerProvider provider) throws IOException {
-            out.writeString(time.toInstant().toString());
+            out.writeString(OldTimes.print(time));
         }
     }
 

@@ -4,7 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.codec.AnyValues;
@@ -32,6 +37,34 @@ class ExactResultsTest {
         public LocalDate day = LocalDate.EPOCH;
 
         public long amount;
+    }
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
+    @JsonTypeName("a")
+    static final class Tagged {
+        public long amount;
+        public BigDecimal price = BigDecimal.ZERO;
+        public float weight;
+    }
+
+    static final class Flat {
+        @JsonUnwrapped
+        public Bean bean = new Bean();
+    }
+
+    static final class Texts {
+        @JsonFormat(shape = JsonFormat.Shape.STRING)
+        public LocalDate day = LocalDate.EPOCH;
+    }
+
+    static final class Meters {
+        @JsonValue
+        final double length;
+
+        @JsonCreator
+        Meters(double length) {
+            this.length = length;
+        }
     }
 
     @ParameterizedTest
@@ -81,6 +114,20 @@ class ExactResultsTest {
             java.util.OptionalLong                         | 1.5
             dev.stillframe.client.ExactResultsTest$Bean    | {"amount":1.5}
             dev.stillframe.client.ExactResultsTest$Counted | {"count":null}
+            dev.stillframe.client.ExactResultsTest$Tagged  | {"amount":1.5,"kind":"a"}
+            dev.stillframe.client.ExactResultsTest$Tagged  | {"weight":0.123456789,"kind":"a"}
+            dev.stillframe.client.ExactResultsTest$Flat    | {"amount":1.5}
+            dev.stillframe.client.ExactResultsTest$Texts   | {"day":"2027-01-31T09:30:00"}
+            dev.stillframe.client.ExactResultsTest$Meters  | 9007199254740993
+            dev.stillframe.client.ExactResultsTest$Meters  | 0.10000000000000000001
+            java.util.Calendar                             | "2027-01-31T09:30:00.000001Z"
+            java.sql.Date                                  | "2027-01-31T09:30:00.000001Z"
+            java.time.ZonedDateTime                        | 1800000000000
+            java.util.Set<java.lang.Long>                  | [1,1]
+            java.util.TreeSet<java.lang.String>            | ["a","a"]
+            java.util.Map<java.lang.Double,java.lang.Long> | {"9007199254740993":1}
+            java.util.Map<java.math.BigInteger,java.lang.Long> | {"7":1,"007":2}
+            java.util.Map<dev.stillframe.client.ExactResultsTest$Counted,java.lang.Long> | [{"key":{"a":1},"value":1},{"key":{"a":2},"value":2}]
             """)
     void aValueThatTheTypeCannotHoldIsRefused(String type, String json) {
         assertThatThrownBy(() -> read(typeOf(type), json)).hasMessageContaining("its result is not a");
@@ -102,6 +149,13 @@ class ExactResultsTest {
             java.util.Date       | "2027-01-31T09:30:00.001Z" | "2027-01-31T09:30:00.001+00:00"
             dev.stillframe.client.ExactResultsTest$Counted | {} | {"count":0,"sold":false}
             dev.stillframe.client.ExactResultsTest$Bean    | {"day":"31/01/2027"} | {"day":"31/01/2027","amount":0}
+            dev.stillframe.client.ExactResultsTest$Tagged  | {"price":1.10,"weight":0.1,"kind":"a"} | {"kind":"a","amount":0,"price":1.10,"weight":0.1}
+            dev.stillframe.client.ExactResultsTest$Meters  | 19.90 | 19.9
+            java.sql.Timestamp                             | "2027-01-31T09:30:00.123456Z" | "2027-01-31T09:30:00.123456Z"
+            java.util.Date                                 | "0001-01-01T00:00:00Z" | "0001-01-01T00:00:00.000+00:00"
+            java.util.TreeSet<java.lang.String>            | ["b","a"] | ["a","b"]
+            java.util.Map<java.lang.Double,java.lang.Long> | {"7":1} | {"7.0":1}
+            java.util.Map<java.sql.Timestamp,java.lang.Long> | {"2027-01-31T09:30:00.123456Z":1} | {"2027-01-31T09:30:00.123456Z":1}
             """)
     void oneThatItCanHoldIsTaken(String type, String json, String written) {
         assertThat(Json.write(read(typeOf(type), json))).asString(UTF_8).isEqualTo(written);
