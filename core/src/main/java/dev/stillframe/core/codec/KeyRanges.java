@@ -1,5 +1,11 @@
 package dev.stillframe.core.codec;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.YearMonth;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -14,13 +20,21 @@ import org.jspecify.annotations.Nullable;
 public final class KeyRanges {
     private static final String OF_UUIDS =
             "Keys sort as UUID.compareTo does: first those that begin with 8 to f, and then 0 to 7. For"
-                    + " all UUIDs, leave the bounds null, scan a prefix, or begin at new UUID(Long.MIN_VALUE, Long.MIN_VALUE)";
+                    + " all UUIDs, leave the bounds null, scan a prefix, or begin at new UUID(Long.MIN_VALUE, Long.MIN_VALUE)."
+                    + " To page on from a row whose UUID is nil or the like, get that row, and scan from the next UUID";
 
     private static final String OF_TEXTS =
             "Keys sort as String.compareTo does, with the characters beyond U+FFFF before U+E000."
                     + " For the texts that begin with a prefix, end at prefix + \"\\uFFFF\"";
 
     private static final String LAST_CODE_POINT = Character.toString(Character.MAX_CODE_POINT);
+
+    /** The ends of each order. */
+    private static final UUID NIL = new UUID(0, 0);
+
+    private static final UUID MAX = new UUID(-1, -1);
+    private static final UUID LEAST = new UUID(Long.MIN_VALUE, Long.MIN_VALUE);
+    private static final UUID GREATEST = new UUID(Long.MAX_VALUE, Long.MAX_VALUE);
 
     private KeyRanges() {}
 
@@ -42,6 +56,11 @@ public final class KeyRanges {
             return null;
         }
         if (hasEdge(low, shared + 1) || hasEdge(high, shared + 1)) {
+            return OF_UUIDS;
+        }
+        // One end of each order was meant for all UUIDs, and holds half of them.
+        if ((low.get(shared).equals(NIL) && high.get(shared).equals(GREATEST) && hasEdge(low, shared))
+                || (low.get(shared).equals(LEAST) && high.get(shared).equals(MAX))) {
             return OF_UUIDS;
         }
         return switch (low.get(shared)) {
@@ -93,7 +112,15 @@ public final class KeyRanges {
         return switch (leaf) {
             case String text -> text.isEmpty();
             case Number number -> number.longValue() <= 0;
-            case UUID id -> isFilledWith(0, id);
+            case UUID id -> isFilledWith(0, id) || id.equals(LEAST);
+            case Instant time -> !time.isAfter(Instant.EPOCH);
+            case LocalDate day -> !day.isAfter(LocalDate.EPOCH);
+            case LocalDateTime time -> isStart(time.toLocalDate());
+            case YearMonth month -> isStart(month.atDay(1));
+            case LocalTime time -> time.equals(LocalTime.MIN);
+            case Duration length -> !length.isPositive();
+            case Enum<?> constant -> constant.ordinal() == 0;
+            case Boolean flag -> !flag;
             default -> true;
         };
     }

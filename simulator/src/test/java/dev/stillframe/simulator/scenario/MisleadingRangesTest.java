@@ -13,6 +13,7 @@ class MisleadingRangesTest {
     private static final String SOURCE = """
             record Owned(int owner, UUID id) {}
             record Child(UUID parent, long number) {}
+            record Dated(UUID parent, java.time.Instant at) {}
             @Application(name = "files", services = Files.class) class App {}
             @Service(name = "files") class Files {
                 static final Table<UUID, Integer> IDS = Table.of("ids", UUID.class, Integer.class);
@@ -21,6 +22,9 @@ class MisleadingRangesTest {
                 static final Table<Child, Integer> CHILDREN = Table.of("children", Child.class, Integer.class);
                 static final Table<String, Integer> NAMES = Table.of("names", String.class, Integer.class);
                 static final UUID NIL = new UUID(0, 0), MAX = new UUID(-1, -1), LEAST = new UUID(Long.MIN_VALUE, Long.MIN_VALUE);
+                static final UUID GREATEST = new UUID(Long.MAX_VALUE, Long.MAX_VALUE);
+                static final Table<Dated, Integer> DATED = Table.of("dated", Dated.class, Integer.class);
+                static Dated dated(long second) { return new Dated(NIL, java.time.Instant.ofEpochSecond(second)); }
                 static UUID id(long digit) { return new UUID(digit << 60 | 0x4e5f0a7d1b4c52L, 0x9a3651e8b2d7f940L); }
                 static UUID edge(long digit) { return new UUID(digit << 60, 0); }
                 static String text(int codePoint) { return "a" + Character.toString(codePoint); }
@@ -28,6 +32,7 @@ class MisleadingRangesTest {
                     for (int digit = 0; digit < 16; digit++) {
                         cx.put(IDS, id(digit), 0);
                         cx.put(OWNED, new Owned(1, id(digit)), id(digit));
+                        cx.put(DATED, dated(digit), 0);
                         cx.put(CHILDREN, new Child(NIL, digit), 0);
                     }
                     for (int codePoint : List.of(0x62, 0xFF21, 0x1F600)) { cx.put(NAMES, text(codePoint), 0); }
@@ -55,6 +60,12 @@ class MisleadingRangesTest {
             cx.scan(OWNED, new Owned(1, NIL), new Owned(1, MAX), 99)          | UUID.compareTo
             cx.scan(OWNED, new Owned(1, NIL), new Owned(2, NIL), 99)          | UUID.compareTo
             cx.scan(CHILDREN, new Child(NIL, 0), null, 99)                    | UUID.compareTo
+            cx.scan(IDS, NIL, GREATEST, 99)                                   | UUID.compareTo
+            cx.scan(IDS, LEAST, MAX, 99)                                      | UUID.compareTo
+            cx.scan(OWNED, new Owned(1, NIL), new Owned(1, GREATEST), 99)     | UUID.compareTo
+            cx.scan(CHILDREN, new Child(NIL, 0), new Child(GREATEST, 0), 99)  | UUID.compareTo
+            cx.scan(DATED, dated(0), null, 99)                                | UUID.compareTo
+            cx.scan(BY_ID.between(NIL, GREATEST), 99).rows()                  | UUID.compareTo
             cx.scan(BY_ID.between(NIL, MAX), 99).rows()                       | UUID.compareTo
             cx.scan(BY_ID.between(NIL, null).backward(), 99).rows()           | UUID.compareTo
             cx.scan(NAMES, "a", text(0x10FFFF), 99)                           | String.compareTo
@@ -70,6 +81,10 @@ class MisleadingRangesTest {
             cx.scanPrefix(OWNED, 99, 1)                                       | 16
             cx.scan(CHILDREN, new Child(NIL, 0), new Child(NIL, 9), 99)       | 9
             cx.scan(CHILDREN, new Child(NIL, 6), null, 99)                    | 10
+            cx.scan(CHILDREN, new Child(NIL, 6), new Child(GREATEST, 0), 99)  | 10
+            cx.scan(DATED, dated(6), null, 99)                                | 10
+            cx.scan(IDS, LEAST, GREATEST, 99)                                 | 16
+            cx.scan(IDS, new UUID(0, 1), null, 99)                            | 8
             cx.scan(BY_ID.all(), 99).rows()                                   | 16
             cx.scan(NAMES, "a", text(0xFFFF), 99)                             | 3
             cx.scan(NAMES, "b", "a", 99)                                      | 0
