@@ -25,6 +25,9 @@ final class Csv {
     /** Without it, Excel reads a file in the system's code page. A database would take it for a part of the first column's name. */
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
+    /** A row has a text that no CSV file can hold. */
+    static final class HalfAPair extends Exception {}
+
     private final Writer out;
     private final boolean guarded;
     private final List<String> keyFields;
@@ -45,7 +48,7 @@ final class Csv {
         out.write((guarded ? BYTE_ORDER_MARK : "") + "shard," + String.join(",", columns) + "\r\n");
     }
 
-    void write(String json) throws IOException {
+    void write(String json) throws IOException, HalfAPair {
         Map<String, String> row = RawJson.fields(json);
         out.write(cellOf(RawJson.required(row, "shard")));
         writeCells(RawJson.required(row, "key"), "key.", keyFields);
@@ -58,7 +61,7 @@ final class Csv {
         return missedColumns;
     }
 
-    private void writeCells(String json, String prefix, List<String> names) throws IOException {
+    private void writeCells(String json, String prefix, List<String> names) throws IOException, HalfAPair {
         if (names.isEmpty()) {
             out.append(',').append(cellOf(json));
             return;
@@ -78,14 +81,16 @@ final class Csv {
         }
     }
 
-    private String cellOf(String json) {
+    private String cellOf(String json) throws HalfAPair {
         return switch (json.charAt(0)) {
             case 'n' -> "";
             case '{', '[' -> quoted(json);
             case '"' -> {
                 String text = RawJson.text(json);
                 // Only an escape can stand for half a pair, which UTF-8 cannot hold.
-                text = json.contains("\\u") ? HALF_A_PAIR.matcher(text).replaceAll("\uFFFD") : text;
+                if (json.contains("\\u") && HALF_A_PAIR.matcher(text).find()) {
+                    throw new HalfAPair();
+                }
                 yield quoted(guarded && needsGuard(text) ? "'" + text : text);
             }
             default -> json;

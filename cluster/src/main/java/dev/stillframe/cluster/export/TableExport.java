@@ -152,20 +152,27 @@ public final class TableExport {
         // The first page names its own group's columns. Another group may run a version that has more.
         List<String> columns = new ArrayList<>(known);
         for (boolean widened = true; widened; ) {
-            widened = columns.addAll(writeCsv(rows, file, columns, guarded));
+            widened = columns.addAll(writeCsv(table, rows, file, columns, guarded));
         }
         Files.delete(rows);
         return file;
     }
 
     /** Returns the columns that it has missed. */
-    private static Set<String> writeCsv(Path rows, Path file, List<String> columns, boolean guarded)
+    private static Set<String> writeCsv(String table, Path rows, Path file, List<String> columns, boolean guarded)
             throws IOException {
         try (BufferedReader in = Files.newBufferedReader(rows);
                 Writer out = Files.newBufferedWriter(file)) {
             var csv = new Csv(out, columns, guarded);
             for (String line = in.readLine(); line != null; line = in.readLine()) {
-                csv.write(line);
+                try {
+                    csv.write(line);
+                } catch (Csv.HalfAPair e) {
+                    throw new ClusterException(
+                            "a text in " + table + " has half a surrogate pair, which no CSV file can hold. Use --format jsonl,"
+                                    + " which keeps it as an escape from \\ud800 to \\udfff, or mend that row",
+                            e);
+                }
             }
             return csv.missedColumns();
         }

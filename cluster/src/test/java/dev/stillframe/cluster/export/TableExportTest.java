@@ -180,13 +180,16 @@ class TableExportTest {
     }
 
     @Test
-    void textStaysTextInCsv() throws IOException {
+    void textStaysTextInCsv() throws IOException, Csv.HalfAPair {
         assertThat(cellOf("\"=1+1\"", true)).isEqualTo("\"'=1+1\"");
         assertThat(cellOf("\"\\t@a\"", true)).isEqualTo("\"'\t'@a\"");
         assertThat(cellOf("\"'a\"", true)).isEqualTo("\"''a\"");
         assertThat(cellOf("\"=1+1\"", false)).isEqualTo("\"=1+1\"");
         assertThat(cellOf("\"a\\\",\\n}\\\\\"", true)).isEqualTo("\"a\"\",\n}\\\"");
-        assertThat(cellOf("\"\\ud800 \\ud83d\\ude00\"", true)).isEqualTo("\"\uFFFD \uD83D\uDE00\"");
+        assertThat(cellOf("\"\\ud83d\\ude00\"", true)).isEqualTo("\"\uD83D\uDE00\"");
+        assertThat(cellOf("[\"\\ud800\"]", false)).isEqualTo("\"[\"\"\\ud800\"\"]\"");
+        assertThatThrownBy(() -> cellOf("\"a\\ud800\"", true)).isInstanceOf(Csv.HalfAPair.class);
+        assertThatThrownBy(() -> cellOf("\"\\ude00a\"", false)).isInstanceOf(Csv.HalfAPair.class);
         assertThat(cellOf("\"\"", true)).isEqualTo("\"\"");
         assertThat(cellOf("\"x;=1;a\\n @b\\t'\"", true)).isEqualTo("\"x;'=1;a\n' @b\t''\"");
         assertThat(cellOf("\"x;\\\"-1\"", true)).isEqualTo("\"x;'\"\"-1\"");
@@ -197,7 +200,7 @@ class TableExportTest {
         assertThat(cellOf("{\"a\":[1,2]}", true)).isEqualTo("\"{\"\"a\"\":[1,2]}\"");
     }
 
-    private static String cellOf(String json, boolean guarded) throws IOException {
+    private static String cellOf(String json, boolean guarded) throws IOException, Csv.HalfAPair {
         var out = new StringWriter();
         new Csv(out, List.of("key", "value.note"), guarded)
                 .write("{\"shard\":\"s\",\"key\":1,\"value\":{\"note\":" + json + "}}");
