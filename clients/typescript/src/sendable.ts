@@ -3,7 +3,11 @@
 interface Inherited {
   readonly properties: string[];
   method?: string;
+  privateField?: string | undefined;
 }
+
+/** Only a class's source shows such a field, as `this.#cents`, or as the helper that TypeScript writes for older targets. */
+const PRIVATE_FIELD = /\bthis\.(#[\p{ID_Continue}$]+)(?![\p{ID_Continue}$(])|__classPrivateFieldSet\(this, (\w+)/u;
 
 /** By prototype. To look again for each instance would double the time of a load. */
 const INHERITED = new WeakMap<object, Inherited>();
@@ -39,9 +43,12 @@ function problemOf(value: unknown): string | undefined {
   return hidden && `JSON does not see the ${hidden}. Send a plain object, or give its class a toJSON method`;
 }
 
-/** A class may keep its state in private fields. That shows only in its getters, or in having methods and no visible field. */
+/** A class may keep its state in private fields, or elsewhere behind its getters and methods. */
 function hiddenMemberOf(instance: object, prototype: object): string | undefined {
-  const { properties, method } = membersOf(prototype);
+  const { properties, method, privateField } = membersOf(prototype);
+  if (privateField !== undefined) {
+    return `private field ${privateField}`;
+  }
   const visible = Object.keys(instance);
   const unseen = properties.find((name) => !visible.includes(name));
   if (unseen !== undefined) {
@@ -64,6 +71,9 @@ function membersOf(prototype: object): Inherited {
           members.properties.push(name);
         } else if (name !== "constructor") {
           members.method = name;
+        } else {
+          const [, own, compiled] = PRIVATE_FIELD.exec(Function.prototype.toString.call(value)) ?? [];
+          members.privateField ??= own ?? compiled;
         }
       }
     }

@@ -119,6 +119,17 @@ class HalfHidden {
   }
 }
 
+class Price {
+  readonly currency = "EUR";
+  readonly #cents: number;
+  constructor(cents: number) {
+    this.#cents = cents;
+  }
+  isFree(): boolean {
+    return this.#cents === 0;
+  }
+}
+
 test("what JSON would lose is refused, wherever it lies", () => {
   const lossy = [
     new Date("31/01/2099"),
@@ -144,6 +155,8 @@ test("what JSON would lose is refused, wherever it lies", () => {
     Object.create({ seat: "aisle" }),
     new Hidden(),
     new HalfHidden(),
+    new Price(5),
+    new (class extends Price {})(5),
   ];
   for (const [place, value] of lossy.entries()) {
     for (const argument of [value, { value }, [value], new Set([value]), new Map([["a", value]])]) {
@@ -157,7 +170,10 @@ test("an object whose state is all to be seen is sent", () => {
     readonly seat = "aisle";
     readonly until: Date | undefined = undefined;
     describe(): string {
-      return this.seat;
+      return this.#labelled("#1");
+    }
+    #labelled(label: string): string {
+      return this.seat + label;
     }
   }
   const told = Object.assign(new Hidden(), { toJSON: () => ({ seat: "aisle" }) });
