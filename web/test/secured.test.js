@@ -49,5 +49,12 @@ test("with TLS the console needs the admin key, stores it nowhere, and shows mar
     await showsMarkupAsText(page, "#trace pre");
     await trace({ calls: [{ service: MARKUP }] });
     await showsMarkupAsText(page, "#trace .bad");
+
+    const numbers = "[9007199254740993,19.90,1E+400]";
+    const call = { service: "cell-3", method: "walk", group: "g0", height: 1, start_us: 0, end_us: 1, calls: [] };
+    const body = `{"result":${numbers},"heights":{},"sub_reads":1,"trace":${JSON.stringify(call)}}`;
+    await page.route("**/v1/read/**", (route) => route.fulfill({ body }));
+    await trace({});
+    assert.equal((await page.locator("#trace pre").textContent())?.replace(/\s/g, ""), numbers);
   });
 });

@@ -66,13 +66,27 @@ export function useKey(adminKey) {
 export const hasKey = () => key !== "";
 
 /** @returns {Promise<Survey>} */
-export const survey = () => request("/v1/survey");
+export const survey = () => request("/v1/survey").then(JSON.parse);
 
 /** @returns {Promise<import("./reads.js").OpenApi>} */
-export const openApi = () => request("/v1/openapi.json");
+export const openApi = () => request("/v1/openapi.json").then(JSON.parse);
 
 /** @type {(path: string, argument: string) => Promise<Traced>} */
-export const trace = (path, argument) => request(path, argument, { "Stillframe-Trace": "true" });
+export async function trace(path, argument) {
+  const text = await request(path, argument, { "Stillframe-Trace": "true" });
+  return { ...JSON.parse(text), result: JSON.parse(text, keepDigits).result };
+}
+
+/**
+ * Makes each number print as the node sent it. JavaScript would round a long or a decimal.
+ * @param {string} _name
+ * @param {unknown} value
+ * @param {{source?: string}} [context]
+ */
+function keepDigits(_name, value, context) {
+  const { rawJSON } = /** @type {JSON & {rawJSON(text?: string): unknown}} */ (JSON);
+  return typeof value === "number" ? rawJSON(context?.source) : value;
+}
 
 /**
  * @param {string} path
@@ -88,9 +102,9 @@ async function request(path, body = null, headers = {}) {
     cache: "no-store",
     signal: AbortSignal.timeout(PATIENCE_MS),
   });
-  const json = await response.json();
-  if (!response.ok) throw new Refusal(json.error);
-  return json;
+  const text = await response.text();
+  if (!response.ok) throw new Refusal(JSON.parse(text).error);
+  return text;
 }
 
 /** @param {Survey} survey */
