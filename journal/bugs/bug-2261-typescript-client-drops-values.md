@@ -12,7 +12,7 @@ An invalid `Date` was stored as null, so its row never expired. A `Promise`, a `
 
 ## Fix
 
-`sendable.ts` refuses whatever JSON cannot see all of. Refusing every instance of a class would have been simpler, but programs send those with public fields. One with public fields, methods and also a private field still passes, since nothing shows that field.
+`sendable.ts` refuses whatever JSON cannot see all of. Refusing every instance of a class would have been simpler, but programs send those with public fields. Bug 2402 has those that also have a private field.
 
 ## Test
 

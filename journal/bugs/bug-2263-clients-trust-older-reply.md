@@ -12,7 +12,7 @@ Only watches compared an answer with the token that had been sent.
 
 ## Fix
 
-Both clients, `call` and `export` compare every reply. An update's retry rightly has an older frame, so there the frame in the new token counts. A follower whose query was dropped would get a newer frame and no changes, so changes now say `since` which frame they are. A dropped `fresh`, or a dropped mark of a lost history, still does not show in a reply that is as new as the token.
+Both clients, `call` and `export` compare every reply. An update's retry rightly has an older frame, so there the frame in the new token counts. A follower whose query was dropped would get a newer frame and no changes, so changes now say `since` which frame they are. A dropped token of a lost history still does not show in a reply that is as new as the token. Bug 2404 has a dropped `fresh`.
 
 ## Test
 

@@ -290,7 +290,9 @@ export class Client {
       "Stillframe-Token": this.#tokens.header,
       traceparent: options.traceparent && forHeader(options.traceparent),
     });
-    const sender = this.#sender(this.#pace, `/v1/${kind}/${target}`, headers, text, this.#tokens.span);
+    // A proxy may drop the header, which no answer would show.
+    const query = own["Stillframe-Consistency"] === "fresh" ? "?fresh=1" : "";
+    const sender = this.#sender(this.#pace, `/v1/${kind}/${target}${query}`, headers, text, this.#tokens.span);
     let wasDatedAhead = false;
     const tries: Sender = {
       ...sender,

@@ -53,7 +53,7 @@ test("a read sends its options and gives a typed answer", async (t) => {
 
   const token = { frame: "5", text: "t5" };
   assert.deepEqual(got, { result: { value: "é" }, token, heights: { g0: 812 }, readHeights: {}, trace: [], json });
-  assert.equal(node.seen[0]?.path, "/v1/read/cell%200/a%2Fb");
+  assert.equal(node.seen[0]?.path, "/v1/read/cell%200/a%2Fb?fresh=1");
   assert.equal(node.seen[0]?.body, '{"key":"ü"}');
   const names = [
     "stillframe-consistency",

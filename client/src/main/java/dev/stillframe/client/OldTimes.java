@@ -44,7 +44,9 @@ final class OldTimes {
     /** For the types that {@link #isPrinted}. */
     @SuppressWarnings("JavaUtilDate") // A program has chosen it.
     static String print(Date time) {
-        return time.getClass() == Date.class ? MILLIS.format(time.toInstant()) : time.toInstant().toString();
+        return time.getClass() == Date.class
+                ? MILLIS.format(time.toInstant())
+                : time.toInstant().toString();
     }
 
     private static Instant inMillis(Instant time) {

@@ -209,7 +209,9 @@ public final class StillframeClient implements AutoCloseable {
                     .header(
                             "Stillframe-Consistency",
                             options.consistency().name().toLowerCase(Locale.ROOT));
-            Call.Sender read = sender(head, "/v1/read/" + target, body, sent, _ -> {});
+            // A proxy may drop the header, which no answer would show.
+            String query = options.consistency() == Consistency.FRESH ? "?fresh=1" : "";
+            Call.Sender read = sender(head, "/v1/read/" + target + query, body, sent, _ -> {});
             return underWay.during(new Call(nodes, pace, read, null, options.deadline())::run);
         }
         String idempotencyKey = Objects.requireNonNullElseGet(

@@ -117,7 +117,7 @@ class StillframeClientTest {
         assertThat(answer.trace()).isPresent();
         assertThat(answer.json()).isEqualTo(json);
         MockNode.Seen seen = node.seen.getFirst();
-        assertThat(seen.path()).isEqualTo("/v1/read/cell%200/a%2Fb");
+        assertThat(seen.path()).isEqualTo("/v1/read/cell%200/a%2Fb?fresh=1");
         assertThat(seen.body()).isEqualTo("{\"key\":\"k\",\"value\":null}");
         assertThat(Stream.of(
                                 "Stillframe-Consistency",

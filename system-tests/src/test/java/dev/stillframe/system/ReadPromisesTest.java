@@ -118,6 +118,9 @@ class ReadPromisesTest {
                     .isEqualTo("token " + i);
             cluster.update(leader, "cell-0", new Argument.Put("p4", "fresh " + i));
             assertThat(cluster.get(trailing, "cell-0", "p4", FRESH)).isEqualTo("fresh " + i);
+            cluster.update(leader, "cell-0", new Argument.Put("p4", "query " + i));
+            assertThat(cluster.getWithQuery(trailing, "cell-0", "p4", "fresh=1"))
+                    .isEqualTo("query " + i);
         }
     }
 

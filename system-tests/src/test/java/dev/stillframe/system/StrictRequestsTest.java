@@ -88,6 +88,14 @@ class StrictRequestsTest {
     }
 
     @Test
+    void noCacheMayKeepAnUpdateOrAFreshRead() {
+        for (var reply :
+                List.of(cluster.post(0, "update/cell-0/put", PUT), cluster.post(0, "read/cell-0/walk?fresh=1", "{}"))) {
+            assertThat(reply.headers().allValues("cache-control")).containsExactly("no-store");
+        }
+    }
+
+    @Test
     void aTableIsNotCachedAndKeepsToADeadline() {
         String key = "Bearer " + cluster.folder().adminKey();
         var page = cluster.get(0, ROWS, "Authorization", key, "Stillframe-Deadline-Ms", "4500");

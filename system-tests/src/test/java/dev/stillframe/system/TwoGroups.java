@@ -79,6 +79,13 @@ final class TwoGroups implements AutoCloseable {
         return valueIn(read(node, step(cell, key), headers).body().path("result"));
     }
 
+    String getWithQuery(int node, String cell, String key, String query) {
+        String walk = new String(Json.write(step(cell, key).walk()), UTF_8);
+        return valueIn(cluster.succeed(node, "read/" + cell + "/walk?" + query, walk)
+                .body()
+                .path("result"));
+    }
+
     int leader(int group) {
         var leader = new AtomicInteger();
         eventually("there is a leader", () -> {

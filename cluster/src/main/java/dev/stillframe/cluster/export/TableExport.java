@@ -169,7 +169,8 @@ public final class TableExport {
                     csv.write(line);
                 } catch (Csv.HalfAPair e) {
                     throw new ClusterException(
-                            "a text in " + table + " has half a surrogate pair, which no CSV file can hold. Use --format jsonl,"
+                            "a text in " + table
+                                    + " has half a surrogate pair, which no CSV file can hold. Use --format jsonl,"
                                     + " which keeps it as an escape from \\ud800 to \\udfff, or mend that row",
                             e);
                 }

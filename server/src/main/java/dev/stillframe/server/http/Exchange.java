@@ -151,7 +151,7 @@ final class Exchange {
         nextTicket = ticket;
     }
 
-    /** Only caches need a date, and none keeps the reply to a POST. So calls are spared its cost. */
+    /** Only caches need a date, and none should keep the reply to a POST. So calls are spared its cost. */
     String headers() {
         return posts ? hopHeaders() : hopHeaders() + "date: " + DateFormatter.format(Date.from(Instant.now())) + "\r\n";
     }

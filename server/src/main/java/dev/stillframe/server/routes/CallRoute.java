@@ -37,6 +37,9 @@ final class CallRoute {
     private static final AsciiString TRACE = AsciiString.cached("Stillframe-Trace");
     static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
 
+    private static final String CACHE_CONTROL = "cache-control";
+    static final Map<String, String> NO_STORE = Map.of(CACHE_CONTROL, "no-store");
+
     /** Updates mostly wait for their block, and a node has room for eight times as many. */
     private static final int UPDATES_SIDE_BY_SIDE = 256;
 
@@ -107,7 +110,7 @@ final class CallRoute {
                 head.header(Particulars.DEADLINE),
                 update ? head.header(Particulars.IDEMPOTENCY_KEY) : null,
                 update ? head.header(Particulars.CALL) : null);
-        Consistency consistency = consistency(head.header(CONSISTENCY));
+        Consistency consistency = update ? consistency(head.header(CONSISTENCY)) : consistencyOfRead(head);
         boolean proof = flag(head, PROOF);
         boolean trace = flag(head, TRACE);
         if (who.isUser() && (proof || trace || consistency == Consistency.REPLICATED)) {
@@ -238,7 +241,11 @@ final class CallRoute {
             }
         }
         Reply reply = response.equals(Intake.TOO_BUSY) ? TOO_BUSY : Reply.of(shownTo(caller, request, response));
-        return context == null ? reply : reply.withHeaders(Map.of(TRACEPARENT.toString(), context.header()));
+        if (context != null) {
+            return reply.withHeaders(Map.of(TRACEPARENT.toString(), context.header(), CACHE_CONTROL, "no-store"));
+        }
+        // A cache that is set to keep posts would acknowledge an update that never ran, and no token would show it.
+        return request.update() || request.consistency() != Consistency.FRAME ? reply.withHeaders(NO_STORE) : reply;
     }
 
     /** An exception's message can quote any row that the call read, so it takes the same right as a proof. */
@@ -309,6 +316,12 @@ final class CallRoute {
                     Code.BAD_REQUEST, "a watch cannot be replicated, proved or traced: use /v1/read for that");
         }
         return consistency == Consistency.FRESH;
+    }
+
+    /** No answer shows that a proxy has dropped the header, so the clients also ask for a fresh read in the query. */
+    private static Consistency consistencyOfRead(Head head) {
+        Consistency named = consistency(head.header(CONSISTENCY));
+        return head.parameter("fresh", 1, 1, 0) == 1 && named == Consistency.FRAME ? Consistency.FRESH : named;
     }
 
     private static Consistency consistency(@Nullable String text) {

@@ -8,14 +8,11 @@ import dev.stillframe.server.http.Particulars;
 import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** {@code /v1/tables/SERVICE/TABLE/rows} and {@code /changes}. The handlers run on the replica's thread. */
 final class TableRoutes {
     static final String PATH = "/v1/tables/";
-
-    private static final Map<String, String> NO_STORE = Map.of("cache-control", "no-store");
 
     private TableRoutes() {}
 
@@ -38,7 +35,7 @@ final class TableRoutes {
         boolean rows = parts[2].equals("rows");
         String page = rows ? head.text("page") : null;
         return head.get((_, done) -> replica.run(it -> {
-            Consumer<Response> answered = response -> done.accept(Route.adding(NO_STORE, Reply.of(response)));
+            Consumer<Response> answered = response -> done.accept(Route.adding(CallRoute.NO_STORE, Reply.of(response)));
             if (rows) {
                 it.exports().rows(parts[0], parts[1], token, page, answered);
             } else {
