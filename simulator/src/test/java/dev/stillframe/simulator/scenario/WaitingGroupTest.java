@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.Consenter;
 import dev.stillframe.simulator.LinkFault;
@@ -176,11 +177,16 @@ class WaitingGroupTest {
             lost.start();
         }
         cluster.network().heal();
-        stage.runFor(2_000);
+        cluster.network().loseEvery(Tag.WITNESS);
+        cluster.group(1).forEach(Machine::kill);
+        cluster.group(1).forEach(Machine::start);
+        stage.forgoWitnessesAfter(2_000);
 
         Consenter.lookOnce(cluster, Consenter.Wait.DISKS);
+        stage.runFor(12_000);
+        cluster.network().loseEvery(null);
 
-        stage.runFor(10_000);
+        stage.runFor(2_000);
         assertServes("kept");
     }
 
@@ -215,6 +221,7 @@ class WaitingGroupTest {
         Map<Machine, MemoryDisk> old = disksOf(cluster.group(0));
         List.of(1, 2).forEach(node -> cluster.machine(node).kill());
         put("lost");
+        cluster.machine(3).kill();
         cluster.network().add(LinkFault.lag(Set.of(3), Set.of(0, 1, 2), 1_000_000));
 
         restartAllWith(old);
