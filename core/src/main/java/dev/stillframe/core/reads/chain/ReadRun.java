@@ -17,6 +17,7 @@ import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.codec.BadValueException;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.StoredFields;
+import dev.stillframe.core.codec.Version5;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.Skew;
@@ -347,7 +348,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
     /** What {@code now} gives, by a group's {@link Skew} row. Null if that is not confirmed. */
     static @Nullable Instant timeOf(Decoder row, long frame) {
         Skew skew = row == Source.NO_ROW ? Skew.NONE : Skew.read(row);
-        return skew.isConfirmed() ? instantOf(skew.timeAt(frame)) : null;
+        return skew.isConfirmed() || Version5.rulesApply() ? instantOf(skew.timeAt(frame)) : null;
     }
 
     @Override
