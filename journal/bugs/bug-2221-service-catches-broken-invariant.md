@@ -11,6 +11,7 @@ The core asserts with `IllegalStateException`, which handlers saw like any other
 ## Fix
 
 `PlatformError.ruledOut` rethrows one that the core has thrown, which it tells by the top of the stack. So the replica ends, as for any broken invariant.
+It does the same for a `NullPointerException` or the like that arises in the state tree or the store, which are given only checked bytes.
 A type of its own would have needed an edit of every assertion, and the next one would have forgotten it.
 
 ## Test
@@ -19,4 +20,4 @@ A type of its own would have needed an edit of every assertion, and the next one
 
 ## Cost
 
-A bug that shows as another exception, such as a `NullPointerException`, can still be caught: `cx` throws those for a service's own mistakes too.
+Such a fault elsewhere, as in a codec, can still be caught: `cx` throws those for a service's own mistakes too, which must not end a replica.

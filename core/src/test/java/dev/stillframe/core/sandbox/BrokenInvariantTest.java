@@ -10,6 +10,10 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.group.run.Budget;
 import java.lang.reflect.Proxy;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.state.Snapshot;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,14 +48,33 @@ class BrokenInvariantTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"catches", "ignores", "wraps"})
+    void norInSpiteOfAnotherFaultInTheStorage(String method) {
+        assertThatThrownBy(() -> run(method, () -> Snapshot.EMPTY.edit().put(null, null)))
+                .isInstanceOf(NullPointerException.class);
+    }
+
+    @Test
+    void itStillCatchesTheFaultOfANullThatItGave() throws InvalidApplication {
+        assertThat(run("catches", () -> new Encoder().string(null))).isEqualTo(-1);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"own", "queue", "map"})
     void itStillCatchesItsOwnMistakes(String method) throws InvalidApplication {
         assertThat(run(method)).isEqualTo(-1);
     }
 
     private static Object run(String method) throws InvalidApplication {
-        var cx = (Read) Proxy.newProxyInstance(Read.class.getClassLoader(), new Class<?>[] {Read.class}, (_, _, _) -> {
+        return run(method, () -> {
             throw new IllegalStateException("broken");
+        });
+    }
+
+    private static Object run(String method, Runnable fault) throws InvalidApplication {
+        var cx = (Read) Proxy.newProxyInstance(Read.class.getClassLoader(), new Class<?>[] {Read.class}, (_, _, _) -> {
+            fault.run();
+            return Optional.of(0);
         });
         return Program.load(JAR, 1)
                 .service("sums")
