@@ -16,12 +16,15 @@ A true token names a frame at which some group ran. So a token is lost if, by th
   and a cut-off group should serve a client that comes from a group with a fast clock.
 - No read may invent a frame inside an outage (`Cover.isSteadyAt`). A read that asks for the time used to take "now less the staleness limit". With that left
   as it was, 4 of the 10 seeds of `OldClusterTest.noTrueTokenIsRefused` refused a true token.
-- The removal of a group voids the outages, since it may have been the only one that ran. Without that, `andOutlivesIt` fails.
+- A group that takes a shard keeps only the outages that it shares with the source, which may have been the only group that ran, and may be removed.
+  Without that, `andOutlivesIt` fails.
+- A group that no longer knows whether it ran does not vouch. So beyond the last 1,024 outages, a true token is refused.
 
 | Option | Why not |
 |---|---|
 | Groups agree on their common outages, and store them as lost times | Clients return in the first moments, before the groups have agreed. Every restart would also change the row that readers' catalogs depend on |
 | Leave a margin at the end of an outage for invented frames | It would have to be the staleness limit plus the longest deadline, 7 s. That is longer than a restart, and holds the tokens of the most active clients |
+| Void the outages when a group is removed, and drop the oldest of 64 | That was the first rule. Lost tokens were taken again after either (bug 2420) |
 | A token names its history | Clients choose among tokens by frame, and the format is public |
 | Use `StampGaps` | It has every election of over a second, so a cut-off group would refuse true tokens as `unavailable` without any restart |
 
@@ -39,7 +42,6 @@ It would also do nothing for years after a restore, whose leap lies far above it
 - Wall clocks that are set back together with the disks let the new history use the lost stamps again. Its tokens are refused only until the clock reaches them.
 - A machine that is put back with its memory has no outage.
 - A client that holds tokens from before and after the outage sends only its oldest and newest, so a lost one between them goes unseen.
-- The outages are the last 64, since the last removal of a group.
 
 ## Cost
 

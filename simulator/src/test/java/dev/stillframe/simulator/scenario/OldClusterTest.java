@@ -139,15 +139,31 @@ class OldClusterTest {
         begin(new Topology(3, 3), 1);
         Stage.Reply alone = updateWhileOnlyOneGroupRuns();
         startAll();
-        stage.administer(0, 1, new Command.MoveShard("desk", 0)).body();
-        stage.runFor(3_000);
-        cluster.begin(NextEpoch.removeGroup(cluster.topology(), 1));
-        cluster.machines().forEach(machine -> machine.hear(cluster.topology()));
-        stage.runFor(1_000);
-        cluster.machines().forEach(Machine::kill);
-        List.of(0, 2).forEach(group -> cluster.group(group).forEach(Machine::start));
-        stage.runFor(5_000);
+        removeSecondGroupAndRestart();
         assertThat(stage.readAfter(tokenOf(alone), 0, "price.get", "{}").code()).isEqualTo("ok");
+    }
+
+    @Test
+    void aLostTokenIsStillRefusedAfterTheRemovalOfAGroup() {
+        begin(new Topology(3, 3), 1);
+        Stage.Reply lost = loseAnUpdate();
+        removeSecondGroupAndRestart();
+        assertThat(stage.readAfter(tokenOf(lost), 0, "price.get", "{}").code()).isEqualTo("bad_token");
+    }
+
+    @Test
+    void andAfterManyRestarts() {
+        begin(new Topology(1, 1), 1);
+        Stage.Reply kept = put("kept");
+        Stage.Reply lost = loseAnUpdate();
+        for (int restart = 0; restart < 70; restart++) {
+            cluster.machine(0).kill();
+            stage.runFor(2_000);
+            cluster.machine(0).start();
+            cluster.awaitReady();
+        }
+        assertRefused(lost);
+        assertTaken(kept);
     }
 
     /** Reads that ask for the time take frames that no block has, also while the groups are coming back. */
@@ -210,6 +226,26 @@ class OldClusterTest {
         Stage.Reply reply = stage.update(3, "desk.draw", "{}");
         stage.runFor(3_000);
         return reply;
+    }
+
+    private Stage.Reply loseAnUpdate() {
+        List<MemoryDisk> copies = stopAndCopy();
+        startAll();
+        Stage.Reply lost = put("lost");
+        putBack(copies);
+        startAll();
+        return lost;
+    }
+
+    private void removeSecondGroupAndRestart() {
+        stage.administer(0, 1, new Command.MoveShard("desk", 0)).body();
+        stage.runFor(3_000);
+        cluster.begin(NextEpoch.removeGroup(cluster.topology(), 1));
+        cluster.machines().forEach(machine -> machine.hear(cluster.topology()));
+        stage.runFor(1_000);
+        cluster.machines().forEach(Machine::kill);
+        List.of(0, 2).forEach(group -> cluster.group(group).forEach(Machine::start));
+        stage.runFor(5_000);
     }
 
     private List<MemoryDisk> stopAndCopy() {

@@ -9,6 +9,7 @@ import dev.stillframe.core.group.catalog.IndexFills;
 import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.Outages;
 import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.lent.Borrowers;
 import dev.stillframe.core.group.lent.LateReturns;
@@ -160,6 +161,7 @@ final class Arrivals {
             edit.raiseIds(parcel.ids());
             raiseTime(parcel, edit.state());
             inherit(parcel, catalog, edit.state());
+            Outages.inherit(edit.state(), parcel.outages(), parcel.to().stamp());
             edit.place(Homes.of(edit.state()).with(move.shard(), new Homes.Home(node.group(), move.epoch())));
         }
     }

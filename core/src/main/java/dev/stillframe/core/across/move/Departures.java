@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.ledger.Ledger;
+import dev.stillframe.core.group.ledger.Outages;
 import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.lent.LateReturns;
 import dev.stillframe.core.group.lent.Loan;
@@ -174,7 +175,8 @@ final class Departures {
                         ids,
                         timeMicros,
                         last ? LateReturns.all(state()) : List.of(),
-                        last ? Deployment.of(state().get(Deployment.key())).lost() : List.of()));
+                        last ? Deployment.of(state().get(Deployment.key())).lost() : List.of(),
+last ? Outages.of(state()) : List.of()));
         // A borrower that is down would keep the whole shard frozen, where now it holds only some rows.
         long overdue = ledger.certified().stamp() - OVERDUE_LOAN_MICROS;
         if (!frozen

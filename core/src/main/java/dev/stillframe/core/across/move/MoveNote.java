@@ -10,6 +10,7 @@ import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.lent.LateReturns;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
+import dev.stillframe.core.runtime.frame.Testimony.Outage;
 import java.util.List;
 
 /** What one leader tells another about moves. Each says only what its group has certified, and may be lost or repeated. */
@@ -32,6 +33,7 @@ public sealed interface MoveNote extends LinkMessage {
      * @param timeMicros the latest time that the source has told
      * @param lateReturns all of the source's, in the last parcel. A resharding may have put their rows into other tables
      * @param lost the times that the source knows of, in the last parcel. It has begun to fill the indexes that those concern
+     * @param outages the source's, in the last parcel
      */
     record Parcel(
             String shard,
@@ -44,7 +46,8 @@ public sealed interface MoveNote extends LinkMessage {
             long ids,
             long timeMicros,
             List<LateReturns.Return> lateReturns,
-            List<LostTime> lost)
+            List<LostTime> lost,
+ List<Outage> outages)
             implements MoveNote {}
 
     /** The source has forgotten what has changed since a bookmark. */
@@ -80,7 +83,8 @@ public sealed interface MoveNote extends LinkMessage {
                         in.varint(),
                         kind == 7 ? in.i64() : 0,
                         in.list(LateReturns.Return::read),
-                        in.list(LostTime::read));
+                        in.list(LostTime::read),
+in.list(Outage::read));
             case 4 -> new Restart(in.string(), in.i64(), Bookmark.read(in));
             case 5 -> new Gone(in.string(), in.i64(), in.i64());
             default -> new Whereabouts(in.below(Topology.MOST_GROUPS), Homes.read(in), in.i64(), in.bool(), in.bool());
@@ -111,7 +115,7 @@ public sealed interface MoveNote extends LinkMessage {
                 if (parcel.timeMicros() != 0) {
                     out.i64(parcel.timeMicros());
                 }
-                out.list(parcel.lateReturns(), LateReturns.Return::write).list(parcel.lost(), LostTime::write);
+                out.list(parcel.lateReturns(), LateReturns.Return::write).list(parcel.lost(), LostTime::write).list(parcel.outages(), Outage::write);
             }
             case Restart restart ->
                 restart.lost().write(out.u8(4).string(restart.shard()).i64(restart.id()));

@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param stamp that of the block
  * @param epoch the leader's, which fixes the set of groups
+ * @param outages newest first
  */
 public record Testimony(long stamp, long epoch, List<Outage> outages) {
     /** The group made no block between these two stamps. */
@@ -29,7 +30,7 @@ public record Testimony(long stamp, long epoch, List<Outage> outages) {
             return before - after > FormerSeals.SILENCE_MICROS;
         }
 
-        Outage sharedWith(Outage other) {
+        public Outage sharedWith(Outage other) {
             return new Outage(Math.max(after, other.after), Math.min(before, other.before));
         }
     }
@@ -53,8 +54,8 @@ public record Testimony(long stamp, long epoch, List<Outage> outages) {
             return new Outage(stamp, Long.MAX_VALUE);
         }
         for (Outage outage : outages) {
-            if (outage.after < frame && frame < outage.before) {
-                return outage;
+            if (outage.after < frame) {
+                return frame < outage.before ? outage : Outage.NONE;
             }
         }
         return Outage.NONE;

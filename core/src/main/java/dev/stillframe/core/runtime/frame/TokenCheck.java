@@ -48,8 +48,8 @@ public final class TokenCheck {
 
     private static final Failure LOST = new Failure(
             Code.BAD_TOKEN,
-            "no group ran when this token was given, so the cluster has gone back to old disks, and lost updates that the token"
-                    + " has seen: go on without it");
+            "no group remembers running when this token was given, so the cluster may have gone back to old disks, and lost updates"
+                    + " that the token has seen: go on without it");
 
     private record Heard(Testimony testimony, long askedAt) {}
 

@@ -4,7 +4,6 @@ import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.rejoin.Lineage;
-import dev.stillframe.core.across.rejoin.Outages;
 import dev.stillframe.core.across.rejoin.StampGaps;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
@@ -15,6 +14,7 @@ import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.group.ledger.Outages;
 import dev.stillframe.core.group.ledger.Regime;
 import dev.stillframe.core.group.ledger.Tally;
 import dev.stillframe.core.group.run.Logged;
@@ -162,7 +162,7 @@ public final class BlockBuilder {
         // A follower's token may name the frame just before a block.
         var outage = new Testimony.Outage(previousStamp, Math.min(startStamp, stamp() - 1));
         if (outage.isLong()) {
-            Outages.note(run.state(), outage, node.topology());
+            Outages.note(run.state(), outage);
         }
         if (startStamp > previousStamp && Deployment.runsAny(run.state())) {
             long micros = ClusterClock.elapsedMicros(previousStamp, stamp());
@@ -428,7 +428,7 @@ public final class BlockBuilder {
     public void testify(Ticket ticket) {
         passBarrier(
                 ticket,
-                Outages.testimonyOf(run.state(), stamp(), node.topology()).toBytes());
+                new Testimony(stamp(), node.topology().epoch(), Outages.of(run.state())).toBytes());
     }
 
     private void passBarrier(Ticket ticket, byte[] answer) {
