@@ -262,7 +262,7 @@ public final class Run {
         restores.stop();
 
         cluster.await("the last change to finish", nemesis::hasFinished);
-        if (cluster.topology().voting() == 1) {
+        if (cluster.topology().voting() == 1 && mayMostClocksDisagree()) {
             // Groups of one refuse to tell the time until most of their clocks agree, and the audits ask for it.
             cluster.machines().forEach(machine -> machine.clocks().misset(0));
         }
@@ -364,5 +364,15 @@ public final class Run {
 
     private void count(Operation operation) {
         coverage.add(operation.reply() instanceof Reply.Failed failed ? "calls_" + failed.code() : "calls_answered", 1);
+    }
+
+    /** A group of one goes by up to nine nodes' clocks. A wrong minority of those must not stop it. */
+    private boolean mayMostClocksDisagree() {
+        List<Machine> nodes = cluster.machines().stream()
+                .filter(machine -> cluster.topology().isVoter(machine.node()))
+                .map(Machine::holder)
+                .distinct()
+                .toList();
+        return 2 * nodes.stream().filter(node -> node.clocks().isMisset()).count() >= Math.min(nodes.size(), 9);
     }
 }

@@ -176,7 +176,7 @@ final class Departures {
                         timeMicros,
                         last ? LateReturns.all(state()) : List.of(),
                         last ? Deployment.of(state().get(Deployment.key())).lost() : List.of(),
-last ? Outages.of(state()) : List.of()));
+                        last ? Outages.of(state()) : List.of()));
         // A borrower that is down would keep the whole shard frozen, where now it holds only some rows.
         long overdue = ledger.certified().stamp() - OVERDUE_LOAN_MICROS;
         if (!frozen

@@ -8,9 +8,9 @@ import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.lent.LateReturns;
+import dev.stillframe.core.runtime.frame.Testimony.Outage;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
-import dev.stillframe.core.runtime.frame.Testimony.Outage;
 import java.util.List;
 
 /** What one leader tells another about moves. Each says only what its group has certified, and may be lost or repeated. */
@@ -47,7 +47,7 @@ public sealed interface MoveNote extends LinkMessage {
             long timeMicros,
             List<LateReturns.Return> lateReturns,
             List<LostTime> lost,
- List<Outage> outages)
+            List<Outage> outages)
             implements MoveNote {}
 
     /** The source has forgotten what has changed since a bookmark. */
@@ -84,7 +84,7 @@ public sealed interface MoveNote extends LinkMessage {
                         kind == 7 ? in.i64() : 0,
                         in.list(LateReturns.Return::read),
                         in.list(LostTime::read),
-in.list(Outage::read));
+                        in.list(Outage::read));
             case 4 -> new Restart(in.string(), in.i64(), Bookmark.read(in));
             case 5 -> new Gone(in.string(), in.i64(), in.i64());
             default -> new Whereabouts(in.below(Topology.MOST_GROUPS), Homes.read(in), in.i64(), in.bool(), in.bool());
@@ -115,7 +115,9 @@ in.list(Outage::read));
                 if (parcel.timeMicros() != 0) {
                     out.i64(parcel.timeMicros());
                 }
-                out.list(parcel.lateReturns(), LateReturns.Return::write).list(parcel.lost(), LostTime::write).list(parcel.outages(), Outage::write);
+                out.list(parcel.lateReturns(), LateReturns.Return::write)
+                        .list(parcel.lost(), LostTime::write)
+                        .list(parcel.outages(), Outage::write);
             }
             case Restart restart ->
                 restart.lost().write(out.u8(4).string(restart.shard()).i64(restart.id()));

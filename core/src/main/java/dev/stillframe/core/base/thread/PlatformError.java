@@ -56,7 +56,9 @@ public abstract class PlatformError extends Error {
         boolean asserted = thrown instanceof IllegalStateException;
         for (StackTraceElement frame : thrown.getStackTrace()) {
             String name = frame.getClassName();
-            if (!Objects.equals(frame.getClassLoaderName(), PlatformError.class.getClassLoader().getName())) {
+            if (!Objects.equals(
+                    frame.getClassLoaderName(),
+                    PlatformError.class.getClassLoader().getName())) {
                 // The JDK works for whoever has called it.
                 if (frame.getModuleName() == null) {
                     return false;

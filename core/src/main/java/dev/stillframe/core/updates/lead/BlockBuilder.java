@@ -426,9 +426,7 @@ public final class BlockBuilder {
 
     /** The same, with the group's {@link Testimony}. */
     public void testify(Ticket ticket) {
-        passBarrier(
-                ticket,
-                new Testimony(stamp(), node.topology().epoch(), Outages.of(run.state())).toBytes());
+        passBarrier(ticket, new Testimony(stamp(), node.topology().epoch(), Outages.of(run.state())).toBytes());
     }
 
     private void passBarrier(Ticket ticket, byte[] answer) {
