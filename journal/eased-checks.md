@@ -6,7 +6,7 @@ the core.
 | Check | What was wrong | What was done |
 |---|---|---|
 | The manual let an answer's heights name a group that the read only passed through | [Bug 2342](bugs/bug-2342-heights-name-passed-group.md) | Fixed. The manual has its old sentence, and the simulator's checker now refuses a group too many |
-| Bug 251 had left the expected failures | It is still open | `crawling-leader-stops-updates` shows it, and is an expected failure. In its one run, updates stopped for 2.8 s |
+| Bug 251 had left the expected failures | It is still open | `crawling-leader-stops-updates` shows it, and is an expected failure. In its one run, updates stopped for 2.8 s, and in its control for 51 ms |
 | The market run missed two undone fixes, and excused a missing field | See below | Both are caught, and the excuse is exact |
 | `fill-ends-smaller-replica` had gone from 96 to 128 MiB | [ZGC wastes a small heap](bugs/bug-2151-least-heap-not-enforced.md#why-96-mib-was-too-little) | Such a heap runs on G1. The script has 96 MiB again |
 | `RunTest` could take 300 more seeds, and `LostEntriesTest` had lost its voter | See below | The spare seeds are gone, and the voter is back |
@@ -33,7 +33,8 @@ repeats the first 100 updates after the election, also those that were first sen
 | 3 to 6 s are lost. This was a wrong guess: the new log still has those heights, so the old leader is told to empty its disk | 0 of 16 |
 | **2 to 4 s are lost, and the old leader stays away until the new log has passed its own** | 5 of 20 |
 
-In whole runs, seeds 15 and 23 caught the first, and seeds 6 and 8 the second.
+In whole runs, seeds 15 and 23 caught the first, and seeds 6 and 8 the second. At `36284b2e`, five of the other six undone fixes were each caught within the first
+12 seeds. `reshard-during-fill-loses-entries` was not tried again.
 
 ## The missing field
 
@@ -48,6 +49,9 @@ scan in which every mark was missing. The application now says whether its own c
 | `MarketRunTest` | About six of its seeds wait for a step amid loans, and half of the storms ended first | They wait up to 10 s more. Eleven of 12 found one |
 | `LateFramesTest` | It counted about 490 questions, and allows 499 | [Bug 2343](bugs/bug-2343-slow-rounds-have-no-budget.md) is fixed, and it counts about 435 |
 
+One such second cluster has failed, in seed 36 at `d79de9d6`. With a page cache of 1 KiB, a new leader took 0.65 s to commit a backlog, and an update missed its
+deadline. That was not traced further. Another 84 passed alone, and about 100 within the usual seeds below.
+
 A resharding needs every group, so `LostEntriesTest`'s voter is one replica of three. That showed a gap: a voter that follows tells other
 groups of a lost seal only if it serves a read within 3 s of its return. The test sends it one.
 
@@ -61,6 +65,8 @@ groups of a lost seal only if it serves a read within 3 s of its return. The tes
 | `c3995909` | 422 usual seeds from 2,000,000 | 2: a token that only a silent group could vouch for, and timers in groups of one whose clocks disagreed |
 | `2b27075c`, with the changes above | 1,591 market seeds from 50,000 | 8: four in the archive, one in a shrinking cluster, one second demand for consent, and two in the model |
 | The same | 914 usual seeds from 3,000,000 | 0 |
+| `36284b2e`, with the model mended | 338 market seeds from 60,000 | 1: in a shrinking cluster |
+| The same | 240 usual seeds from 4,000,000 | 2: one in a shrinking cluster, and one whose last change never ended, which was not traced |
 
 The model had two faults. It tried a refused backup ten times in 0.2 s, where the command waits until the pins have lapsed (seed 50231). And its operator
 did not run `drop` again when told to, after a group had lost the drop's end (seed 50445). Both seeds pass with those mended.
