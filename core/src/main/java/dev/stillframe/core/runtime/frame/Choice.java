@@ -287,7 +287,9 @@ public final class Choice {
         return Verdict.WAIT;
     }
 
+    /** The frame must be one at which some group is known to have run. It may be the very one that was guessed. */
     private Verdict runAgain(long at) {
+        guessed = false;
         oldest = Math.max(oldest, at);
         return run(at, null);
     }

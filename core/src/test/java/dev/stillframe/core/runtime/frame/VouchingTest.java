@@ -3,6 +3,7 @@ package dev.stillframe.core.runtime.frame;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.runtime.call.Heights;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -184,6 +185,22 @@ class VouchingTest {
 
         assertThat(begin(0).judge(groups(0))).isEqualTo(Verdict.STAND);
         assertThat(begin(0).judge(groups(1))).isEqualTo(Verdict.WAIT);
+    }
+
+    /** Another group leaps ahead, so that this node no longer knows of the time before as steady. */
+    @Test
+    void aGuessedFrameThatProvesToBeItsGroupsLastRunsOnlyOnceMore() {
+        word(0, ERA, 500, 1_100);
+        horizon.table.seal(1, 2_300 * MS);
+        process.pass(1);
+        Choice choice = frames.choose(0, true);
+        process.pass(1);
+        horizon.anchor(1_100 * MS, process.monotonicMicros());
+        frames.turn();
+        assertThat(choice.begin()).isEqualTo(Verdict.WAIT);
+        assertThat(choice.guess(frames.view())).isEqualTo(Verdict.RUN);
+        assertThat(List.of(choice.judge(groups(0)), choice.judge(groups(0)))).endsWith(Verdict.STAND);
+        assertThat(choice.frame()).isEqualTo(1_100 * MS);
     }
 
     /** The last word of g2 ends at 2,000 and names 2,250, while the others go on. */
