@@ -2,7 +2,6 @@ package dev.stillframe.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.stillframe.cluster.AdminClient;
-import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.HalfReshardings;
@@ -43,13 +42,7 @@ final class StatusCommand implements Runnable {
                             + " Check that it is this cluster's");
                 }
             }
-            ClusterConfig file = folder.config();
-            // The file says what was under way when a command last looked, and the controller may have gone on since.
-            var report = new StatusReport(
-                    admin.progress(nodes)
-                            .map(progress -> file.with(file.changes().asOf(progress, file.topology())))
-                            .orElse(file),
-                    nodes);
+            var report = new StatusReport(admin.withWhatIsUnderWay(nodes), nodes);
             List<String> unfinished = Stream.of(
                             HalfReshardings.of(folder, nodes),
                             UnfinishedRotations.of(folder, nodes),

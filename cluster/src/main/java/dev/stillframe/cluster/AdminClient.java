@@ -409,7 +409,7 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** What the controller says, if this replica is the first group's leader. */
-    public Optional<Progress> progress(int node, boolean attending) {
+    Optional<Progress> progress(int node, boolean attending) {
         try {
             HttpRequest.Builder request = request(node, "/v1/admin/change" + (attending ? "?attend=1" : ""));
             return Optional.of(Progress.read(new Decoder(succeed(node, request, STATUS_TIMEOUT))));
@@ -419,13 +419,24 @@ public final class AdminClient implements AutoCloseable {
     }
 
     /** The same from whichever replica leads the first group. */
-    public Optional<Progress> progress(List<NodeStatus> nodes) {
+    Optional<Progress> progress(List<NodeStatus> nodes) {
         Topology topology = config.topology();
         return nodes.stream()
                 .filter(node ->
                         node.isLeader() && topology.groupOf(node.member().node()) == Change.groupOf(topology))
                 .max(Comparator.comparingLong(NodeStatus::term))
                 .flatMap(leader -> progress(leader.member().node(), false));
+    }
+
+    Optional<Progress> progress() {
+        return progress(survey(config.membersOf(Change.groupOf(config.topology()))));
+    }
+
+    /** The file says what was under way when a command last looked, and the controller may have gone on since. */
+    public ClusterConfig withWhatIsUnderWay(List<NodeStatus> nodes) {
+        return progress(nodes)
+                .map(told -> config.with(config.changes().asOf(told, config.topology())))
+                .orElse(config);
     }
 
     /** What a new group starts with. */

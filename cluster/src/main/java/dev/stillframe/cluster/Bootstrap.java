@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,9 +14,10 @@ public final class Bootstrap {
 
     /** Returns the groups that it started, once each has a leader. A group with any data is left alone. */
     public static List<Integer> run(ClusterFolder cluster, Watch watch) {
-        ClusterConfig config = cluster.config();
+
         try (var admin = new AdminClient(cluster)) {
             List<NodeStatus> nodes = admin.requireCurrent(admin.status());
+            ClusterConfig config = admin.withWhatIsUnderWay(nodes);
             var empty = new ArrayList<Integer>();
             for (int group : config.topology().groupNumbers()) {
                 if (needsStart(group, nodes, config)) {
@@ -51,8 +53,9 @@ public final class Bootstrap {
             }
         }
         // Every group has every application, and may keep a removed service's rows, though it lists no shard.
-        boolean joining = config.membersOf(group).stream()
-                .allMatch(member -> config.changes().moving().contains(member.node()));
+        boolean joining = config.changes().unfinished().equals(Wish.ADD_GROUPS)
+                && config.membersOf(group).stream()
+                        .allMatch(member -> config.changes().moving().contains(member.node()));
         if (nodes.stream().anyMatch(node -> joining ? !node.shardsOf(group).isEmpty() : node.knowsAnApplication())) {
             throw new ClusterException("applications are deployed on " + Topology.groupName(group) + ", so it has"
                     + " run before and has lost its disks. Mount them, or use `stillframe restore`");

@@ -75,7 +75,7 @@ public record Changes(
     }
 
     /** With what the controller says is under way. */
-    public Changes asOf(Progress progress, Topology ofFile) {
+    Changes asOf(Progress progress, Topology ofFile) {
         Change change = progress.change();
         return change == null || !change.hasBegun()
                 ? finished()

@@ -58,7 +58,7 @@ public record ClusterConfig(
                 revocations);
     }
 
-    public ClusterConfig with(Changes changed) {
+    ClusterConfig with(Changes changed) {
         return new ClusterConfig(topology, tls, limits, everyMember, clientKeys, names, changed, revocations);
     }
 

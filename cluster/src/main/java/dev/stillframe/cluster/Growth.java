@@ -158,7 +158,7 @@ public final class Growth implements AutoCloseable {
         var edit = new FileEdit(ClusterFile.read(file), config(), run.rosterOfController());
         List<String> differences = edit.differences();
         if (!differences.isEmpty()) {
-            run.fulfil("apply", () -> edit.plan(run.admin(), allowSameHost));
+            run.fulfilAnew("apply", () -> edit.plan(run.admin(), allowSameHost));
         }
         return differences;
     }

@@ -62,8 +62,7 @@ public record Refresh(List<Roster> heard) {
     private static UnaryOperator<ClusterConfig> changeFor(ClusterFolder folder, AdminClient admin) {
         Refresh refresh = askAll(folder.config(), admin).requireAny(admin);
         ClusterConfig known = refresh.appliedTo(folder.config());
-        AdminClient there = admin.with(known);
-        Optional<Progress> progress = there.progress(there.survey(known.membersOf(Change.groupOf(known.topology()))));
+        Optional<Progress> progress = admin.with(known).progress();
         return file ->
                 progress.map(told -> asOf(told, refresh.appliedTo(file))).orElseGet(() -> refresh.appliedTo(file));
     }
@@ -100,6 +99,10 @@ public record Refresh(List<Roster> heard) {
                     .map(node -> changed.node(node.node()))
                     .filter(NodeFolder::isAtHand)
                     .forEach(NodeFolder::writeOwnFile);
+            file.changes().moving().stream()
+                    .filter(node -> changed.config().topology().hasNode(node)
+                            && !changed.config().changes().moving().contains(node))
+                    .forEach(node -> changed.node(node).noteBegun());
             return changed.config();
         });
     }

@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.across.change.Progress;
 import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.cluster.Signers;
 import java.io.IOException;
@@ -231,6 +232,13 @@ public final class Rotation {
                 requireSameNodes(node);
             }
             admin.requireKnownMachines(all);
+            // Its new nodes may have folders that this file does not list yet.
+            admin.progress()
+                    .filter(Progress::hasPendingStep)
+                    .map(Progress::change)
+                    .ifPresent(change -> {
+                        throw new ClusterException(change.whyNoOther());
+                    });
             folder.requireLatestKeys(all);
             return all;
         }

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -114,30 +115,39 @@ final class WishRun implements AutoCloseable {
                 : last != null && isOpen(last) ? last.command() : "";
     }
 
-    /** Returns the nodes that have joined, once the cluster has the shape that the plan asks for. */
+    /** Returns the nodes that have joined, once the cluster has the shape that the plan asks for. It follows the same command's earlier wish. */
     List<Member> fulfil(String command, Supplier<Plan> plans) {
         Wish last = lastWish(controller.folder().path());
         Change change = progress.change();
-        Wish wish;
-        if (last != null && last.command().equals(command) && isOpen(last)) {
-            wish = resuming(last);
-        } else if (change != null
-                && change.hasBegun()
-                && change.wish().command().equals(command)) {
-            wish = resuming(change.wish());
-        } else {
-            wish = state(command, change != null && change.hasBegun() ? planAfter(change, plans) : planAnew(plans));
+        if (last != null
+                && last.command().equals(command)
+                && progress.fateOf(last) instanceof Progress.Fate.Fulfilled) {
+            return follow(resuming(last), plans);
         }
-        List<Integer> joined = follow(wish, plans);
-        forget();
-        List<Member> members = joined.stream()
-                .filter(config().topology()::hasNode)
-                .map(config()::member)
-                .toList();
-        members.stream()
-                .filter(member -> !config().changes().moving().contains(member.node()))
-                .forEach(member -> controller.folder().node(member.node()).noteBegun());
-        return members;
+        // A wish that has not begun, or has steps to go, is made anew: its options may differ, and its folders be from
+        // before a rotation.
+        if (change != null
+                && change.hasBegun()
+                && change.wish().command().equals(command)
+                && !change.wish().goal().isGradual()) {
+            return follow(resuming(change.wish()), plans);
+        }
+        return fulfilAnew(command, plans);
+    }
+
+    /** The same, whatever was wished before. */
+    List<Member> fulfilAnew(String command, Supplier<Plan> plans) {
+        Change change = progress.change();
+        Plan plan = change != null && change.hasBegun() ? planAfter(change, plans) : planAfterNone(plans);
+        // The controller may yet agree on the last wish's machines, so their folders stay until this wish has taken its
+        // place.
+        boolean mayEnrol = change == null || !change.running() || !change.awaitsAgreementOnMachines();
+        Wish last = lastWish(controller.folder().path());
+        Wish wish = state(command, plan, mayEnrol);
+        if (last != null) {
+            discardUnlessAgreed(last);
+        }
+        return follow(wish, plans);
     }
 
     private boolean isOpen(Wish wish) {
@@ -165,7 +175,7 @@ final class WishRun implements AutoCloseable {
     }
 
     /** A change could remove a node that is half replaced, whose old key could then never get its end. */
-    private Plan planAnew(Supplier<Plan> plans) {
+    private Plan planAfterNone(Supplier<Plan> plans) {
         List<String> advice = config().changes().signers().keyLimits().isEmpty()
                 ? List.of()
                 : Replacement.unfinished(config(), admin().survey(config().members()));
@@ -175,13 +185,18 @@ final class WishRun implements AutoCloseable {
         return plans.get();
     }
 
-    private Wish state(String command, Plan plan) {
+    private Wish state(String command, Plan plan, boolean mayEnrol) {
         Topology now = config().topology();
         Goal goal = plan.goal();
         Topology next = goal.next(now);
         Change change = progress.change();
         boolean behind = change != null && change.hasBegun() && change.epoch() > now.epoch();
-        Enrolment enrolment = next == null || behind ? Enrolment.NONE : plan.enrol(next);
+        // The controller asks for the machines that a wish lacks.
+        boolean later = behind
+                || (!mayEnrol
+                        && next != null
+                        && !new Transition(now, next).newProcesses().isEmpty());
+        Enrolment enrolment = next == null || later ? Enrolment.NONE : plan.enrol(next);
         var wish = new Wish(
                 new SecureRandom().nextLong(),
                 command,
@@ -197,7 +212,7 @@ final class WishRun implements AutoCloseable {
     private void send(Wish wish) {
         watch.atLeast(Duration.ofSeconds(5)).await(FIRST_GROUP, () -> {
             try {
-                if (controller.ask(true) != null && controller.state(wish)) {
+                if (controller.ask(false) != null && controller.state(wish)) {
                     return List.of();
                 }
             } catch (ClusterException e) {
@@ -207,7 +222,7 @@ final class WishRun implements AutoCloseable {
         });
     }
 
-    private List<Integer> follow(Wish first, Supplier<Plan> plans) {
+    private List<Member> follow(Wish first, Supplier<Plan> plans) {
         var joined = new TreeSet<Integer>();
         if (first.goal() instanceof Goal.OneEpoch(Topology wanted)) {
             joined.addAll(new Transition(first.from(), wanted).joining());
@@ -226,19 +241,31 @@ final class WishRun implements AutoCloseable {
             account.tell(controller.folder());
             switch (told.fateOf(wish)) {
                 case Progress.Fate.Fulfilled _ -> {
-                    return List.copyOf(joined);
+                    return end(joined);
                 }
                 case Progress.Fate.Failed(String reason) -> throw giveUp(wish, reason);
                 case Progress.Fate.Unknown _ -> send(wish);
                 case Progress.Fate.UnderWay _
                 when told.waiting().equals(Wait.NEW_MACHINES) -> {
-                    newMachines().discard(wish.enrolment());
-                    wish = state(wish.command(), plans.get());
+                    discardUnlessAgreed(wish);
+                    wish = state(wish.command(), plans.get(), true);
                 }
                 case Progress.Fate.UnderWay _ -> {}
             }
             account.waitFor(told.waiting());
         }
+    }
+
+    private List<Member> end(Set<Integer> joined) {
+        forget();
+        List<Member> members = joined.stream()
+                .filter(config().topology()::hasNode)
+                .map(config()::member)
+                .toList();
+        members.stream()
+                .filter(member -> !config().changes().moving().contains(member.node()))
+                .forEach(member -> controller.folder().node(member.node()).noteBegun());
+        return members;
     }
 
     /** Whether the file may have to change. */
@@ -253,14 +280,17 @@ final class WishRun implements AutoCloseable {
     }
 
     private ClusterException giveUp(Wish wish, String reason) {
-        Progress told = controller.ask(false);
-        if (told != null
-                && controller.note(told)
-                && (!told.hasBegun() || !(told.fateOf(wish) instanceof Progress.Fate.UnderWay))) {
-            newMachines().discard(wish.enrolment());
-            forget();
-        }
+        discardUnlessAgreed(wish);
+        forget();
         return new ClusterException(reason);
+    }
+
+    /** For a wish that was refused, or whose machines the controller no longer wants. In doubt, the folders stay. */
+    private void discardUnlessAgreed(Wish wish) {
+        Progress told = wish.enrolment().keys().isEmpty() ? null : controller.ask(false);
+        if (told != null && controller.note(told) && (!told.hasPendingStep() || told.awaitingNodes() != null)) {
+            newMachines().discard(wish.enrolment());
+        }
     }
 
     private static @Nullable Wish lastWish(Path folder) {

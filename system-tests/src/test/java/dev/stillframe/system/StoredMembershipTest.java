@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,6 +116,30 @@ class StoredMembershipTest {
             eventually("the group has a leader", () -> cluster.admin().leader(0).isPresent());
             run(dir, "reader", "remove").output();
             assertThat(config(dir).member(0).generation()).isOne();
+        }
+    }
+
+    @Test
+    void aWishThatHasTakenNoStepIsMadeAnewWithItsNewOptionsAndKeys() {
+        int port = FreePorts.find(12);
+        try (TestCluster cluster = TestCluster.start(TestCluster.plan(2, 2).withFirstPort(port), dir)) {
+            cluster.nodes.freeze(3);
+            assertThat(run(dir, "replicas", 3, "--wait-s", 1).complaint())
+                    .contains("a leader with a majority behind it: g1");
+            cluster.nodes.resume(3);
+            cluster.nodes.awaitReady(TestCluster.PATIENCE);
+            eventually(
+                    "it needs its operator", () -> run(dir, "status").output().contains("It waits for the command"));
+            run(dir, "rotate", "cluster-key").output();
+
+            var again = CompletableFuture.supplyAsync(() -> run(dir, "replicas", 3));
+            eventually("the groups have grown", () -> {
+                cluster.nodes.follow();
+                return again.isDone();
+            });
+
+            assertThat(again.join().output()).contains("3 replicas");
+            assertThat(dir).isDirectoryNotContaining("glob:**.retired-*");
         }
     }
 

@@ -63,6 +63,11 @@ public record Change(
         return "`stillframe " + wish.command() + "` has not finished. Run it again to see what it waits for";
     }
 
+    /** Whether its wish brings machines for an epoch that is not agreed yet. */
+    public boolean awaitsAgreementOnMachines() {
+        return !wish.enrolment().keys().isEmpty() && wish.enrolment().epoch() > epoch;
+    }
+
     /** The step that is agreed, and not yet in effect under this topology. */
     public @Nullable Step pendingAt(Topology now) {
         return step != null && step.epoch().number() > now.epoch() ? step : null;
@@ -169,7 +174,7 @@ public record Change(
         }
     }
 
-    private static byte[] key() {
+    public static byte[] key() {
         return PlatformRow.CHANGE.key().toBytes();
     }
 }

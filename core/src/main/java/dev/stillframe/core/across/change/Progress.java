@@ -31,6 +31,11 @@ public record Progress(Topology now, @Nullable Change change, Wait waiting) {
         return change != null && change.hasBegun();
     }
 
+    /** Whether it has agreed on an epoch that has yet to begin. */
+    public boolean hasPendingStep() {
+        return change != null && change.pendingAt(now) != null;
+    }
+
     public Fate fateOf(Wish wish) {
         if (change != null && change.refused() != null && change.refused().wishId() == wish.id()) {
             return new Fate.Failed(change.refused().reason());

@@ -17,6 +17,7 @@ import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Submissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -59,6 +60,11 @@ public final class Controller {
     private long nextRoundAt;
     private long attendedUntil;
     private boolean writing;
+
+    /** An idle controller looks ten times a second, and the row has a whole topology. */
+    private byte @Nullable [] lastRow;
+
+    private @Nullable Change lastChange;
 
     public Controller(Parts parts) {
         this.parts = parts;
@@ -296,7 +302,12 @@ public final class Controller {
     }
 
     private @Nullable Change stored() {
-        return Change.of(parts.ledger().certified().state());
+        byte[] row = parts.ledger().certified().state().get(Change.key());
+        if (!Arrays.equals(row, lastRow)) {
+            lastRow = row;
+            lastChange = Change.of(parts.ledger().certified().state());
+        }
+        return lastChange;
     }
 
     /** Goes through some conditions in order, as far as the first that is not met. */
