@@ -38,7 +38,8 @@ to do. `Goal.next` gives the next topology from the present one, so nothing is c
 4. **Epochs never go back.** A row that knows less than the node is *overtaken*, and ends. Before it agrees, the controller hears every node within reach, and any later epoch with them.
 5. **No group loses a replica for a node that nobody will start.** Stopping a node, and agreeing on new ones, need a command that asked in the last 5 s.
 6. **The group that announces an epoch is in it.** To remove the first group, its controller first copies the row to the next. Otherwise the only nodes that knew could all have exited.
-7. **Silence is counted in rounds,** so a controller that was paused takes nobody for stopped.
+7. **A node leaves only after one that stays has stored the epoch.**
+8. **Silence is counted in rounds,** so a controller that was paused takes nobody for stopped.
 
 If the first group loses its majority between agreeing and announcing, and the only node that has the epoch is out of reach, two epochs can get one
 number. Nodes then refuse each other's rosters, and that node must be replaced. The commands of 0.5.0 had the same gap.
@@ -59,4 +60,5 @@ number. Nodes then refuse each other's rosters, and that node must be replaced. 
 ## What went wrong
 
 - **Two wishes displaced each other for ever** (8 of the first 65 seeds). Each command found its wish gone, and stated it again sooner than the controller could agree. A displaced wish is now told so.
+- **A group that shrank to two could stop for good** (bug 2300; about 1 seed in 100, such as 4000026). As the commands had done, the controller told the nodes that leave first, and they exited. If a node that stays restarted before it had heard, it waited for one of them to elect, and no controller was left to tell it. They now only turn their clients away, and hear of the epoch from a node that has stored it.
 - **Shrinking met no faults.** It waits 9 s for reads, which the imitation never did, and a storm lasts 7 s at most. A storm now goes on until a resizing ends, for up to 12 s.

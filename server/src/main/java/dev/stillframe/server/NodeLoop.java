@@ -163,7 +163,7 @@ final class NodeLoop {
         links = new Links(
                 membership, self.node(), settings::secrets, heapBytes, transport, tls, threads("resolver", 4), inbox);
         Executor aside = threads("reports", 1);
-        directory = new RealDirectory(folder, membership, links, loop, aside, this::stop);
+        directory = new RealDirectory(folder, membership, links, loop, aside, this::turnClientsAway, this::stop);
         // Recover before listening: a peer or client that is refused goes elsewhere at once.
         replicas = NodeReplicas.start(settings, seats);
         replica = replicas.own().replica();
@@ -454,9 +454,13 @@ final class NodeLoop {
     private void leave() {
         if (!removed) {
             removed = true;
-            loop.execute(() -> Halt.onFailure(() -> lanes.drain()));
+            turnClientsAway();
             var _ = loop.schedule(() -> Halt.onFailure(this::drain), LEAVING_SECONDS, TimeUnit.SECONDS);
         }
+    }
+
+    private void turnClientsAway() {
+        loop.execute(() -> Halt.onFailure(() -> lanes.drain()));
     }
 
     /** It is asked for again each second, for as long as there is a reason. No group's reason may cost another its majority. */

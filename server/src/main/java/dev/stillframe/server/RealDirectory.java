@@ -29,6 +29,7 @@ final class RealDirectory implements Directory {
     private final Links links;
     private final Executor loop;
     private final Executor aside;
+    private final Runnable turnClientsAway;
     private final Runnable stop;
     private final Set<Integer> founding = new HashSet<>();
 
@@ -38,12 +39,20 @@ final class RealDirectory implements Directory {
     private List<byte[]> keysWithNoEnd = List.of();
 
     /** {@code aside} is one thread that may wait for the disk. */
-    RealDirectory(NodeFolder folder, Membership membership, Links links, Executor loop, Executor aside, Runnable stop) {
+    RealDirectory(
+            NodeFolder folder,
+            Membership membership,
+            Links links,
+            Executor loop,
+            Executor aside,
+            Runnable turnClientsAway,
+            Runnable stop) {
         this.folder = folder;
         this.membership = membership;
         this.links = links;
         this.loop = loop;
         this.aside = aside;
+        this.turnClientsAway = turnClientsAway;
         this.stop = stop;
     }
 
@@ -110,6 +119,11 @@ final class RealDirectory implements Directory {
             LOG.warn("cannot write the first data of {}: {}", Topology.groupName(group), ClusterException.reason(e));
             return false;
         }
+    }
+
+    @Override
+    public void turnClientsAway() {
+        turnClientsAway.run();
     }
 
     @Override

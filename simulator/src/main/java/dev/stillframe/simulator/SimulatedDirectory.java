@@ -3,6 +3,7 @@ package dev.stillframe.simulator;
 import dev.stillframe.core.base.cluster.Epoch;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.host.Directory;
 import java.util.List;
@@ -41,8 +42,18 @@ record SimulatedDirectory(SimulatedCluster cluster, ReplicaProcess process, Mach
         process.after(
                 0,
                 () -> process.post(replica -> {
+                    List<Machine> leaving = new Transition(machine.settings().topology(), epoch.topology())
+                            .leaving().stream()
+                                    .filter(_ -> epoch.number() > machine.epoch())
+                                    .map(cluster::machine)
+                                    .toList();
                     cluster.reach(epoch.topology());
                     machine.learn(epoch.topology(), epoch.signers(), replica);
+                    // They dial this node again once it has cut their links. One that is out of reach lingers under its
+                    // old topology.
+                    leaving.stream()
+                            .filter(each -> cluster.network().links(each.node(), machine.node()))
+                            .forEach(each -> each.hear(epoch.topology()));
                 }));
     }
 
@@ -67,6 +78,10 @@ record SimulatedDirectory(SimulatedCluster cluster, ReplicaProcess process, Mach
             process.post(_ -> done.run());
         });
     }
+
+    /** Simulated clients go on calling it, as real ones may for a moment. */
+    @Override
+    public void turnClientsAway() {}
 
     @Override
     public void stop() {

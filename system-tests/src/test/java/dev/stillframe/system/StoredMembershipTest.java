@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -126,6 +128,8 @@ class StoredMembershipTest {
             cluster.nodes.freeze(3);
             assertThat(run(dir, "replicas", 3, "--wait-s", 1).complaint())
                     .contains("a leader with a majority behind it: g1");
+            // A command counts as watching for 5 s after it last asked.
+            LockSupport.parkNanos(Duration.ofSeconds(6).toNanos());
             cluster.nodes.resume(3);
             cluster.nodes.awaitReady(TestCluster.PATIENCE);
             eventually(

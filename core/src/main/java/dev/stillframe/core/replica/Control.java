@@ -67,7 +67,7 @@ final class Control {
         Controller present = controller();
         switch (note) {
             case ControlNote.Call call -> node.send(from, standing(call.askedAt()));
-            case ControlNote.Leave leave -> directory.learn(leave.epoch());
+            case ControlNote.Leave leave when leave.epoch() == node.topology().epoch() -> directory.turnClientsAway();
             case ControlNote.Stop stop when stop.epoch() == node.topology().epoch() -> directory.stop();
             case ControlNote.Found found
             when found.group() >= node.topology().groupBound() ->
@@ -75,7 +75,8 @@ final class Control {
                         found.group(), found.founding(), () -> node.send(from, new ControlNote.Founded(found.group())));
             case Standing standing when present != null -> present.receive(from, standing);
             case ControlNote.Founded founded when present != null -> present.receive(from, founded);
-            case ControlNote.Stop _,
+            case ControlNote.Leave _,
+                    ControlNote.Stop _,
                     ControlNote.Found _,
                     Standing _,
                     ControlNote.Founded _ -> {} // These have come too late.

@@ -117,6 +117,26 @@ class ControllerTest {
         assertThat(all.getLast().isUp()).isFalse();
     }
 
+    /** A group with two votes elects only once its third replica answers, until it knows that this one has left. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 1_000, 1_700})
+    void aNodeThatLeavesStaysUntilItsGroupCanElectWithoutIt(int afterMillis) {
+        start(new Topology(2, 3));
+        SimulatedCommand command = it.resize(2);
+        cluster.await("the last step", () -> {
+            Change change = cluster.awaitLeader(0).replica().progress(false).change();
+            return change != null && change.epoch() == 2;
+        });
+        it.stage.runFor(afterMillis);
+        List<Machine> staying = Stream.of(0, 1, 3, 4).map(cluster::machine).toList();
+        staying.forEach(Machine::cutPower);
+        it.stage.runFor(5_000);
+        staying.forEach(Machine::start);
+
+        it.succeeds(command);
+        it.countOnEveryNode();
+    }
+
     @Test
     void noGroupGrowsPastTwiceTheSmallestSizeThatItHasHad() {
         start(new Topology(1, 2));

@@ -33,6 +33,9 @@ public interface Directory {
     /** Has a shared node write the first data of its replica of a new group, unless it has some. It calls back only if that succeeds. */
     void found(int group, byte[] founding, Runnable done);
 
+    /** Finishes the calls under way, and takes no more. It stays in its groups. */
+    void turnClientsAway();
+
     /** Begins a planned stop. */
     void stop();
 }

@@ -79,13 +79,16 @@ final class Announcement {
         return data.stream().map(FirstData::holder).distinct().toList();
     }
 
-    /** The nodes that leave hear first. The rest hear from this node, ahead of its next roll call. */
+    /**
+     * The others hear from this node, ahead of its next roll call. Those that leave hear only when a node that stays turns them
+     * away, since their groups may need them to elect until it has stored the epoch.
+     */
     Wait begin(Transition transition, Epoch epoch) {
         Topology now = transition.before();
         List<Integer> leaving = transition.leaving().stream()
                 .filter(seat -> !now.isHeld(seat) && !roll.isSilent(seat))
                 .toList();
-        leaving.forEach(process -> node.send(process, new ControlNote.Leave(epoch)));
+        leaving.forEach(process -> node.send(process, new ControlNote.Leave(now.epoch())));
         lastCallsEndAt = Math.min(lastCallsEndAt, node.now() + (leaving.isEmpty() ? 0 : LAST_CALLS_MICROS));
         if (node.now() >= lastCallsEndAt) {
             directory.learn(epoch);

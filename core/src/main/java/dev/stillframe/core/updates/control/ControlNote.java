@@ -1,6 +1,5 @@
 package dev.stillframe.core.updates.control;
 
-import dev.stillframe.core.base.cluster.Epoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -21,8 +20,8 @@ public sealed interface ControlNote extends LinkMessage
     /** Stops a process whose replicas are to move in the epoch after this one. */
     record Stop(long epoch) implements ControlNote {}
 
-    /** Tells a process of the epoch that leaves it out, while its peers still listen to it. */
-    record Leave(Epoch epoch) implements ControlNote {}
+    /** Has a process turn its clients away, since the epoch after this one leaves it out. */
+    record Leave(long epoch) implements ControlNote {}
 
     /** Gives a shared node the first state of its replica of a new group. */
     record Found(int group, byte[] founding) implements ControlNote {}
@@ -34,7 +33,7 @@ public sealed interface ControlNote extends LinkMessage
             case 0 -> new Call(in.i64());
             case 1 -> new Standing(in.i64(), in.bool(), in.bool(), in.i64(), in.varint(), in.i64());
             case 2 -> new Stop(in.i64());
-            case 3 -> new Leave(Epoch.read(in));
+            case 3 -> new Leave(in.i64());
             case 4 -> new Found(in.below(Topology.MOST_GROUPS), in.bytes());
             default -> new Founded(in.below(Topology.MOST_GROUPS));
         };
@@ -58,7 +57,7 @@ public sealed interface ControlNote extends LinkMessage
                         .varint(standing.height())
                         .i64(standing.clockMicros());
             case Stop stop -> out.u8(2).i64(stop.epoch());
-            case Leave leave -> leave.epoch().write(out.u8(3));
+            case Leave leave -> out.u8(3).i64(leave.epoch());
             case Found found -> out.u8(4).varint(found.group()).bytes(found.founding());
             case Founded founded -> out.u8(5).varint(founded.group());
         }
