@@ -24,7 +24,7 @@ def receive():
     return stream.read(struct.unpack(">i", stream.read(4))[0])
 
 
-hello = struct.pack(">4siiiqii", b"SFLK", 8, 5, 5, 0, me, peer) + os.urandom(16)
+hello = struct.pack(">4siiiqii", b"SFLK", 8, 6, 6, 0, me, peer) + os.urandom(16)
 send(hello)
 secret = bytes.fromhex(open(f"{folder}/cluster.key").read(64))
 send(hmac.digest(secret, b"stillframe link dialler" + hello + receive()[:16], "sha256"))
