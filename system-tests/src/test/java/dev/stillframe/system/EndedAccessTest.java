@@ -5,6 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import dev.stillframe.cluster.AdminClient;
+import dev.stillframe.core.across.change.Enrolment;
+import dev.stillframe.core.across.change.Goal;
+import dev.stillframe.core.across.change.Wish;
+import dev.stillframe.core.base.cluster.Signers;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.concurrent.CompletableFuture;
 import dev.stillframe.cluster.ClientKeys;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterFile;
@@ -90,6 +97,26 @@ class EndedAccessTest {
         }
 
         assertThat(codes).doesNotContain("ok");
+    }
+
+    @Test
+    void aChangeOfNodesThatACutLinkHoldsIsNotBegunAfterItsKeysRevocation() throws InterruptedException {
+        ClusterFolder folder = TestCluster.plan(2, 1).create(dir);
+        String key = ClientKeys.add(folder, "leaked", true, false, false, List.of());
+        var wish = new Wish(7, "nothing", new Goal.None(), folder.config().topology(), Signers.NONE, Enrolment.NONE);
+
+        try (TestCluster cluster = TestCluster.start(folder);
+                var leaked = new AdminClient(folder, key)) {
+            cluster.admin().inject(0, Faults.dropping(List.of("g1-r0")));
+            var request = leaked.request(1, "/v1/admin/wish?group=0").POST(BodyPublishers.ofByteArray(wish.toBytes()));
+            var reply = CompletableFuture.supplyAsync(() -> leaked.send(1, request, TestCluster.PATIENCE));
+            Thread.sleep(300);
+            ClientKeys.revoke(folder, "leaked");
+            eventually("the leader has ended the key", () -> leaked.survey(List.of(folder.config().member(0))).getFirst().isUnknown());
+            cluster.admin().inject(0, Faults.NONE);
+
+            assertThat(reply.join().statusCode()).isNotEqualTo(200);
+        }
     }
 
     /** Neither node can vouch for the other, though they make a majority. */

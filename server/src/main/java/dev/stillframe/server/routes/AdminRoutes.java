@@ -64,7 +64,7 @@ public final class AdminRoutes {
             case "/v1/admin/move" -> move(head, key);
             case "/v1/admin/shards" -> toLeader(head, key, Command.DescribeShards::new);
             case "/v1/admin/reshard" -> reshard(head, key);
-            case "/v1/admin/wish" -> wish(head);
+            case "/v1/admin/wish" -> wish(head, key);
             case "/v1/admin/change" -> change(head);
             case "/v1/admin/roster" ->
                 head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
@@ -151,12 +151,12 @@ public final class AdminRoutes {
         return Route.withNoBody(toLeader(head, key, _ -> command).handler());
     }
 
-    private Route wish(Head head) {
+    private Route wish(Head head, long key) {
         int group = (int) head.parameter("group", 0, Topology.MOST_GROUPS - 1);
         return head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> {
             try {
                 var wish = new Command.MakeWish(Wish.read(new Decoder(body)));
-                command(done, (it, then) -> it.administer(group, wish, then));
+                command(done, (it, then) -> it.administer(group, wish, key, then));
             } catch (MalformedException e) {
                 done.accept(Reply.failure(Code.BAD_REQUEST, "this is no wish: " + ClusterException.reason(e)));
             }
