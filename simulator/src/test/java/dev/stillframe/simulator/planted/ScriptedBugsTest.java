@@ -62,7 +62,9 @@ class ScriptedBugsTest {
     @Test
     void everyBugStillHasItsPlaceAndItsScenario() {
         assertThat(CASES).allSatisfy(each -> {
-            assertThat(each.bug().editedSource()).contains(each.bug().wrong());
+            for (PlantedBug edit : each.edits()) {
+ assertThat(edit.editedSource()).contains(edit.wrong());
+}
             assertThat(Class.forName(each.className(), false, getClass().getClassLoader())
                             .getDeclaredMethods())
                     .anyMatch(method -> method.getName().equals(each.method()));
@@ -78,7 +80,7 @@ class ScriptedBugsTest {
     @ParameterizedTest(allowZeroInvocations = true)
     @MethodSource("chosen")
     void isCaught(ScriptedBug planted, @TempDir Path scratch) throws Exception {
-        try (URLClassLoader loader = planted.bug().plantIn(scratch)) {
+        try (URLClassLoader loader = PlantedBug.plantAll(planted.edits(), scratch)) {
             Class<?> scenario = loader.loadClass(planted.className());
             Constructor<?> constructor = scenario.getDeclaredConstructor();
             Method method = scenario.getDeclaredMethod(planted.method());
