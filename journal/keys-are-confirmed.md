@@ -46,6 +46,9 @@ Bugs 2107 and 1413 had one cause: a key was judged once, by one node, on what th
 | | All peers, a peer that is vouched for, or a ready replica | Chosen, in `Membership`. Consensus already decides when a group can have forgotten nothing |
 | How an operator reaches such a node | Restart it with a flag | `status` would fail just when it is needed, and the flag would let every caller in. Kept as `--trust-own-keys`, for groups of one |
 | | Commands show that they hold `cluster.key` | Chosen, in `OperatorProof`. Whoever has that can act as a node anyway |
+| How `upgrade` reaches waiting nodes, which have no links | The same | It stopped the documented steps in the middle of their outage, since an operator need not keep that file. Kept for when a node is down |
+| | They take their own file's admin key | A revoked key could make a node with an old folder go on, which cannot be undone |
+| | The command gathers a keyed hash from each node, and shows their XOR | Chosen, in `KeyAgreement`. An upgrade needs every node anyway. A revoked key can still read the status of a waiting node that has an old folder |
 
 ## Limits
 

@@ -7,7 +7,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} does not answer. Start it again, or replace it."
+          summary: "{{ $labels.instance }} is down, or has reached too few nodes since its start to take a key. `stillframe status` says which."
       - alert: StillframeClusterDown
         expr: absent(up{job="stillframe"} == 1)
         for: 1m

@@ -70,12 +70,19 @@ public record NodeStatus(Member member, JsonNode json) {
         return role().equals(UNKNOWN);
     }
 
+    /** Whether it is unknown only because it takes no key yet, as any node may for a moment after its start. */
+    boolean takesNoKeyYet() {
+        return isUnknown() && warnings().getFirst().contains(OperatorProof.NEEDED);
+    }
+
     /** A command must take a node that turns it away neither for one that is down, nor for one that is well. */
     public NodeStatus requireKnown() {
         if (isUnknown()) {
             throw new ClusterException(
                     member.id() + " answers, but gives " + warnings().getFirst()
-                            + ". Check that this folder's admin.key is valid, and that its files are this cluster's");
+                            + (takesNoKeyYet()
+                                    ? ""
+                                    : ". Check that this folder's admin.key is valid, and that its files are this cluster's"));
         }
         return this;
     }

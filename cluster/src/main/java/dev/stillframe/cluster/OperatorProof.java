@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperatorProof {
     public static final String HEADER = "Stillframe-Operator";
+
+    /** Why such a node refuses. */
+    public static final String NEEDED = "this node has reached too few others since its start to know which keys are"
+            + " revoked, so it takes none. Start the other nodes, or force an election, or start this one with --trust-own-keys."
+            + " Until then, commands work only in a folder that has some node's cluster.key";
+
     private static final int BYTES = 16;
 
     private OperatorProof() {}

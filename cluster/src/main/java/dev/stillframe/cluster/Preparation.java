@@ -44,7 +44,7 @@ public record Preparation(
     }
 
     /** A waiting node's answer to {@code GET /v1/admin/status}. {@code prepared} is null while it is at work. */
-    public static String status(String id, long epoch, @Nullable Preparation prepared) {
+    public static String status(String id, long epoch, long keyShare, @Nullable Preparation prepared) {
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
                 .put("id", id)
@@ -52,6 +52,7 @@ public record Preparation(
                 .put("version", Version.release())
                 .put("newest_cluster_version", Version.CURRENT)
                 .put("epoch", epoch)
+                .put(KeyAgreement.NAME, Long.toString(keyShare))
                 .put("ready", false);
         var warnings = json.putArray("warnings")
                 .add(prepared == null ? "it is preparing its new files for `stillframe upgrade`" : WAITING);

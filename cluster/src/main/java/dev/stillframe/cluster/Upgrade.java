@@ -58,7 +58,7 @@ public final class Upgrade {
     }
 
     private void decide(Consent consent) {
-        List<NodeStatus> nodes = admin.requireCurrent(admin.status());
+        List<NodeStatus> nodes = admin.requireCurrent(status());
         if (nodes.stream().noneMatch(Upgrade::hasGoneOn)) {
             requireFinishedChanges();
             nodes = awaitPrepared();
@@ -88,6 +88,13 @@ public final class Upgrade {
                         + " command is interrupted, run it again.");
     }
 
+    /** A node that has gone on takes no key until it has reached the others. */
+    private List<NodeStatus> status() {
+        return admin.survey(folder.config().members()).stream()
+                .map(node -> node.takesNoKeyYet() ? node : node.requireKnown())
+                .toList();
+    }
+
     /** An old copy of the file and the disks looks just like a cluster that has not grown. */
     private static boolean mayHaveGrown(ClusterFolder folder) {
         return folder.recordedVersion() <= LAST_VERSION_THAT_GREW_FROM_ONE
@@ -96,11 +103,11 @@ public final class Upgrade {
 
     /** Only a decision, from this folder or another, can have let it. */
     private static boolean hasGoneOn(NodeStatus node) {
-        return node.newestVersion() == Version.CURRENT && !Preparation.isWaiting(node);
+        return node.takesNoKeyYet() || (node.newestVersion() == Version.CURRENT && !Preparation.isWaiting(node));
     }
 
     static boolean runsEarlierVersion(NodeStatus node) {
-        return !node.isDown() && node.newestVersion() < Version.CURRENT;
+        return !node.isDown() && !node.takesNoKeyYet() && node.newestVersion() < Version.CURRENT;
     }
 
     private void requireFinishedChanges() {
@@ -112,7 +119,7 @@ public final class Upgrade {
 
     private List<NodeStatus> awaitPrepared() {
         while (true) {
-            List<NodeStatus> nodes = admin.requireCurrent(admin.status());
+            List<NodeStatus> nodes = admin.requireCurrent(status());
             if (nodes.stream().allMatch(Upgrade::runsEarlierVersion)) {
                 throw refusal("every node runs an earlier release. Run `stillframe upgrade --check`, stop all nodes,"
                         + " start them on " + Version.release() + ", and run this again");
@@ -120,7 +127,7 @@ public final class Upgrade {
             if (unprepared(nodes).isEmpty()) {
                 return nodes;
             }
-            watch.await("every node to prepare its files", () -> unprepared(admin.status()));
+            watch.await("every node to prepare its files", () -> unprepared(status()));
         }
     }
 
@@ -209,12 +216,13 @@ public final class Upgrade {
 
     /** Returns the nodes that are not yet ready. */
     private List<String> tellTheWaiting() {
-        List<NodeStatus> nodes = admin.status();
+        List<NodeStatus> nodes = status();
+        String path = Preparation.GO_ON + "?" + KeyAgreement.NAME + "=" + KeyAgreement.of(folder.config(), nodes);
         nodes.stream()
                 .filter(node -> Preparation.isWaiting(node) && !missedAChange(node))
                 .forEach(node -> {
                     int number = node.member().node();
-                    var request = admin.request(number, Preparation.GO_ON).POST(BodyPublishers.noBody());
+                    var request = admin.request(number, path).POST(BodyPublishers.noBody());
                     var _ = AdminClient.succeeds(() -> admin.send(number, request, TELLING));
                 });
         return nodes.stream()

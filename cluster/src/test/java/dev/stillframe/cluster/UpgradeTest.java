@@ -88,7 +88,7 @@ class UpgradeTest {
         var nodes = new ArrayList<NodeStatus>();
         for (Preparation each : prepared) {
             Member member = config.member(nodes.size());
-            nodes.add(new NodeStatus(member, new ObjectMapper().readTree(Preparation.status(member.id(), 0, each))));
+            nodes.add(new NodeStatus(member, new ObjectMapper().readTree(Preparation.status(member.id(), 0, 0, each))));
         }
         return nodes;
     }

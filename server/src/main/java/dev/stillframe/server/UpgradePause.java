@@ -92,7 +92,8 @@ final class UpgradePause implements Inbox {
                 config.needsKeys() || revoked.keysRequired());
         this.links = new Links(
                 membership, self, keys::secrets, heapBytes, transport, keys.tls(), Thread::startVirtualThread, this);
-        this.routes = new WaitingRoutes(access, folder.member().id(), topology.epoch());
+        this.routes = new WaitingRoutes(
+                access, config, folder.member(), keys.secrets().founding());
         var budget =
                 new HttpBudget(HttpBudget.connectionsWithin(heapBytes, Machine.descriptorsForClients()), HTTP_BYTES);
         this.http = new HttpServer(transport, keys.tls(), budget, routes);

@@ -70,6 +70,32 @@ class ConversionTest {
         assertThat(folder.node(1).data().resolve("prepared")).doesNotExist();
     }
 
+    @Test
+    void anUpgradeNeedsNoNodesFolderButOneNodesWordIsTooLittle() throws IOException {
+        ClusterFolder folder = Recording.FIFTH_RELEASE.copyTo(dir.resolve("cluster"));
+        Path operators = Files.createDirectory(dir.resolve("operator"));
+        for (String name : List.of(ClusterFile.NAME, "admin.key")) {
+            Files.copy(folder.path().resolve(name), operators.resolve(name));
+        }
+        try (TestCluster cluster = TestCluster.of(folder)) {
+            startAndAwaitPrepared(cluster, 0);
+            String share =
+                    cluster.admin().status(0).json().path("key_agreement").asText("0");
+            String path = "admin/upgrade?key_agreement=" + share;
+
+            assertThat(cluster.callWithoutKey(0, path, "", "Authorization", "Bearer " + folder.adminKey())
+                            .code())
+                    .isEqualTo("unauthorized");
+            assertThat(Cli.run("status", "--cluster", operators).output()).contains("prepared");
+
+            folder.config().processes().stream().skip(1).forEach(node -> cluster.nodes.start(node.node()));
+            assertThat(Cli.run("upgrade", "--wait-s", 90, "--cluster", operators)
+                            .output())
+                    .contains("now at version " + Version.CURRENT);
+            assertHoldsEverything(cluster, Recording.FIFTH_RELEASE);
+        }
+    }
+
     /** A group of one replica would serve without it, but a larger one could elect two leaders in a term. */
     @Test
     void thePreparedFilesKeepTheVote() throws IOException {

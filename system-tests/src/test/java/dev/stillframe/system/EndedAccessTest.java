@@ -6,12 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import dev.stillframe.cluster.AdminClient;
-import dev.stillframe.core.across.change.Enrolment;
-import dev.stillframe.core.across.change.Goal;
-import dev.stillframe.core.across.change.Wish;
-import dev.stillframe.core.base.cluster.Signers;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.util.concurrent.CompletableFuture;
 import dev.stillframe.cluster.ClientKeys;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterFile;
@@ -22,14 +16,20 @@ import dev.stillframe.cluster.KeyCheck;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.RevocationsFile;
 import dev.stillframe.cluster.Watch;
+import dev.stillframe.core.across.change.Enrolment;
+import dev.stillframe.core.across.change.Goal;
+import dev.stillframe.core.across.change.Wish;
+import dev.stillframe.core.base.cluster.Signers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -112,7 +112,11 @@ class EndedAccessTest {
             var reply = CompletableFuture.supplyAsync(() -> leaked.send(1, request, TestCluster.PATIENCE));
             Thread.sleep(300);
             ClientKeys.revoke(folder, "leaked");
-            eventually("the leader has ended the key", () -> leaked.survey(List.of(folder.config().member(0))).getFirst().isUnknown());
+            eventually(
+                    "the leader has ended the key",
+                    () -> leaked.survey(List.of(folder.config().member(0)))
+                            .getFirst()
+                            .isUnknown());
             cluster.admin().inject(0, Faults.NONE);
 
             assertThat(reply.join().statusCode()).isNotEqualTo(200);

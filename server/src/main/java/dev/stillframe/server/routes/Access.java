@@ -40,11 +40,6 @@ public final class Access {
     private static final ClientKey ANONYMOUS =
             new ClientKey(Request.ANONYMOUS, new byte[0], false, false, false, List.of());
 
-    private static final String UNVOUCHED =
-            "this node has reached too few others since its start to know which keys are"
-                    + " revoked, so it takes none. Start the other nodes, or force an election, or start this one with --trust-own-keys."
-                    + " Until then, commands work only in a folder that has some node's cluster.key";
-
     /** The key with which the node rehearses. It never leaves the process, and is for reads only. */
     private final String ownKey = UUID.randomUUID() + "-" + UUID.randomUUID();
 
@@ -124,7 +119,7 @@ public final class Access {
     KeyReport report(ClusterConfig config, String id) {
         var all = new ArrayList<>(problems);
         if (!vouched.getAsBoolean()) {
-            all.add(UNVOUCHED);
+            all.add(OperatorProof.NEEDED);
         }
         if (users != null) {
             all.addAll(users.problems());
@@ -190,7 +185,10 @@ public final class Access {
 
     /** A program's key. It refuses end users, so a path is closed to them unless it asks for the {@link #principal}. */
     ClientKey caller(HttpHeaders headers) {
-        Principal who = principal(headers);
+        return keyOfProgram(principal(headers));
+    }
+
+    private static ClientKey keyOfProgram(Principal who) {
         if (who.isUser()) {
             throw forbidden("an end user may only call and watch methods that are for users");
         }
@@ -198,8 +196,12 @@ public final class Access {
     }
 
     Principal principal(HttpHeaders headers) {
-        String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
         requireVouched(headers, Code.UNAVAILABLE);
+        return identify(headers);
+    }
+
+    private Principal identify(HttpHeaders headers) {
+        String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
         if (authorization == null) {
             if (isFromListedPage(headers)) {
                 throw unidentified("this page must send its user's token, in the header 'Authorization: Bearer TOKEN'");
@@ -245,7 +247,7 @@ public final class Access {
 
     private void requireVouched(HttpHeaders headers, Code code) {
         if (!isVouchedFor() && !isOperatorOrSelf(headers)) {
-            throw new Refusal(code, UNVOUCHED);
+            throw new Refusal(code, OperatorProof.NEEDED);
         }
     }
 
@@ -261,12 +263,19 @@ public final class Access {
 
     void requireAdmin(HttpHeaders headers) {
         requireVouched(headers, Code.UNAUTHORIZED); // A command would take any other refusal for a node that is down.
+        var _ = adminByOwnRecord(headers);
+    }
+
+    /** Unless the node is vouched for, the key may have been revoked. */
+    ClientKey adminByOwnRecord(HttpHeaders headers) {
         if (!headers.contains(HttpHeaderNames.AUTHORIZATION)) {
             throw unidentified("this needs the admin key: send the header 'Authorization: Bearer KEY'");
         }
-        if (!caller(headers).admin()) {
+        ClientKey key = keyOfProgram(identify(headers));
+        if (!key.admin()) {
             throw forbidden("this needs the admin key");
         }
+        return key;
     }
 
     void requireAdminUnlessKeyless(HttpHeaders headers) {

@@ -38,12 +38,17 @@ final class GroupBugs {
                     "RevokedKeysTest",
                     "aCommandDoesNotRunThoughItsNodeIsGone"),
             new ScriptedBug(
-                    List.of(new PlantedBug(
-                            "Stop: a stopped group handles messages",
-                            "updates/propose/UntilStopped.java",
-                            "return new UntilStopped(job, null, leading.node(), true, false);",
-                            "return job;"),
- new PlantedBug("Its gate lets them", "updates/lead/WriteGate.java", "case WORK_UNDER_WAY -> !isStopped();", "case WORK_UNDER_WAY -> true;")),
+                    List.of(
+                            new PlantedBug(
+                                    "Stop: a stopped group handles messages",
+                                    "updates/propose/UntilStopped.java",
+                                    "return new UntilStopped(job, null, leading.node(), true, false);",
+                                    "return job;"),
+                            new PlantedBug(
+                                    "Its gate lets them",
+                                    "updates/lead/WriteGate.java",
+                                    "case WORK_UNDER_WAY -> !isStopped();",
+                                    "case WORK_UNDER_WAY -> true;")),
                     "FinalStopTest",
                     "messagesAndTimersWaitForTheRestoredClusterAndRunOnceThere"),
             new ScriptedBug(

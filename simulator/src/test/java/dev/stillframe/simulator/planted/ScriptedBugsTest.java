@@ -63,8 +63,8 @@ class ScriptedBugsTest {
     void everyBugStillHasItsPlaceAndItsScenario() {
         assertThat(CASES).allSatisfy(each -> {
             for (PlantedBug edit : each.edits()) {
- assertThat(edit.editedSource()).contains(edit.wrong());
-}
+                assertThat(edit.editedSource()).contains(edit.wrong());
+            }
             assertThat(Class.forName(each.className(), false, getClass().getClassLoader())
                             .getDeclaredMethods())
                     .anyMatch(method -> method.getName().equals(each.method()));
