@@ -12,12 +12,14 @@ final class IdleOptions {
     record Rule(String command, List<String> idle, boolean ifGiven, List<String> others) {}
 
     static final List<Rule> RULES = List.of(
+            with("archive", "--cluster", "--list"),
             without("backup", "--wait-s", "--final"),
             with("bench stages", "--feed --scale --spread", "--blocks"),
             with("demo", "--still", "--once"),
             with("drill", "--groups --replicas --layout --nodes --reproduce-all", "--cluster --list"),
             with("drill", "--random --cluster --seed --rate --patience --record", "--list"),
             without("drill", "--seconds", "--random --cluster"),
+            with("export", "--cluster --key-file", "--from"),
             without("replace", "--other-copy --other-copy-lost", "--catch-up"),
             without("rotate certificates", "--latest-keys", "--renamed"),
             with("timers list", "--limit", "--all"),

@@ -75,6 +75,12 @@ public final class Main {
     public static void main(String[] arguments) {
         // Whatever text the JDK makes for service code, it must not follow the machine.
         Locale.setDefault(Locale.ROOT);
+        try {
+            JavaProperties.refuseIdle(System.getProperties());
+        } catch (ClusterException mistake) {
+            System.err.println("stillframe: " + mistake.getMessage());
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
         // Many nodes may start at once, and none of them needs the other commands to be inspected.
         if (arguments.length > 0 && arguments[0].equals("node")) {
             var node = new CommandLine(new NodeCommand()).setCommandName("stillframe node");

@@ -20,6 +20,8 @@ class IdleOptionsTest {
             replace g0-r0 --host a --other-copy-lost --cluster none  | --other-copy-lost has no effect without --catch-up
             drill --cluster none --groups 3                          | --groups has no effect with --cluster
             drill --list --seconds 3                                 | --seconds has no effect without --random or --cluster
+            export a.b --to x --from y --at latest --key-file z      | --key-file has no effect with --from
+            archive y --list --cluster none                          | --cluster has no effect with --list
             bench --rate 5 calls --cluster none                      | --rate has no effect before `calls`
             """)
     void anOptionThatWouldBeIgnoredIsRefused(String line, String complaint) {

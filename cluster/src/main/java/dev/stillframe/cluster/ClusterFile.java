@@ -10,11 +10,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
 
 /** Reads and checks {@code cluster.toml}. {@link ClusterFileText} writes it. */
 public final class ClusterFile {
-    /** Limits of mechanisms that are gone. An earlier release's file may set them, to no effect. */
+    /** Limits of mechanisms that are gone. An earlier release's file may set them, and {@code upgrade} deletes them. */
     private static final List<String> RETIRED_LIMITS = List.of(
             "row_cache_heap_percent",
             "table_copy_heap_percent",
@@ -23,6 +24,8 @@ public final class ClusterFile {
             "mesh_groups",
             "grid_block_interval_ms",
             "grid_batch_ms");
+
+    private static final int FIRST_STRICT_VERSION = 6;
 
     /** The longest deadline that the Java and TypeScript clients take. */
     private static final long LONGEST_CLIENT_CALL_MS = 300_000;
@@ -51,6 +54,10 @@ public final class ClusterFile {
         boolean tls = file.flag("tls");
         Roster roster = RosterText.read(file, tls);
         Limits limits = limits(file.table("limits"));
+        String unobeyed = whyUnobeyed(file.table("limits"));
+        if (unobeyed != null && RosterText.versionOf(file) >= FIRST_STRICT_VERSION) {
+            throw new ClusterException(unobeyed);
+        }
         List<ClientKey> keys = clientKeys(file.tables("client_keys"));
         List<String> names = file.texts("names");
         names.forEach(Authority::requireName);
@@ -83,7 +90,22 @@ public final class ClusterFile {
         return limits.with(Limit.IDEMPOTENCY_MS, Math.max(limits.get(Limit.IDEMPOTENCY_MS), leastKeyLifeMs(limits)));
     }
 
-    /** A key must outlast the retries of one call. Earlier releases took less, so a file that asks for that is not refused. */
+    /** Why a file's limits would not be obeyed as they are written, or null. */
+    static @Nullable String whyUnobeyed(Fields table) {
+        for (String key : RETIRED_LIMITS) {
+            if (table.has(key)) {
+                return "limits." + key + " no longer has any effect: delete it";
+            }
+        }
+        String life = Limit.IDEMPOTENCY_MS.key();
+        long kept = limits(table).get(Limit.IDEMPOTENCY_MS);
+        return table.has(life) && table.number(life, 1, Integer.MAX_VALUE) < kept
+                ? "limits." + life + " must be at least " + kept
+                        + ", which is 5 minutes more than the longest deadline, so that a key outlasts a client's retries"
+                : null;
+    }
+
+    /** A key must outlast the retries of one call. Earlier releases took less, so their files are raised to this. */
     private static long leastKeyLifeMs(Limits limits) {
         long attemptMs = limits.longestDeadlineMicros() / 1000;
         return Math.min(LONGEST_CLIENT_CALL_MS + attemptMs, maximum(Limit.IDEMPOTENCY_MS));

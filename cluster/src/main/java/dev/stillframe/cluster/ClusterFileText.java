@@ -124,7 +124,20 @@ final class ClusterFileText {
         }
         Signers signers =
                 changed.changes().signers().withLimitsOnlyFor(changed.roster().retiredKeys());
-        return TomlEdit.apply(text, old, head(changed.with(changed.changes().with(signers))) + nodes(changed));
+        return TomlEdit.apply(
+                withObeyedLimits(text, found.limits()),
+                old,
+                head(changed.with(changed.changes().with(signers))) + nodes(changed));
+    }
+
+    /** Only an earlier release's file can have other limits than those that are obeyed. */
+    private static String withObeyedLimits(String text, Limits obeyed) {
+        if (ClusterFile.whyUnobeyed(fields(text).table("limits")) == null) {
+            return text;
+        }
+        Map<String, Object> old = TomlEdit.tree(text);
+        old.keySet().retainAll(List.of("limits"));
+        return TomlEdit.apply(text, old, of(obeyed));
     }
 
     /** Changes the client keys as they are in the file now, and notes what that takes away. */
