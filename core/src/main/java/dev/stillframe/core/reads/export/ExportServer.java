@@ -108,6 +108,8 @@ public final class ExportServer {
             decline(from, ask, Exported.Outcome.NOT_NOW);
         } else if (table == null) {
             decline(from, ask, Exported.Outcome.ABSENT);
+        } else if (page != null && table.begunAt() > page.sameSince()) {
+            decline(from, ask, Exported.Outcome.TOO_OLD);
         } else if (page != null) {
             giveRows(from, ask, page);
         } else if (table.since() > ask.frame() && ask.firstRow() > 0) {

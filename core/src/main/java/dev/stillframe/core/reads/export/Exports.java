@@ -57,9 +57,14 @@ public final class Exports {
     /** A page of the rows at a token's frame, or with none at a recent one. With no page, it is the first. */
     public void rows(
             String service, String table, @Nullable String token, @Nullable String page, Consumer<Response> done) {
+        node.timers().refresh();
         try {
             Page.Named named = Page.parse(page, service, table);
-            begin(service, table, token, named.page(), named.earlierToken(), done);
+            // A later token comes from the table's changes, which tell if it has been replaced. With none, the page must.
+            Page place = token == null && named.earlierToken() != null
+                    ? named.page().ofTableSince(tokens.frameOf(named.earlierToken()))
+                    : named.page();
+            begin(service, table, token, place, named.earlierToken(), done);
         } catch (Refusal refusal) {
             done.accept(refusal.failure());
         }

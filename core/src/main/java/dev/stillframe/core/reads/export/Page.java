@@ -13,11 +13,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generation how often the service had been resharded when the first page was read
  * @param from the first key, without its table's prefix
+ * @param sameSince the frame since which the table must not have been removed or changed its type, or {@link #UNCHECKED}
  */
-record Page(long generation, int shard, byte[] from) {
+record Page(long generation, int shard, byte[] from, long sameSince) {
+    static final long UNCHECKED = Long.MAX_VALUE;
     static final Page FIRST = new Page(-1, 0, new byte[0]);
 
+    Page(long generation, int shard, byte[] from) {
+        this(generation, shard, from, UNCHECKED);
+    }
+
+    Page ofTableSince(long frame) {
+        return new Page(generation, shard, from, frame);
+    }
+
     static Page read(Decoder in) {
+        return readPlace(in).ofTableSince(in.i64());
+    }
+
+    private static Page readPlace(Decoder in) {
         return new Page(in.varint() - 1, in.below(Integer.MAX_VALUE), in.bytes());
     }
 
@@ -31,7 +45,7 @@ record Page(long generation, int shard, byte[] from) {
         }
         try {
             Decoder in = new Decoder(Base64.getUrlDecoder().decode(text));
-            var named = new Named(read(in), in.remaining() > 0 ? in.string() : null);
+            var named = new Named(readPlace(in), in.remaining() > 0 ? in.string() : null);
             if (in.remaining() == 0
                     || !in.string().equals(service)
                     || !in.string().equals(table)) {
@@ -46,6 +60,10 @@ record Page(long generation, int shard, byte[] from) {
     }
 
     Encoder write(Encoder out) {
+        return writePlace(out).i64(sameSince);
+    }
+
+    private Encoder writePlace(Encoder out) {
         return out.varint(generation + 1).varint(shard).bytes(from);
     }
 
@@ -53,7 +71,7 @@ record Page(long generation, int shard, byte[] from) {
     String text(String earlierToken, String service, String table) {
         return Base64.getUrlEncoder()
                 .withoutPadding()
-                .encodeToString(write(new Encoder())
+                .encodeToString(writePlace(new Encoder())
                         .string(earlierToken)
                         .string(service)
                         .string(table)

@@ -30,6 +30,7 @@ final class TableLog {
     }
 
     private final byte[] shape;
+    private final long begunAt;
 
     /** Each row is its shard's number, its key, and its value unless it was deleted. */
     private final TreeMap<Long, byte[]> blocks = new TreeMap<>();
@@ -54,6 +55,7 @@ final class TableLog {
 
     TableLog(byte[] shape, long stamp, Held held) {
         this.shape = shape;
+        this.begunAt = stamp;
         this.since = stamp;
         holdings.put(stamp, held);
     }
@@ -75,6 +77,11 @@ final class TableLog {
 
     byte[] shape() {
         return shape;
+    }
+
+    /** The table has been there from this stamp on, with the same shape. */
+    long begunAt() {
+        return begunAt;
     }
 
     /** It has every change that is stamped after this. */
