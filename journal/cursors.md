@@ -14,7 +14,7 @@ it gave none of the 90 rows that remained, and no error. A table's page fitted a
 A token alone names a frame and no place in a table, so `changes?token=` still takes any answer's. `export`, `timers` and backfills keep their places to themselves, and watches resume by token.
 
 The bounds of `between` are left out, since a window that follows the clock is a fair use. The jar is there because an index may be removed, and return under its name with another function.
-It is stored beside each shard's fill, and costs a paged scan one more call. A stamp would do too, but would void the cursors at a rollback, and differ between groups.
+Reading the index's key costs a paged scan one more call. A stamp would do too, but would void the cursors at a rollback, and differ between groups.
 
 ## The cipher
 
@@ -25,12 +25,14 @@ GCM with a fixed nonce would leak the difference of two cursors, and the JDK has
 
 | Option | Why, or why not |
 |---|---|
-| A random key in each index's rows | It would survive a restore, and a proof would reveal one index's only. But every older index would need a key made for it before it could be scanned, and a restored cluster would take another's cursors |
+| **A key for each index, in a row of its first shard** | It survives a restore. A proof has it as one more certified row, so neither proofs nor the verifier know of cursors. An older index must be given one, and its paged scans are `unavailable` for that one block |
+| One key, a hash of the founding secret | We built this first, since it stores nothing. But a restored cluster rejected the cursors in its own rows and messages, so a job that paged by messages could not go on (bug 2440). One proof also revealed the key of every index |
 | The proof lists each cursor with its place | It reveals no key, but a lying node could name any place, and prove a page that skips rows |
-| A key for each index, derived from the secret | The groups could not vouch for it without knowing which indexes a read scanned. A lying node could then have a true cursor rejected, which service code may catch |
-| **One key, a hash of the founding secret** | Nothing is stored, and it outlasts rotations. A proof's `cluster`, which every signature covers, is the key's hash, so no node can choose it |
+| A key for each index, derived and not stored | The groups could not vouch for it without knowing which indexes a read scanned. A lying node could then have a true cursor rejected, which service code may catch |
 
-A proof has the key only if its read took or gave a cursor. Whoever holds such a proof can read every cursor that they get, as anyone could before, and can make up cursors, which only narrow a range.
+The key is a hash of the founding secret, the index's name and the jar that added it. A restored cluster takes the cursors of the old one, which is harmless, since a place means the same in both.
+
+A proof has the key only if its read took or gave a cursor. Whoever holds such a proof can read that index's cursors, and can make some up, which only narrow a range.
 We took that price, since proofs already need a key of their own, and show whole rows.
 
 `CursorsTest`, `CursorProofTest` and both clients' tests of followers check these rules.

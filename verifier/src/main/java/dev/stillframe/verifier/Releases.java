@@ -1,6 +1,5 @@
 package dev.stillframe.verifier;
 
-import dev.stillframe.core.app.Cursors;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The jars that a verifier was given. Each is loaded once a certified deployment has named it. */
 final class Releases {
@@ -29,13 +27,12 @@ final class Releases {
     }
 
     /** As much of a deployment as there are jars for. A read that needs the rest is refused. */
-    Catalog catalogOf(Deployment deployment, byte @Nullable [] cursorKey) throws InvalidProof {
+    Catalog catalogOf(Deployment deployment) throws InvalidProof {
         List<Placement> placements = new ArrayList<>();
         for (Release release : deployment.releases()) {
             byte[] jar = jars.get(release.version());
             if (jar != null) {
-                Placement placement = placement(release, jar);
-                placements.add(cursorKey == null ? placement : placement.with(new Cursors(cursorKey)));
+                placements.add(placement(release, jar));
             }
         }
         return new Catalog(placements, deployment.homes());

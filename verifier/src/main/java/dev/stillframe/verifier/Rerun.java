@@ -54,19 +54,13 @@ final class Rerun implements Source {
     private @Nullable String gap;
 
     /** {@code settings} are those of the node that answered, without its secrets. */
-    Rerun(
-            Settings settings,
-            Map<Integer, ProvenGroup> groups,
-            Releases releases,
-            byte @Nullable [] cursorKey,
-            boolean strict)
-            throws InvalidProof {
+    Rerun(Settings settings, Map<Integer, ProvenGroup> groups, Releases releases, boolean strict) throws InvalidProof {
         this.settings = settings;
         this.strict = strict;
         this.groups = groups;
         for (Map.Entry<Integer, ProvenGroup> group : groups.entrySet()) {
             Deployment deployment = deploymentOf(group.getKey(), group.getValue());
-            catalogs.put(deployment, releases.catalogOf(deployment, cursorKey));
+            catalogs.put(deployment, releases.catalogOf(deployment));
             deployment.releases().stream()
                     .filter(release -> !releases.has(release))
                     .forEach(

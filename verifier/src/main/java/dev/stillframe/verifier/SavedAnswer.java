@@ -78,15 +78,7 @@ record SavedAnswer(
     }
 
     private static Proof proof(int format, JsonValue proof, Topology topology) throws InvalidProof {
-        proof.only("format", "call", "cluster", "cursor_key", "node", "signature", "groups");
-        byte[] cursorKey =
-                proof.node().has("cursor_key") ? proof.get("cursor_key").bytes() : null;
-        if (cursorKey != null
-                && (cursorKey.length != Sha256.BYTES
-                        || !Arrays.equals(
-                                Proof.clusterOf(cursorKey), proof.get("cluster").bytes()))) {
-            throw new InvalidProof("the key for cursors is not that of the proof's cluster");
-        }
+        proof.only("format", "call", "cluster", "node", "signature", "groups");
         JsonValue call = proof.get("call").only("service", "method", "argument", "caller");
         List<Evidence> groups = new ArrayList<>();
         for (JsonValue item : proof.get("groups").items()) {
@@ -104,8 +96,7 @@ record SavedAnswer(
                         call.get("method").text(),
                         call.get("argument").text(),
                         call.get("caller").text()),
-                groups,
-                cursorKey);
+                groups);
     }
 
     private static Evidence evidence(int format, JsonValue evidence, Topology topology) throws InvalidProof {

@@ -141,7 +141,7 @@ public final class Verifier {
                         proof.statement(answer.frame(), answer.token(), answer.traceDigest(), first),
                         answer.signature()))
                 .toList();
-        var rerun = new Rerun(node, provenGroups(answer), releases, proof.cursorKey(), strict);
+        var rerun = new Rerun(node, provenGroups(answer), releases, strict);
         JsonValue result = rerun.reproduce(answer, signed.isEmpty() ? firstGroups : signed);
         // This comes last only because the checks above can say more about what is wrong.
         if (signed.isEmpty()) {

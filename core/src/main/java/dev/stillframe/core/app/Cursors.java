@@ -10,7 +10,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encrypts the cursors of one cluster, with AES key wrap (RFC 5649). That is authenticated, and has no nonce, so every replica and the
+ * Encrypts the cursors of one index, with AES key wrap (RFC 5649). That is authenticated, and has no nonce, so every replica and the
  * verifier compute the same text. See journal/cursors.md. Any thread may use it.
  */
 public final class Cursors {
@@ -25,13 +25,20 @@ public final class Cursors {
         this.key = new SecretKeySpec(key, "AES");
     }
 
-    /** A proof may reveal this, which says nothing of the secret. */
-    public static byte[] keyOf(byte[] foundingSecret) {
-        return Sha256.of(
-                new Encoder().string("stillframe cursors").bytes(foundingSecret).toBytes());
+    /**
+     * The key for an index that a jar adds. It is stored from then on, so it outlasts deployments and restores. A proof may reveal it,
+     * which says nothing of the secret or of other indexes' keys.
+     */
+    public static byte[] keyOf(byte[] foundingSecret, IndexType index, String jarVersion) {
+        return Sha256.of(new Encoder()
+                .string("stillframe cursors")
+                .bytes(foundingSecret)
+                .string(index.toString())
+                .string(jarVersion)
+                .toBytes());
     }
 
-    /** @param scan names all that the place has its meaning in */
+    /** @param scan names all within the index that the place has its meaning in */
     public byte[] seal(byte[] scan, byte[] place) {
         byte[] plain =
                 new Encoder().raw(Sha256.of(scan), 0, NAME_BYTES).raw(place).toBytes();
@@ -43,7 +50,7 @@ public final class Cursors {
         }
     }
 
-    /** The place, with zeros after it. Null unless this cluster has sealed it for that scan. */
+    /** The place, with zeros after it. Null unless this key has sealed it for that scan. */
     public byte @Nullable [] open(byte[] scan, byte[] sealed) {
         if (sealed.length < PADDED_BYTES) {
             return null;

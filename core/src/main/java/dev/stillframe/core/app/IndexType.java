@@ -39,7 +39,7 @@ public final class IndexType {
 
     private static final int MOST_SHOWN_BYTES = 200;
     private static final byte[] FILL_KEY = {0};
-    private static final byte[] ORIGIN_KEY = "origin of the index".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] CIPHER_KEY = {1};
 
     /** The context of an update, as {@link #fillStep} uses it. */
     public interface Filler {
@@ -56,7 +56,7 @@ public final class IndexType {
     private final ServiceMethod entriesRead;
     private final ServiceMethod rowRead;
     private final ServiceMethod rivalRead;
-    private final ServiceMethod originRead;
+    private final ServiceMethod cipherRead;
     private final ServiceMethod fillStep;
 
     /** Its tables have two places from {@code firstTable} on, and its reads take their numbers from {@code reads}. */
@@ -74,13 +74,13 @@ public final class IndexType {
         this.entriesRead = hidden("entries", Kind.READ, reads.getAsInt(), bytes, bytes, code::entries);
         this.rowRead = hidden("row", Kind.READ, reads.getAsInt(), table.key().asValue(), table.value(), code::row);
         this.rivalRead = hidden("rival", Kind.READ, reads.getAsInt(), bytes, number, code::rival);
-        this.originRead = hidden(
-                "origin",
+        this.cipherRead = hidden(
+                "cipher",
                 Kind.READ,
                 reads.getAsInt(),
                 number,
                 bytes,
-                (cx, _) -> Objects.requireNonNullElse(IndexReads.get(cx, fills, ORIGIN_KEY), new byte[0]));
+                (cx, _) -> Objects.requireNonNullElse(IndexReads.get(cx, fills, CIPHER_KEY), new byte[0]));
         this.fillStep = hidden("fill", Kind.UPDATE, 0, number, codecs.of(Void.class), (cx, rows) -> {
             ((Filler) cx).fill(this, (Integer) rows);
             return null;
@@ -120,7 +120,7 @@ public final class IndexType {
         return entries;
     }
 
-    /** The table of a shard's {@link IndexFill}, and of the row that {@link #originRead} gives. */
+    /** The table of a shard's {@link IndexFill}, and of the row that {@link #cipherRead} gives. */
     public TableType fills() {
         return fills;
     }
@@ -140,12 +140,9 @@ public final class IndexType {
         return rivalRead;
     }
 
-    /**
-     * Gives the version of the jar that added this index, which tells it from an earlier one of the same name. That is empty for an index
-     * from before cluster version 6. Only cursors need it.
-     */
-    public ServiceMethod originRead() {
-        return originRead;
+    /** Gives the key of the index's {@link Cursors}, which only the first shard has. It is empty until an older index has been given one. */
+    public ServiceMethod cipherRead() {
+        return cipherRead;
     }
 
     /** The update that calls {@link Filler#fill} with its argument. */
@@ -154,7 +151,7 @@ public final class IndexType {
     }
 
     List<ServiceMethod> methods() {
-        return List.of(entriesRead, rowRead, rivalRead, originRead, fillStep);
+        return List.of(entriesRead, rowRead, rivalRead, cipherRead, fillStep);
     }
 
     /** The index that has the same entries in another version, if there is one. */
@@ -223,13 +220,9 @@ public final class IndexType {
         return new Encoder().i64(prefix).raw(FILL_KEY).toBytes();
     }
 
-    /** The same for the row of {@link #originRead}. */
-    public static byte[] originKey(long prefix) {
-        return new Encoder().i64(prefix).raw(ORIGIN_KEY).toBytes();
-    }
-
-    public static boolean isOriginKey(byte[] key) {
-        return key.length > Long.BYTES && Arrays.equals(key, Long.BYTES, key.length, ORIGIN_KEY, 0, ORIGIN_KEY.length);
+    /** The same for the row of {@link #cipherRead}. */
+    public static byte[] cipherKey(long prefix) {
+        return new Encoder().i64(prefix).raw(CIPHER_KEY).toBytes();
     }
 
     public IndexFill readFill(byte @Nullable [] value) {

@@ -7,8 +7,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.app.IndexType;
+import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.simulator.SimulatedBackup;
+import dev.stillframe.core.updates.submit.Command;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** A cursor or a page goes on only in what gave it, and a cursor tells nothing of its row. */
@@ -40,6 +45,10 @@ class CursorsTest {
                     };
                     return cx.scan(range.after(ask.after().orElse(null)), 3);
                 }
+                @Exposed @Atomic public static String atomically(Update cx, Ask ask) {
+                    cx.put(PAST, ask.desk(), "x");
+                    return cx.scan(BY_NAME.all().after(ask.after().get()), 3).next();
+                }
                 static int edition() { return %d; }
             }
             """;
@@ -59,6 +68,90 @@ class CursorsTest {
         }
         assertThat(keys(page(stage, 0, "window", cursor))).containsExactly("3", "4");
         stage.assertUnharmed();
+    }
+
+    @Test
+    void itGoesOnThroughMovesMergesRestartsHalfADeploymentAndARollback() {
+        String second = page(stage, 0, "name", cursor).result().get("next").asText();
+        Runnable check = () -> {
+            for (int node = 0; node < 6; node++) {
+                assertGoesOn(stage, node, cursor);
+                assertThat(stage.update(node, "people.atomically", "{'desk':%d,'how':'','after':'%s'}".formatted(node, cursor))
+                                .result()
+                                .asText())
+                        .isEqualTo(second);
+            }
+        };
+        stage.upgradeAllBut(1, jar(BY_NAME, 2));
+        for (int node = 0; node < 6; node++) {
+            assertGoesOn(stage, node, cursor);
+        }
+        stage.cluster.deploy(jar(BY_NAME, 2), 1);
+        stage.cluster.deploy(FIRST, 1);
+        check.run();
+        stage.reshard(0, "people", 4);
+        stage.reshard(0, "people", 2);
+        check.run();
+        stage.administer(0, 0, new Command.MoveShard("people-0", 1)).body();
+        stage.cluster.await(
+                "the move",
+                () -> stage.cluster.machine(0).replica().status().services().get("people-0") == 1);
+        check.run();
+        for (int node = 0; node < 6; node++) {
+            stage.cluster.machine(node).kill();
+            stage.cluster.machine(node).start();
+        }
+        stage.cluster.awaitReady();
+        check.run();
+        stage.assertUnharmed();
+    }
+
+    /** A row or a waiting message may hold it, and a job that pages by messages could not go on without it. */
+    @Test
+    void itGoesOnInARestoredCluster() {
+        assertGoesOn(new Stage(backUp().restore(3, 7)), 0, cursor);
+    }
+
+    @Test
+    void anIndexOfVersion5IsGivenAKeyThatLasts() {
+        Shard first = stage.cluster.machine(0).replica().catalog().service("people").getFirst();
+        SimulatedBackup backup = backUp();
+        backup.alter(state -> first.service()
+                .indexes()
+                .forEach(index -> state.delete(IndexType.cipherKey(first.prefixOf(index.fills())))));
+        var upgraded = new Stage(backup.restore(3, 7));
+        upgraded.cluster.await("the key", () -> page(upgraded, 0, "name", null).code().equals("ok"));
+        String given = next(upgraded, "name");
+
+        upgraded.cluster.deploy(jar(BY_NAME, 2), 1);
+
+        assertGoesOn(upgraded, 4, given);
+        assertThat(page(upgraded, 0, "name", cursor).code()).isEqualTo("rejected");
+        upgraded.assertUnharmed();
+    }
+
+    @Test
+    void p9APageWithNoTokenNoticesThatItsTableWasMadeAgain() {
+        byte[] withLater = TestJars.compile(SOURCE.formatted(BY_NAME, 3).replace("static int edition", """
+                static final Table<Integer, String> LATER = Table.of("later", Integer.class, String.class).shardedByKey();
+                @Exposed public static void note(Update cx, @ShardKey int id) { cx.put(LATER, id, "x"); }
+                static int edition"""));
+        stage.cluster.deploy(withLater, 1);
+        stage.update(0, "people.note", 1).body();
+        String page = stage.export(0, (it, done) -> it.rows("people", "later", null, null, done))
+                .body()
+                .get("next")
+                .asText();
+        Supplier<String> outcome = () -> stage.export(0, (it, done) -> it.rows("people", "later", null, page, done))
+                .code();
+        stage.update(0, "people.note", 2).body();
+        assertThat(outcome.get()).isEqualTo("ok");
+
+        stage.cluster.deploy(FIRST, 1);
+        stage.await(stage.startDrop("people.later")).body();
+        stage.cluster.deploy(withLater, 1);
+
+        assertThat(outcome.get()).isEqualTo("bad_token");
     }
 
     @Test
@@ -113,6 +206,17 @@ class CursorsTest {
                             .code())
                     .isEqualTo("bad_token");
         }
+    }
+
+    private SimulatedBackup backUp() {
+        var backup = new SimulatedBackup(
+                stage.cluster, List.of(stage.cluster.awaitLeader(0), stage.cluster.awaitLeader(1)));
+        stage.cluster.await("the backup", backup::isFinished);
+        return backup;
+    }
+
+    private static void assertGoesOn(Stage stage, int node, String cursor) {
+        assertThat(keys(page(stage, node, "name", cursor))).containsExactly("3", "4", "5");
     }
 
     private void awaitFill() {

@@ -1,6 +1,5 @@
 package dev.stillframe.core.group.catalog;
 
-import dev.stillframe.core.app.Cursors;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.HeapShare;
@@ -253,11 +252,7 @@ public final class Catalogs {
     private Loaded load(Release release, byte[] jar) {
         try {
             Program program = loadAccepted(jar, release.spread());
-            var cursors = new Cursors(Cursors.keyOf(node.settings().foundingSecret()));
-            return new Loaded(
-                    new Placement(release, program, node.topology().foundingGroups()).with(cursors),
-                    "",
-                    program.outline());
+            return new Loaded(new Placement(release, program, node.topology().foundingGroups()), "", program.outline());
         } catch (InvalidApplication e) {
             String problem = "application " + release.application() + UNLOADABLE + e.getMessage();
             LOG.error("{}", problem);

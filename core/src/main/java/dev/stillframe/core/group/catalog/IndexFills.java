@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.catalog;
 
+import dev.stillframe.core.app.Cursors;
 import dev.stillframe.core.app.IndexFill;
 import dev.stillframe.core.app.IndexFill.Stage;
 import dev.stillframe.core.app.IndexType;
@@ -7,7 +8,6 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
-import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,13 +22,14 @@ public final class IndexFills {
      * For a release that is activated: begins the fill of each index that the one before has not kept. It does so only in the group's own
      * shards, since a fill would outlast the copy that a move has left behind.
      */
-    public static void beginAdded(WritableRows state, @Nullable Placement deployed, Placement next, int group) {
+    public static void beginAdded(WritableRows state, @Nullable Placement deployed, Placement next, int group, byte[] foundingSecret) {
         next.shards().filter(shard -> shard.group() == group).forEach(shard -> {
             for (IndexType index : shard.service().indexes()) {
                 if (index.counterpartIn(deployed == null ? null : deployed.program()) == null) {
                     begin(state, shard, index);
-                    byte[] origin = Release.shortened(next.release().version()).getBytes(StandardCharsets.US_ASCII);
-                    state.put(originKeyOf(shard, index), index.fills().value().toBytes(origin));
+                    if (shard.index() == 0) {
+                        giveCipher(state, shard, index, foundingSecret);
+                    }
                 } else if (index.isUnique() && find(state, shard, index).stage().hasSkipped()) {
                     // The new function may give keys to the rows that were passed over.
                     store(state, shard, index, IndexFill.beginning(Stage.FILLING));
@@ -77,11 +78,21 @@ public final class IndexFills {
             var share = new IndexFill(fill.stage(), fill.next(), fill.rows() * old.count() / heir.count());
             byte[] other = state.get(keyOf(heir, index));
             store(state, heir, index, other == null ? share : share.mergedWith(index.readFill(other)));
-            byte[] origin = state.get(originKeyOf(old, index));
-            if (origin != null && other == null) {
-                state.put(originKeyOf(heir, index), origin);
+            byte[] cipher = state.get(cipherKeyOf(old, index));
+            if (cipher != null && heir.index() == 0) {
+                state.put(cipherKeyOf(heir, index), cipher);
             }
         }
+    }
+
+    /** Whether this shard should have the key of the index's cursors, and has not, as after cluster version 5. */
+    public static boolean lacksCipher(Rows state, Shard shard, IndexType index) {
+        return shard.index() == 0 && state.get(cipherKeyOf(shard, index)) == null;
+    }
+
+    public static void giveCipher(WritableRows state, Shard shard, IndexType index, byte[] foundingSecret) {
+        byte[] key = Cursors.keyOf(foundingSecret, index, shard.placement().release().version());
+        state.put(cipherKeyOf(shard, index), index.fills().value().toBytes(key));
     }
 
     public static IndexFill find(Rows state, Shard shard, IndexType index) {
@@ -96,8 +107,8 @@ public final class IndexFills {
         return IndexType.fillKey(shard.prefixOf(index.fills()));
     }
 
-    private static byte[] originKeyOf(Shard shard, IndexType index) {
-        return IndexType.originKey(shard.prefixOf(index.fills()));
+    private static byte[] cipherKeyOf(Shard shard, IndexType index) {
+        return IndexType.cipherKey(shard.prefixOf(index.fills()));
     }
 
     private static boolean hasRows(Rows state, Shard shard, TableType table) {

@@ -1,6 +1,5 @@
 package dev.stillframe.core.group.catalog;
 
-import dev.stillframe.core.app.Cursors;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.sandbox.ThreadCount;
@@ -11,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A loaded release, and its shards. They lie round-robin over the founding groups, but for those that have moved. */
 public final class Placement {
@@ -19,7 +17,6 @@ public final class Placement {
     private final Program program;
     private final int groups;
     private final Homes homes;
-    private final @Nullable Cursors cursors;
 
     /** By shard. The placements of one release share these. */
     private final Map<String, ThreadCount> calls;
@@ -28,17 +25,10 @@ public final class Placement {
     private final Shard[][] shards;
 
     public Placement(Release release, Program program, int groups) {
-        this(release, program, groups, Homes.NONE, null, new ConcurrentHashMap<>());
+        this(release, program, groups, Homes.NONE, new ConcurrentHashMap<>());
     }
 
-    private Placement(
-            Release release,
-            Program program,
-            int groups,
-            Homes homes,
-            @Nullable Cursors cursors,
-            Map<String, ThreadCount> calls) {
-        this.cursors = cursors;
+    private Placement(Release release, Program program, int groups, Homes homes, Map<String, ThreadCount> calls) {
         this.release = release;
         this.program = program;
         this.groups = groups;
@@ -56,16 +46,7 @@ public final class Placement {
 
     /** The same code, with its shards as one group believes them to be. */
     public Placement with(Homes believed) {
-        return believed.equals(homes) ? this : new Placement(release, program, groups, believed, cursors, calls);
-    }
-
-    /** The same code, able to page through its indexes. */
-    public Placement with(Cursors ofCluster) {
-        return new Placement(release, program, groups, homes, ofCluster, calls);
-    }
-
-    public @Nullable Cursors cursors() {
-        return cursors;
+        return believed.equals(homes) ? this : new Placement(release, program, groups, believed, calls);
     }
 
     public Release release() {

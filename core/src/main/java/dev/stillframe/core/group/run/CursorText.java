@@ -15,7 +15,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes and reads the cursors of one scan. Each is good only in its cluster, for its index as one jar declared it, in its direction,
+ * Writes and reads the cursors of one scan. Each is good only in its cluster and those restored from it, for its index as one jar declared it, in its direction,
  * and at its key or prefix. The bounds of {@code between} may change from page to page, as when they follow the clock.
  *
  * <p>Up to cluster version 5 a cursor was the bare place, and so it is when a proof of that time is checked.
@@ -27,15 +27,13 @@ final class CursorText {
     /** The last entry of a page. */
     record Place(int shard, byte[] keys) {}
 
-    private final Run run;
     private final IndexCalls calls;
     private final IndexType index;
     private final IndexRange<?, ?> range;
     private final byte[] low;
-    private byte @Nullable [] scan;
+    private @Nullable Cursors cursors;
 
     CursorText(Run run, IndexType index, IndexRange<?, ?> range, byte[] low) {
-        this.run = run;
         this.calls = new IndexCalls(run);
         this.index = index;
         this.range = range;
@@ -84,25 +82,21 @@ final class CursorText {
 
     private Cursors cursorsFor(byte[] work) {
         Meter.charge(CIPHER_STEPS + CIPHER_STEPS_PER_BYTE * (long) work.length, work.length);
-        Cursors cursors = run.shard.placement().cursors();
         if (cursors == null) {
-            throw calls.refuse(
-                    Code.SERVICE_ERROR, "a scan of " + index + " has a cursor, and the key for it is missing");
+            byte[] key = (byte[]) Objects.requireNonNull(
+                    calls.each(index.cipherRead(), calls.shards().subList(0, 1), _ -> 0).getFirst());
+            if (key.length == 0) {
+                throw calls.refuse(Code.UNAVAILABLE, "the index " + index + " is being given the key for its cursors");
+            }
+            cursors = new Cursors(key);
         }
         return cursors;
     }
 
     private byte[] scan() {
-        if (scan == null) {
-            Object origin = calls.each(index.originRead(), calls.shards().subList(0, 1), _ -> 0)
-                    .getFirst();
-            scan = new Encoder()
-                    .string(index.toString())
-                    .bytes((byte[]) Objects.requireNonNull(origin))
-                    .bool(range.isBackward())
-                    .optionalBytes(range.keys() instanceof IndexRange.Between ? null : low)
-                    .toBytes();
-        }
-        return scan;
+        return new Encoder()
+                .bool(range.isBackward())
+                .optionalBytes(range.keys() instanceof IndexRange.Between ? null : low)
+                .toBytes();
     }
 }

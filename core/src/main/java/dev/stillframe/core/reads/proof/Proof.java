@@ -4,7 +4,6 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.runtime.call.Json;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param cluster names one history of a cluster, so that evidence from before and after a restore cannot be mixed
  * @param node the node that ran the read. Its group decides the shard of a call with a null key
  * @param groups one for each of the answer's heights
- * @param cursorKey null unless the read took or gave an index's cursor. The groups vouch for it, since {@code cluster} is its hash
  */
-public record Proof(
-        int format, byte[] cluster, int node, Call call, List<Evidence> groups, byte @Nullable [] cursorKey) {
+public record Proof(int format, byte[] cluster, int node, Call call, List<Evidence> groups) {
     /** It has the fields of the one before, but its read ran without the faults of cluster version 5. */
     public static final int FORMAT = 5;
 
@@ -30,16 +27,6 @@ public record Proof(
 
     /** The most that the rows of one proof may take, before base64. */
     public static final int MOST_BYTES = 8 << 20;
-
-    private static final int CLUSTER_BYTES = 12;
-
-    public Proof(int format, byte[] cluster, int node, Call call, List<Evidence> groups) {
-        this(format, cluster, node, call, groups, null);
-    }
-
-    public static byte[] clusterOf(byte[] cursorKey) {
-        return Arrays.copyOf(Sha256.of(cursorKey), CLUSTER_BYTES);
-    }
 
     /**
      * What the client asked.
@@ -76,9 +63,6 @@ public record Proof(
         if (firstGroup != 0 && format > FORMAT_WITH_EPOCHS) {
             out.varint(firstGroup);
         }
-        if (cursorKey != null) {
-            out.string("cursor key").bytes(cursorKey);
-        }
         return Sha256.of(out.toBytes());
     }
 
@@ -93,9 +77,6 @@ public record Proof(
             out.writeStringField("caller", call.caller);
             out.writeEndObject();
             out.writeBinaryField("cluster", cluster);
-            if (cursorKey != null) {
-                out.writeBinaryField("cursor_key", cursorKey);
-            }
             out.writeStringField("node", topology.nodeName(node));
             out.writeBinaryField("signature", signature);
             out.writeArrayFieldStart("groups");

@@ -1,6 +1,5 @@
 package dev.stillframe.core.reads.proof;
 
-import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.reads.chain.Reading;
 import dev.stillframe.core.reads.chain.Terms;
@@ -30,11 +29,6 @@ public record Proven(
         byte @Nullable [] trace,
         int firstGroup,
         @Nullable Runnable runAgain) {
-    boolean hasCursors() {
-        return readings.stream()
-                .anyMatch(reading -> IndexType.isOriginKey(reading.range().from()));
-    }
-
     /** Small rows add little to a proof's work, and count as none. */
     int largeRowBytes() {
         return Memory.isSmall(rowBytes) ? 0 : (int) Math.min(rowBytes, Proof.MOST_BYTES);

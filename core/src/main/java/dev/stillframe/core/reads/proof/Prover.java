@@ -55,7 +55,6 @@ final class Prover {
         final int width;
         final byte @Nullable [] trace;
         final int firstGroup;
-        final boolean hasCursors;
         final Consumer<Response> done;
         final @Nullable Runnable runAgain;
         final TreeMap<Integer, SignatureCollector> missing = new TreeMap<>();
@@ -75,7 +74,6 @@ final class Prover {
             this.width = width;
             this.trace = read.trace();
             this.firstGroup = read.firstGroup();
-            this.hasCursors = read.hasCursors();
             this.runAgain = read.runAgain();
             this.done = done;
         }
@@ -224,13 +222,8 @@ final class Prover {
                 .proofWorker()
                 .submit(
                         () -> {
-                            Proof proof = new Proof(
-                                    Proof.FORMAT,
-                                    signer.cluster(),
-                                    node.self(),
-                                    proving.call,
-                                    proving.found,
-                                    proving.hasCursors ? signer.cursorKey() : null);
+                            Proof proof =
+                                    new Proof(Proof.FORMAT, signer.cluster(), node.self(), proving.call, proving.found);
                             byte[] signature =
                                     signer.sign(proof.statement(frame, token, proving.trace, proving.firstGroup));
                             return withProof(proving.answer, proof.toJson(node.topology(), signature));

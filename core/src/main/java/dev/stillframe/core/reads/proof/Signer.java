@@ -1,12 +1,14 @@
 package dev.stillframe.core.reads.proof;
 
-import dev.stillframe.core.app.Cursors;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.base.wire.Sha256;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.spec.EdECPrivateKeySpec;
 import java.security.spec.NamedParameterSpec;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * to load that a node's first proof could miss its deadline.
  */
 public final class Signer {
+    private static final int CLUSTER_BYTES = 12;
     private static final int KEPT_SIGNATURES = 64;
 
     private final Settings settings;
@@ -27,11 +30,8 @@ public final class Signer {
 
     /** See {@link Proof#cluster}. */
     byte[] cluster() {
-        return Proof.clusterOf(cursorKey());
-    }
-
-    byte[] cursorKey() {
-        return Cursors.keyOf(settings.foundingSecret());
+        Encoder secret = new Encoder().string("stillframe cluster").bytes(settings.foundingSecret());
+        return Arrays.copyOf(Sha256.of(secret.toBytes()), CLUSTER_BYTES);
     }
 
     /** Signs a {@link Shown#digest} that this replica has worked out from a height that it has certified. */

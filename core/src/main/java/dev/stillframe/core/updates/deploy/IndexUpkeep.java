@@ -18,10 +18,12 @@ import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
+import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -114,6 +116,7 @@ public final class IndexUpkeep {
     private boolean seeking;
     private boolean stepping;
     private boolean purging;
+    private boolean enciphering;
 
     public IndexUpkeep(LeaderContext leading, Consumer<Job> starter) {
         this.leading = leading;
@@ -158,6 +161,10 @@ public final class IndexUpkeep {
         Runnable finding = () -> {
             Snapshot state = leading.ledger().tip().state();
             unfinished = workIn(state, code);
+            if (!enciphering && !lackingCiphers(state, code).isEmpty()) {
+                enciphering = true;
+                starter.accept(this::giveCiphers);
+            }
             seeking = false;
             if (!purging && removedIndex(state).isPresent()) {
                 purging = true;
@@ -181,6 +188,32 @@ public final class IndexUpkeep {
             }
         }
         return found;
+    }
+
+    private List<Map.Entry<Shard, IndexType>> lackingCiphers(Rows state, Catalog code) {
+        return code.shards().stream()
+                .filter(shard -> shard.group() == node.group())
+                .flatMap(shard -> shard.service().indexes().stream()
+                        .filter(index -> IndexFills.lacksCipher(state, shard, index))
+                        .map(index -> Map.entry(shard, index)))
+                .toList();
+    }
+
+    /** For the indexes of cluster version 5. It needs no room, so a full group's indexes can be paged through too. */
+    private boolean giveCiphers(BlockBuilder cut) {
+        for (var lacking : lackingCiphers(cut.run().state(), cut.run().catalog())) {
+            if (cut.gate().admits(Writer.NEW_WORK, lacking.getKey().name())) {
+                cut.want();
+                IndexFills.giveCipher(
+                        cut.writes(), lacking.getKey(), lacking.getValue(), node.settings().foundingSecret());
+            }
+        }
+        cut.whenLogged(() -> {
+            // A paused shard is found again.
+            enciphering = false;
+            catalog = null;
+        });
+        return true;
     }
 
     private static Optional<Leftovers.Table> removedIndex(Rows state) {
