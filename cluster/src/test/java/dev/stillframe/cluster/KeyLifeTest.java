@@ -53,7 +53,8 @@ class KeyLifeTest {
         ClusterFileText.upgrade(old, old.config());
         ClusterFolder now = ClusterFolder.open(dir);
         assertThat(now.recordedVersion()).isEqualTo(Version.CURRENT);
-        assertThat(ClusterFileText.of(now.config().limits())).isEqualTo(ClusterFileText.of(old.config().limits()));
+        assertThat(ClusterFileText.of(now.config().limits()))
+                .isEqualTo(ClusterFileText.of(old.config().limits()));
         return now.config();
     }
 }

@@ -69,7 +69,8 @@ class CursorProofTest {
         ObjectNode first = page(2, null);
         for (JsonNode group : first.at("/proof/groups")) {
             String rows = new String(group.get("rows").binaryValue(), ISO_8859_1);
-            ((ObjectNode) group).put("rows", rows.replace(keyOf("by_name"), "k".repeat(32)).getBytes(ISO_8859_1));
+            ((ObjectNode) group)
+                    .put("rows", rows.replace(keyOf("by_name"), "k".repeat(32)).getBytes(ISO_8859_1));
         }
 
         assertThatThrownBy(() -> verify(first)).isInstanceOf(InvalidProof.class);

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.group.catalog.Shard;
-import dev.stillframe.simulator.SimulatedBackup;
 import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.SimulatedBackup;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
@@ -76,7 +76,10 @@ class CursorsTest {
         Runnable check = () -> {
             for (int node = 0; node < 6; node++) {
                 assertGoesOn(stage, node, cursor);
-                assertThat(stage.update(node, "people.atomically", "{'desk':%d,'how':'','after':'%s'}".formatted(node, cursor))
+                assertThat(stage.update(
+                                        node,
+                                        "people.atomically",
+                                        "{'desk':%d,'how':'','after':'%s'}".formatted(node, cursor))
                                 .result()
                                 .asText())
                         .isEqualTo(second);
@@ -114,13 +117,15 @@ class CursorsTest {
 
     @Test
     void anIndexOfVersion5IsGivenAKeyThatLasts() {
-        Shard first = stage.cluster.machine(0).replica().catalog().service("people").getFirst();
+        Shard first =
+                stage.cluster.machine(0).replica().catalog().service("people").getFirst();
         SimulatedBackup backup = backUp();
         backup.alter(state -> first.service()
                 .indexes()
                 .forEach(index -> state.delete(IndexType.cipherKey(first.prefixOf(index.fills())))));
         var upgraded = new Stage(backup.restore(3, 7));
-        upgraded.cluster.await("the key", () -> page(upgraded, 0, "name", null).code().equals("ok"));
+        upgraded.cluster.await(
+                "the key", () -> page(upgraded, 0, "name", null).code().equals("ok"));
         String given = next(upgraded, "name");
 
         upgraded.cluster.deploy(jar(BY_NAME, 2), 1);
@@ -209,8 +214,8 @@ class CursorsTest {
     }
 
     private SimulatedBackup backUp() {
-        var backup = new SimulatedBackup(
-                stage.cluster, List.of(stage.cluster.awaitLeader(0), stage.cluster.awaitLeader(1)));
+        var backup =
+                new SimulatedBackup(stage.cluster, List.of(stage.cluster.awaitLeader(0), stage.cluster.awaitLeader(1)));
         stage.cluster.await("the backup", backup::isFinished);
         return backup;
     }

@@ -22,7 +22,8 @@ public final class IndexFills {
      * For a release that is activated: begins the fill of each index that the one before has not kept. It does so only in the group's own
      * shards, since a fill would outlast the copy that a move has left behind.
      */
-    public static void beginAdded(WritableRows state, @Nullable Placement deployed, Placement next, int group, byte[] foundingSecret) {
+    public static void beginAdded(
+            WritableRows state, @Nullable Placement deployed, Placement next, int group, byte[] foundingSecret) {
         next.shards().filter(shard -> shard.group() == group).forEach(shard -> {
             for (IndexType index : shard.service().indexes()) {
                 if (index.counterpartIn(deployed == null ? null : deployed.program()) == null) {
@@ -91,7 +92,8 @@ public final class IndexFills {
     }
 
     public static void giveCipher(WritableRows state, Shard shard, IndexType index, byte[] foundingSecret) {
-        byte[] key = Cursors.keyOf(foundingSecret, index, shard.placement().release().version());
+        byte[] key =
+                Cursors.keyOf(foundingSecret, index, shard.placement().release().version());
         state.put(cipherKeyOf(shard, index), index.fills().value().toBytes(key));
     }
 

@@ -84,7 +84,8 @@ final class CursorText {
         Meter.charge(CIPHER_STEPS + CIPHER_STEPS_PER_BYTE * (long) work.length, work.length);
         if (cursors == null) {
             byte[] key = (byte[]) Objects.requireNonNull(
-                    calls.each(index.cipherRead(), calls.shards().subList(0, 1), _ -> 0).getFirst());
+                    calls.each(index.cipherRead(), calls.shards().subList(0, 1), _ -> 0)
+                            .getFirst());
             if (key.length == 0) {
                 throw calls.refuse(Code.UNAVAILABLE, "the index " + index + " is being given the key for its cursors");
             }

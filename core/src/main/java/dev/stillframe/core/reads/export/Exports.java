@@ -60,7 +60,8 @@ public final class Exports {
         node.timers().refresh();
         try {
             Page.Named named = Page.parse(page, service, table);
-            // A later token comes from the table's changes, which tell if it has been replaced. With none, the page must.
+            // A later token comes from the table's changes, which tell if it has been replaced. With none, the page
+            // must.
             Page place = token == null && named.earlierToken() != null
                     ? named.page().ofTableSince(tokens.frameOf(named.earlierToken()))
                     : named.page();

@@ -343,7 +343,12 @@ public final class DeployJob implements Job {
         if (!after.equals(before)) {
             cut.add(new Item.Leave(after));
         }
-        IndexFills.beginAdded(cut.writes(), deployed, placement, leading.node().group(), leading.node().settings().foundingSecret());
+        IndexFills.beginAdded(
+                cut.writes(),
+                deployed,
+                placement,
+                leading.node().group(),
+                leading.node().settings().foundingSecret());
         Candidates.activated(cut.writes(), release);
         if (deployed != null) {
             RivalReleases.replaced(

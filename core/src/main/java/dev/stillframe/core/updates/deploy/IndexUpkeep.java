@@ -205,7 +205,10 @@ public final class IndexUpkeep {
             if (cut.gate().admits(Writer.NEW_WORK, lacking.getKey().name())) {
                 cut.want();
                 IndexFills.giveCipher(
-                        cut.writes(), lacking.getKey(), lacking.getValue(), node.settings().foundingSecret());
+                        cut.writes(),
+                        lacking.getKey(),
+                        lacking.getValue(),
+                        node.settings().foundingSecret());
             }
         }
         cut.whenLogged(() -> {
