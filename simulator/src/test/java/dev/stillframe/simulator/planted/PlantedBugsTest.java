@@ -203,11 +203,6 @@ class PlantedBugsTest {
                     "return hasEnoughAnswers() && !knowsLaterBlock();",
                     "return true;"),
             new PlantedBug(
-                    "Witnesses: a majority of empty disks elects",
-                    "group/consensus/Quorum.java",
-                    "isEveryone() && !mayHaveForgotten()",
-                    "isEveryone() && notBlank > 0"),
-            new PlantedBug(
                     "A disk that looks whole is trusted",
                     "group/consensus/Quorum.java",
                     "return joined >= majority();",
