@@ -53,6 +53,12 @@ final class WholeValues extends BeanDeserializerModifier {
         @Override
         @SuppressWarnings("unchecked") // It is empty, and its reader has made the items.
         public Object deserialize(JsonParser in, DeserializationContext context) throws IOException {
+            if (_delegatee instanceof ContainerDeserializerBase<?> usual
+                    && usual.getContentDeserializer() != null
+                    && usual.getContentDeserializer().getObjectIdReader() != null) {
+                // An item that is named by its id may be added only later, to the collection that was filled here.
+                return super.deserialize(in, context);
+            }
             List<Object> items = new ArrayList<>();
             deserialize(in, context, items);
             var set = (Collection<Object>) getEmptyValue(context);

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.codec.AnyValues;
@@ -21,6 +23,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +58,16 @@ class ExactResultsTest {
     static final class Texts {
         @JsonFormat(shape = JsonFormat.Shape.STRING)
         public LocalDate day = LocalDate.EPOCH;
+    }
+
+    @JsonIdentityInfo(generator = ObjectIdGenerators.PropertyGenerator.class, property = "id")
+    static final class Named {
+        public int id;
+    }
+
+    static final class Graph {
+        public Set<Named> first = Set.of();
+        public List<Named> all = List.of();
     }
 
     static final class Meters {
@@ -159,6 +172,13 @@ class ExactResultsTest {
             """)
     void oneThatItCanHoldIsTaken(String type, String json, String written) {
         assertThat(Json.write(read(typeOf(type), json))).asString(UTF_8).isEqualTo(written);
+    }
+
+    @Test
+    void aSetKeepsAnItemThatIsDefinedLater() {
+        var graph = (Graph) read(Json.MAPPER.constructType(Graph.class), "{\"first\":[1],\"all\":[{\"id\":1}]}");
+
+        assertThat(graph.first).hasSize(1).containsExactlyElementsOf(graph.all);
     }
 
     @Test
