@@ -122,19 +122,27 @@ export async function call(sender: Sender, isUpdate: boolean, deadlineMs: number
     const busy = attempt.kind === "refused" && attempt.code !== "conflict";
     // The last refusal through a proxy must leave time to settle it.
     const minRetryMs = unsettled ? 2 * minBusyRetryMs : busy && isUpdate && !inDoubt ? minBusyRetryMs : MIN_RETRY_MS;
-    // Where the cluster is short of time, a retry also waits for the client's pace.
-    do {
+    const last = attempt.kind === "lost" ? { ...attempt, message: `${node.url}: ${attempt.message}` } : attempt;
+    const ending = { attempt: last, inDoubt, unsettled };
+    for (;;) {
       const spareMs = WORTH_RETRYING.includes(attempt.code) ? end - now() - minRetryMs : 0;
       if (spareMs > 0) {
         // A random while, so that clients do not return in step.
         await sleep(Math.min(spareMs, (pauseMs * (1 + Math.random())) / 2));
       }
       if (spareMs <= 0 || now() >= end) {
-        const last = attempt.kind === "lost" ? { ...attempt, message: `${node.url}: ${attempt.message}` } : attempt;
-        return { attempt: last, inDoubt, unsettled };
+        return ending;
       }
       pauseMs = Math.min(2 * pauseMs, MAX_PAUSE_MS);
-    } while (shortOfTime && !sender.pace.spend());
+      // Where the cluster is short of time, a retry needs the client's pace to allow it.
+      if (!shortOfTime || sender.pace.spend()) {
+        break;
+      }
+      // Calls that waited for that would pile up. But an update in doubt has no refusal to give.
+      if (!sender.pace.queues && !(isUpdate && inDoubt)) {
+        return ending;
+      }
+    }
   }
 }
 

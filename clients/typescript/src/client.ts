@@ -175,15 +175,17 @@ export class Client {
    * It gives how many there were, once all are stored. If it rejects, some may be.
    */
   load(service: string, method: string, rows: Iterable<unknown> | AsyncIterable<unknown>): Promise<number> {
+    const pace = new Pace(true);
     return new BulkLoad(
       service,
-      (json, deadlineMs) => this.#call(["read", service, method], json, { deadlineMs }, {}),
+      (json, deadlineMs) => this.#call(["read", service, method], json, { deadlineMs }, {}, pace),
       (target, json, deadlineMs) =>
         this.#call(
           ["update", target, method],
           json,
           { deadlineMs },
           { "Idempotency-Key": LOAD_KEY_PREFIX + randomId() },
+          pace,
         ),
     ).run(rows);
   }
@@ -196,7 +198,7 @@ export class Client {
   follow<K = unknown, V = unknown>(service: string, table: string, position?: string | null): Follower<K, V> {
     const path = `${TABLES}${encodeURIComponent(service)}/${encodeURIComponent(table)}/`;
     // Pages take longer than reads, and must not teach those to wait.
-    const pace = new Pace();
+    const pace = new Pace(true);
     return new Follower(
       service,
       table,
@@ -275,6 +277,7 @@ export class Client {
     text: string,
     options: CallOptions,
     own: Readonly<Record<string, string | undefined>>,
+    pace = this.#pace,
   ): Promise<Answer<R>> {
     const deadlineMs = deadlineOf(options);
     const target = `${encodeURIComponent(service)}/${encodeURIComponent(method)}`;
@@ -292,7 +295,7 @@ export class Client {
     });
     // A proxy may drop the header, which no answer would show.
     const query = own["Stillframe-Consistency"] === "fresh" ? "?fresh=1" : "";
-    const sender = this.#sender(this.#pace, `/v1/${kind}/${target}${query}`, headers, text, this.#tokens.span);
+    const sender = this.#sender(pace, `/v1/${kind}/${target}${query}`, headers, text, this.#tokens.span);
     let wasDatedAhead = false;
     const tries: Sender = {
       ...sender,

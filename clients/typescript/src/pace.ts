@@ -14,6 +14,9 @@ export class Pace {
   /** It starts high, since a client's first calls also open connections. */
   #usualMs = 100;
 
+  /** @param queues whether a call that finds no extra attempt left waits for one, as those of a load or a follower do */
+  constructor(readonly queues = false) {}
+
   answered(): void {
     this.#saved = Math.min(MOST_SAVED, this.#saved + EARNED_PER_ANSWER);
   }

@@ -45,3 +45,24 @@ test("nothing is held back for another reason, from a voter, or if it is an upda
   assert.equal(await sentOf(false, "read_queue", false), 1_000);
   assert.equal(await sentOf(true, "read_queue", true), 1_000);
 });
+
+test("a refusal reaches its caller once no retry is left", async () => {
+  for (const isUpdate of [false, true]) {
+    let sent = 0;
+    let left = 2;
+    const pace = Object.assign(new Pace(), { spend: () => left-- > 0 });
+    const sender: Sender = {
+      nodes: new Nodes(["a"], 0, () => 0),
+      pace,
+      requestBytes: 0,
+      heard() {},
+      async send() {
+        sent++;
+        return { kind: "refused", code: "overloaded", message: "", token: undefined, status: 429, proxied: false };
+      },
+    };
+    const { attempt } = await call(sender, isUpdate, 5_000);
+    assert.equal(attempt.kind === "refused" && attempt.code, "overloaded");
+    assert.deepEqual({ sent, left }, { sent: 3, left: -1 });
+  }
+});

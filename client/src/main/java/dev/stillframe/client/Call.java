@@ -229,14 +229,21 @@ final class Call {
         return busy && idempotencyKey != null && !inDoubt ? minBusyRetryMs : MIN_RETRY_MS;
     }
 
-    /** Returns whether to try again. Where the cluster is short of time, a retry also waits for the client's pace. */
+    /**
+     * Returns whether to try again. Where the cluster is short of time, a retry needs the client's pace to allow it. Otherwise the caller
+     * hears the refusal now, since calls that waited would pile up. But an update in doubt has no refusal to give.
+     */
     private boolean backOff(Code code, long minRetryMs) {
-        do {
-            if (!pause(minRetryMs)) {
+        boolean rationed = code == Code.OVERLOADED || code == Code.DEADLINE;
+        while (pause(minRetryMs)) {
+            if (!rationed || pace.spend()) {
+                return true;
+            }
+            if (!pace.queues() && !(inDoubt && idempotencyKey != null)) {
                 return false;
             }
-        } while ((code == Code.OVERLOADED || code == Code.DEADLINE) && !pace.spend());
-        return true;
+        }
+        return false;
     }
 
     /** Waits a random while, so that clients do not return in step. Returns whether any time is left. */

@@ -14,6 +14,7 @@ final class Pace {
     private static final int MEMORY = 32;
 
     private final LongSupplier nanoClock;
+    private final boolean queues;
     private double saved = MOST_SAVED;
     private long countedAt;
 
@@ -21,8 +22,23 @@ final class Pace {
     private double usualMs = 100;
 
     Pace(LongSupplier nanoClock) {
+        this(nanoClock, false);
+    }
+
+    private Pace(LongSupplier nanoClock, boolean queues) {
         this.nanoClock = nanoClock;
+        this.queues = queues;
         this.countedAt = nanoClock.getAsLong();
+    }
+
+    /** For a load or a follower. It has few calls under way, and one refusal would end it. */
+    static Pace ofJob() {
+        return new Pace(System::nanoTime, true);
+    }
+
+    /** Whether a call that finds no extra attempt left waits for one. */
+    boolean queues() {
+        return queues;
     }
 
     synchronized void answered() {

@@ -74,12 +74,12 @@ public final class StillframeClient implements AutoCloseable {
 
     public <R> Answer<R> read(
             String service, String method, @Nullable Object argument, Class<R> result, Options options) {
-        return Json.read(call(false, service, method, argument, options), Json.MAPPER.constructType(result));
+        return Json.read(call(pace, false, service, method, argument, options), Json.MAPPER.constructType(result));
     }
 
     public <R> Answer<R> read(
             String service, String method, @Nullable Object argument, TypeReference<R> result, Options options) {
-        return Json.read(call(false, service, method, argument, options), Json.MAPPER.constructType(result));
+        return Json.read(call(pace, false, service, method, argument, options), Json.MAPPER.constructType(result));
     }
 
     public <R> Answer<R> update(String service, String method, @Nullable Object argument, Class<R> result) {
@@ -88,12 +88,12 @@ public final class StillframeClient implements AutoCloseable {
 
     public <R> Answer<R> update(
             String service, String method, @Nullable Object argument, Class<R> result, Options options) {
-        return Json.read(call(true, service, method, argument, options), Json.MAPPER.constructType(result));
+        return Json.read(call(pace, true, service, method, argument, options), Json.MAPPER.constructType(result));
     }
 
     public <R> Answer<R> update(
             String service, String method, @Nullable Object argument, TypeReference<R> result, Options options) {
-        return Json.read(call(true, service, method, argument, options), Json.MAPPER.constructType(result));
+        return Json.read(call(pace, true, service, method, argument, options), Json.MAPPER.constructType(result));
     }
 
     /** Watches a read, from now until the watch is closed. Later calls see all that it has given. */
@@ -123,10 +123,12 @@ public final class StillframeClient implements AutoCloseable {
     }
 
     public long load(String service, String method, Stream<?> rows) {
+        Pace own = Pace.ofJob();
         return new BulkLoad(
                         service,
-                        (batch, options) -> call(false, service, method, batch, options),
+                        (batch, options) -> call(own, false, service, method, batch, options),
                         (target, batch) -> call(
+ own,
                                 true,
                                 target,
                                 method,
@@ -144,7 +146,7 @@ public final class StillframeClient implements AutoCloseable {
             String service, String table, Class<K> key, Class<V> value, @Nullable String position) {
         String path = TABLES + escape(service) + "/" + escape(table) + "/";
         // Pages take longer than reads, and must not teach those to wait.
-        Pace own = new Pace(System::nanoTime);
+        Pace own = Pace.ofJob();
         return new Follower<>(
                 service,
                 table,
@@ -199,7 +201,7 @@ public final class StillframeClient implements AutoCloseable {
     }
 
     private Attempt.Answered call(
-            boolean update, String service, String method, @Nullable Object argument, Options options) {
+            Pace pace, boolean update, String service, String method, @Nullable Object argument, Options options) {
         options.requireFit(update);
         String target = escape(service) + "/" + escape(method);
         byte[] body = Json.write(argument);

@@ -2,6 +2,9 @@ package dev.stillframe.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +35,33 @@ class HoldingBackTest {
             assertThat(((Attempt.Refused) call.end()).code()).isEqualTo(Code.OVERLOADED);
         }
         assertThat(sent).isBetween(least, most);
+    }
+
+    /** The pace's clock stands still, so nothing more is earned. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRefusalReachesItsCallerOnceNoRetryIsLeft(boolean update) {
+        var pace = new Pace(() -> 0);
+        IntStream.range(0, 98).forEach(_ -> pace.spend());
+        var nodes = new Nodes(List.of(NODE), 0, () -> 0);
+        var call = new Call(nodes, pace, refusing("memory"), update ? "key" : null, Duration.ofSeconds(60));
+
+        assertThat(((Attempt.Refused) call.end()).code()).isEqualTo(Code.OVERLOADED);
+
+        assertThat(sent).isEqualTo(3);
+        assertThat(call.remainingMs()).as("it did not wait for its deadline").isGreaterThan(1_000);
+    }
+
+    @Test
+    void aJobsCallWaitsForARetry() {
+        var pace = Pace.ofJob();
+        IntStream.range(0, 100).forEach(_ -> pace.spend());
+        var nodes = new Nodes(List.of(NODE), 0, () -> 0);
+        var call = new Call(nodes, pace, refusing("memory"), null, Duration.ofMillis(300));
+
+        var _ = call.end();
+
+        assertThat(call.remainingMs()).isLessThanOrEqualTo(20);
     }
 
     private Call.Sender refusing(String reason) {
