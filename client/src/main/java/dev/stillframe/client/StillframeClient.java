@@ -128,7 +128,7 @@ public final class StillframeClient implements AutoCloseable {
                         service,
                         (batch, options) -> call(own, false, service, method, batch, options),
                         (target, batch) -> call(
- own,
+                                own,
                                 true,
                                 target,
                                 method,

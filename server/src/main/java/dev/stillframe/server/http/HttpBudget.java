@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.MemoryPool;
 import dev.stillframe.core.base.wire.HeapBytes;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The connections and the memory that all of a node's clients share, whichever lanes they are on. */
@@ -19,6 +20,7 @@ public final class HttpBudget {
     private final int connections;
     private final List<Share> shares = new CopyOnWriteArrayList<>();
     private final AtomicLong runningLargeBytes = new AtomicLong();
+    private final AtomicInteger streams = new AtomicInteger();
     private final AtomicLong stirs = new AtomicLong();
     private final MemoryPool pool;
 
@@ -48,6 +50,16 @@ public final class HttpBudget {
 
     int connections() {
         return connections;
+    }
+
+    /** Takes a place for a stream, if one is left. A stream is never closed to make room, so an eighth of the connections is kept for calls. */
+    boolean openStream() {
+        int most = connections - Math.ceilDiv(connections, 8);
+        return streams.getAndUpdate(open -> Math.min(open + 1, most)) < most;
+    }
+
+    void closeStream() {
+        streams.decrementAndGet();
     }
 
     long roomBytes() {

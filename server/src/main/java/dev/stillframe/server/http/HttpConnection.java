@@ -35,6 +35,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
     private static final Reply NO_ROOM =
             Reply.of(Overload.HTTP_BUFFERS.failure("this node has no room for more request bodies"));
+    private static final Reply NO_ROOM_FOR_STREAM = Reply.of(
+            Overload.WATCHES.failure(
+                    "this node has as many streams as its connections allow. Add a reader, or put several watches in one stream"));
     private static final String NO_ROOM_FOR_REPLY = "this node has no room for so large a reply";
     private static final int MAX_PIPELINED = 1_024;
     private static final int MAX_STALL_S = 30;
@@ -257,6 +260,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void adopt(EventStream stream, Exchange exchange, boolean fits) {
         if (closed || !fits || exchange.reply() != null) {
             stream.close();
+            return;
+        }
+        if (!server.budget().openStream()) {
+            stream.close();
+            long before = exchange.heldBytes();
+            exchange.finish(NO_ROOM_FOR_STREAM);
+            changed(exchange, before);
             return;
         }
         events = stream;
@@ -498,6 +508,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             server.left(this);
             channel.close();
             if (events != null) {
+                server.budget().closeStream();
                 events.close();
             }
         }

@@ -67,6 +67,8 @@ class HttpServerTest {
                         };
                     case "/hold" -> (body, done) -> held.add(() -> done.accept(Reply.json(body)));
                     case "/events" -> (body, done) -> held.add(() -> done.accept(Reply.streaming(body, events)));
+                    case "/stream" ->
+                        (body, done) -> done.accept(Reply.streaming(body, new EventStream(true, () -> streamsOver++)));
                     case "/large" -> (_, done) -> done.accept(Reply.json(new byte[256 << 10]));
                     case "/megabyte" -> (_, done) -> done.accept(Reply.json(new byte[1 << 20]));
                     case "/huge" -> (_, done) -> done.accept(Reply.json(new byte[8 << 20]));
@@ -155,6 +157,24 @@ class HttpServerTest {
                 .endsWith("event: error\ndata: <4>\n\n\r\n0\r\n\r\n");
         until(() -> gauge("http_buffered_bytes") == 0);
         assertThat(streamsOver).isOne();
+    }
+
+    @Test
+    void streamsLeaveConnectionsForCalls() {
+        List<Client> watchers = IntStream.range(0, 7)
+                .mapToObj(_ -> new Client().send(post("/stream", "<first>")))
+                .toList();
+        watchers.forEach(watcher -> watcher.await("<first>"));
+
+        assertThat(new Client().send(post("/stream", "<excess>")).await("watches"))
+                .contains("429");
+        assertThat(streamsOver).isOne();
+        new Client().send(post("/echo", "<call>")).await("<call>");
+
+        watchers.getFirst().channel.close();
+        until(() -> streamsOver == 2);
+        new Client().send(post("/stream", "<again>")).await("<again>");
+        until(() -> gauge("http_buffered_bytes") == 0);
     }
 
     @Test
