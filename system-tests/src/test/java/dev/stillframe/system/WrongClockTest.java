@@ -14,6 +14,7 @@ import dev.stillframe.history.probe.Step;
 import dev.stillframe.system.TestCluster.Result;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,8 +33,13 @@ class WrongClockTest {
 
             assertThat(frameOf(second)).isLessThan(frameOf(first));
             assertThat(cluster.get(0, "cell-0", "a", FRESH)).isEqualTo("second");
-            assertThat(cluster.get(3, "cell-1", "a", "Stillframe-Token", second.token()))
-                    .isEqualTo("first");
+            assertThat(cluster.get(3, "cell-1", "a", FRESH)).isEqualTo("first");
+            // By its stamps g1 was down when this token was given, and it cannot ask g0 whether that history is lost.
+            TestCluster.eventually("g1 says why it cannot take the token", () -> {
+                Result read = cluster.call(3, "cell-1", step("cell-1", "a").walk(), "Stillframe-Token", second.token());
+                assertThat(read.code()).isIn("unavailable", "deadline");
+                return read.body().toString().contains("no group that does was running");
+            });
             assertThat(cluster.call(0, "cell-0", BOTH.walk()).code()).isIn("unavailable", "deadline");
 
             // Only this node hears both groups, and it must choose a frame while their stamps are an hour apart.
@@ -57,10 +63,12 @@ class WrongClockTest {
         cluster.update(3, "cell-1", new Argument.Put("b", "before"));
         G1.forEach(cluster.nodes::kill);
         G1.forEach(cluster.nodes::start);
-        TestCluster.eventually(
-                "it waits for its witness",
-                () -> cluster.nodes.admin().status(G1.getFirst()).awaitsWitnesses());
-        cluster.nodes.admin().forceElection(G1.getFirst());
+        // Only the replica that all others back asks the witness.
+        TestCluster.eventually("one waits for its witness", () -> {
+            Optional<Integer> waiting = G1.stream().filter(node -> cluster.nodes.admin().status(node).awaitsWitnesses()).findFirst();
+            waiting.ifPresent(cluster.nodes.admin()::forceElection);
+            return waiting.isPresent();
+        });
         cluster.nodes.awaitReady(TestCluster.PATIENCE);
     }
 
