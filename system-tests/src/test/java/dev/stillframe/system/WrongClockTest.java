@@ -65,7 +65,9 @@ class WrongClockTest {
         G1.forEach(cluster.nodes::start);
         // Only the replica that all others back asks the witness.
         TestCluster.eventually("one waits for its witness", () -> {
-            Optional<Integer> waiting = G1.stream().filter(node -> cluster.nodes.admin().status(node).awaitsWitnesses()).findFirst();
+            Optional<Integer> waiting = G1.stream()
+                    .filter(node -> cluster.nodes.admin().status(node).awaitsWitnesses())
+                    .findFirst();
             waiting.ifPresent(cluster.nodes.admin()::forceElection);
             return waiting.isPresent();
         });

@@ -9,6 +9,8 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.Invocation;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.run.Arguments;
@@ -27,6 +29,7 @@ import dev.stillframe.core.reads.chain.Source;
 import dev.stillframe.core.reads.chain.Terms;
 import dev.stillframe.core.reads.chain.Trail;
 import dev.stillframe.core.reads.proof.Proof;
+import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
@@ -73,7 +76,7 @@ final class Rerun implements Source {
         Proof.Call call = answer.proof().call();
         InvalidProof first = null;
         String firstDifference = null;
-        for (Chain.Opening bind : openingsOf(call, firstGroups)) {
+        for (Chain.Opening bind : openingsOf(answer.proof(), firstGroups)) {
             // Any release that knows the method will find its group, whose own release then takes over.
             // But around a move some name a group that the read did not use.
             for (Catalog catalog : catalogs.values()) {
@@ -102,7 +105,7 @@ final class Rerun implements Source {
 
     /** Whether another of those ways leads to another answer. Either could then be an edit of the other. */
     boolean mayGiveAnother(SavedAnswer answer, List<Integer> firstGroups) {
-        return openingsOf(answer.proof().call(), firstGroups).stream()
+        return openingsOf(answer.proof(), firstGroups).stream()
                 .anyMatch(bind -> catalogs.values().stream()
                         .anyMatch(catalog -> binds(bind, catalog) && differs(answer, catalog, bind)));
     }
@@ -133,13 +136,27 @@ final class Rerun implements Source {
         }
     }
 
-    private List<Chain.Opening> openingsOf(Proof.Call call, List<Integer> firstGroups) {
+    private List<Chain.Opening> openingsOf(Proof proof, List<Integer> firstGroups) {
+        Proof.Call call = proof.call();
         Request request =
                 Request.read(call.service(), call.method(), call.argument().getBytes(UTF_8), null);
         return firstGroups.stream()
                 .map(first -> settings.hasGroup() ? settings.group() : first)
-                .<Chain.Opening>map(near -> catalog -> Arguments.bindPast(request, catalog, settings.limits(), near))
+                .<Chain.Opening>map(near -> catalog ->
+                        onShard(proof.shard(), catalog, Arguments.bindPast(request, catalog, settings.limits(), near)))
                 .toList();
+    }
+
+    /** The node's word counts only where the call has left the choice to it, and only among the shards of that service. */
+    private static Invocation onShard(@Nullable String picked, Catalog catalog, Invocation call) throws Refusal {
+        if (picked == null || !call.anyShard()) {
+            return call;
+        }
+        Shard shard = catalog.shard(picked);
+        if (!shard.service().equals(call.shard().service())) {
+            throw new Refusal(Code.BAD_REQUEST, picked + " is no shard of the service that was called");
+        }
+        return new Invocation(shard, call.method(), call.argument());
     }
 
     private Chain runFrom(Catalog catalog, Chain.Opening bind, Proof.Call call, long frame) throws InvalidProof {

@@ -78,7 +78,7 @@ record SavedAnswer(
     }
 
     private static Proof proof(int format, JsonValue proof, Topology topology) throws InvalidProof {
-        proof.only("format", "call", "cluster", "node", "signature", "groups");
+        proof.only("format", "call", "cluster", "node", "shard", "signature", "groups");
         JsonValue call = proof.get("call").only("service", "method", "argument", "caller");
         List<Evidence> groups = new ArrayList<>();
         for (JsonValue item : proof.get("groups").items()) {
@@ -96,7 +96,8 @@ record SavedAnswer(
                         call.get("method").text(),
                         call.get("argument").text(),
                         call.get("caller").text()),
-                groups);
+                groups,
+                proof.node().has("shard") ? proof.get("shard").text() : null);
     }
 
     private static Evidence evidence(int format, JsonValue evidence, Topology topology) throws InvalidProof {

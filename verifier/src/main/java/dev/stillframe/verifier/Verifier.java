@@ -66,7 +66,7 @@ public final class Verifier {
     }
 
     /**
-     * A verifier that also takes a proof of release 0.4.0 or earlier whose result may lack rows or fields, or be another shard's.
+     * A verifier that also takes a proof of an earlier release whose result may lack rows or fields, or be another shard's.
      * {@link Verified#doubt} then says so. Use it only for saved proofs that this one refuses in those words.
      */
     public Verifier allowingIncomplete() {
@@ -101,11 +101,16 @@ public final class Verifier {
     }
 
     private Verified checkByItsRules(SavedAnswer answer) throws InvalidProof {
-        return switch (answer.proof().format()) {
+        Verified verified = switch (answer.proof().format()) {
             case Proof.FORMAT -> check(answer, true);
             case Proof.FORMAT_OF_VERSION_5 -> Version5.rerun(() -> check(answer, true));
             default -> checkOld(answer);
         };
+        if (verified.doubt() != null && !allowsIncomplete) {
+            throw new InvalidProof(verified.doubt()
+                    + ". To take it all the same, use --allow-incomplete, or allowingIncomplete() in Java");
+        }
+        return verified;
     }
 
     /** Its release answered some reads that a node now refuses, so it is beyond doubt only if the later rules give the same. */
@@ -116,10 +121,6 @@ public final class Verifier {
             var _ = Version5.rerun(() -> check(answer, true));
         } catch (InvalidProof e) {
             doubt = "its release gave this result, but it may be incomplete, since under later rules " + e.getMessage();
-        }
-        if (doubt != null && !allowsIncomplete) {
-            throw new InvalidProof(
-                    doubt + ". To take it all the same, use --allow-incomplete, or allowingIncomplete() in Java");
         }
         return verified.withDoubt(doubt);
     }
@@ -155,7 +156,7 @@ public final class Verifier {
                 answer.heights(),
                 answer.subReads(),
                 answer.traceDigest() != null && !proof.coversTrace(),
-                proof.format() <= Proof.FORMAT_WITH_EPOCHS && rerun.mayGiveAnother(answer, signed)
+                proof.format() < Proof.FORMAT && rerun.mayGiveAnother(answer, signed)
                         ? "it does not say on which shard the read ran, and the same rows give another result on another"
                         : null);
     }

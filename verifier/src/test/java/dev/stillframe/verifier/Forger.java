@@ -63,7 +63,7 @@ record Forger(Topology topology, List<byte[]> signingKeys) {
 
     byte[] inFormat(int format, ObjectNode honest) throws InvalidProof {
         ObjectNode answer = honest.deepCopy();
-        answer.withObject("/proof").put("format", format);
+        answer.withObject("/proof").put("format", format).remove("shard");
         return certified(answer, 0, Forger::signersOf);
     }
 

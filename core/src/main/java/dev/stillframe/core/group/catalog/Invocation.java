@@ -7,9 +7,14 @@ import org.jspecify.annotations.Nullable;
  * A method of a shard, and an argument of that release's own type.
  *
  * @param byNumber whether the caller of a read named the shard, and did not leave it to the shard key
+ * @param anyShard whether a client left the shard to the node, by giving a read a null key
  */
 public record Invocation(
-        Shard shard, ServiceMethod method, @Nullable Object argument, boolean byNumber) {
+        Shard shard, ServiceMethod method, @Nullable Object argument, boolean byNumber, boolean anyShard) {
+    public Invocation(Shard shard, ServiceMethod method, @Nullable Object argument, boolean byNumber) {
+        this(shard, method, argument, byNumber, false);
+    }
+
     public Invocation(Shard shard, ServiceMethod method, @Nullable Object argument) {
         this(shard, method, argument, false);
     }

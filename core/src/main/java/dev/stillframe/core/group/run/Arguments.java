@@ -86,7 +86,11 @@ public final class Arguments {
             }
             int keyed = method.shardOf(argument, named.getFirst().count());
             return new Invocation(
-                    pick(named, method, keyed, nearGroup), method, argument, service == null && keyed < 0);
+                    pick(named, method, keyed, nearGroup),
+                    method,
+                    argument,
+                    service == null && keyed < 0,
+                    named.size() > 1 && keyed < 0);
         });
         if (asksForShards) {
             throw namingShards(method, shardsOfRows(call, limits));

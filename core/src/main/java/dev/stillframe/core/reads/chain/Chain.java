@@ -6,6 +6,7 @@ import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.LostTime;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.reads.reuse.Footprint;
 import dev.stillframe.core.runtime.call.Code;
@@ -63,6 +64,7 @@ public final class Chain {
 
     private @Nullable ReadRun rootRun;
     private boolean triedCompiled;
+    private @Nullable Shard pickedShard;
 
     Chain(ChainHost host, Terms terms, Extras extras, Opening opening, Runnable wake) {
         this.host = host;
@@ -175,6 +177,11 @@ public final class Chain {
         return groups.heights();
     }
 
+    /** The name of the shard that it has begun on, if that was {@linkplain Invocation#anyShard left to it}. */
+    public @Nullable String pickedShard() {
+        return pickedShard == null ? null : pickedShard.name();
+    }
+
     public long subReads() {
         return state.spent.subReads();
     }
@@ -267,6 +274,7 @@ public final class Chain {
         int depth = 1 + state.terms.trail().hops().size();
         try {
             Invocation placed = tree.decode(this::path, this::bindFirst);
+            pickedShard = placed.anyShard() ? placed.shard() : null;
             root = tree.add(null, null, depth, placed.shard(), placed.method(), placed.argument(), placed.byNumber());
         } catch (Refusal e) {
             state.refuse(e.failure());

@@ -12,14 +12,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param format {@link #FORMAT}, unless the proof was saved under an earlier release
  * @param cluster names one history of a cluster, so that evidence from before and after a restore cannot be mixed
- * @param node the node that ran the read. Its group decides the shard of a call with a null key
+ * @param node the node that ran the read. Up to format 4, its group decides the shard of a call with a null key
  * @param groups one for each of the answer's heights
+ * @param shard the one that the node picked for a null key. Around a move, the groups' own rows fit more than one
  */
-public record Proof(int format, byte[] cluster, int node, Call call, List<Evidence> groups) {
-    /** It has the fields of the one before, but its read ran without the faults of cluster version 5. */
+public record Proof(
+        int format,
+        byte[] cluster,
+        int node,
+        Call call,
+        List<Evidence> groups,
+        @Nullable String shard) {
+    /** It may name a shard, and its read ran without the faults of cluster version 5. */
     public static final int FORMAT = 5;
 
-    /** The same holds between this and the one before, of cluster version 4. */
+    /** It has the fields of the one before, but its read ran without the faults of cluster version 4. */
     public static final int FORMAT_OF_VERSION_5 = 4;
 
     /** The first whose signatures name an epoch. */
@@ -27,6 +34,10 @@ public record Proof(int format, byte[] cluster, int node, Call call, List<Eviden
 
     /** The most that the rows of one proof may take, before base64. */
     public static final int MOST_BYTES = 8 << 20;
+
+    public Proof(int format, byte[] cluster, int node, Call call, List<Evidence> groups) {
+        this(format, cluster, node, call, groups, null);
+    }
 
     /**
      * What the client asked.
@@ -63,6 +74,9 @@ public record Proof(int format, byte[] cluster, int node, Call call, List<Eviden
         if (firstGroup != 0 && format > FORMAT_WITH_EPOCHS) {
             out.varint(firstGroup);
         }
+        if (shard != null) {
+            out.string("shard").string(shard);
+        }
         return Sha256.of(out.toBytes());
     }
 
@@ -78,6 +92,9 @@ public record Proof(int format, byte[] cluster, int node, Call call, List<Eviden
             out.writeEndObject();
             out.writeBinaryField("cluster", cluster);
             out.writeStringField("node", topology.nodeName(node));
+            if (shard != null) {
+                out.writeStringField("shard", shard);
+            }
             out.writeBinaryField("signature", signature);
             out.writeArrayFieldStart("groups");
             for (Evidence evidence : groups) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param mark that of the answer's token
  * @param trace the {@link TraceDigest} of the answer's trace, if it has one
  * @param firstGroup as in {@link Proof#statement}
+ * @param shard as in {@link Proof#shard}
  * @param runAgain if given, is called in the place of a response once a group no longer has the frame
  */
 public record Proven(
@@ -28,6 +29,7 @@ public record Proven(
         long mark,
         byte @Nullable [] trace,
         int firstGroup,
+        @Nullable String shard,
         @Nullable Runnable runAgain) {
     /** Small rows add little to a proof's work, and count as none. */
     int largeRowBytes() {

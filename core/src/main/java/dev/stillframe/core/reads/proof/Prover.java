@@ -55,6 +55,7 @@ final class Prover {
         final int width;
         final byte @Nullable [] trace;
         final int firstGroup;
+        final @Nullable String shard;
         final Consumer<Response> done;
         final @Nullable Runnable runAgain;
         final TreeMap<Integer, SignatureCollector> missing = new TreeMap<>();
@@ -74,6 +75,7 @@ final class Prover {
             this.width = width;
             this.trace = read.trace();
             this.firstGroup = read.firstGroup();
+            this.shard = read.shard();
             this.runAgain = read.runAgain();
             this.done = done;
         }
@@ -222,8 +224,13 @@ final class Prover {
                 .proofWorker()
                 .submit(
                         () -> {
-                            Proof proof =
-                                    new Proof(Proof.FORMAT, signer.cluster(), node.self(), proving.call, proving.found);
+                            Proof proof = new Proof(
+                                    Proof.FORMAT,
+                                    signer.cluster(),
+                                    node.self(),
+                                    proving.call,
+                                    proving.found,
+                                    proving.shard);
                             byte[] signature =
                                     signer.sign(proof.statement(frame, token, proving.trace, proving.firstGroup));
                             return withProof(proving.answer, proof.toJson(node.topology(), signature));

@@ -413,6 +413,7 @@ final class ReadTask extends Task {
                     mark,
                     traceDigest,
                     firstGroup,
+                    ran.pickedShard(),
                     runAgain);
             proving = proven;
             reads.beingProved.add(proven);
