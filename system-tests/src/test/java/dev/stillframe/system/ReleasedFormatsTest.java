@@ -175,6 +175,9 @@ class ReleasedFormatsTest {
             long frame = Backup.open(released.resolve("backup")).frame();
             var host = new LoneHost(data, frame);
             Replica replica = Replica.start(settings, host);
+            // The other group would be its witness.
+            host.runUntil(replica, () -> replica.status().gauges().getOrDefault("awaits_witnesses", 0L) > 0);
+            replica.forceElection();
             host.runUntil(replica, () -> replica.status().stamp() > frame);
             question.accept(replica, responses::add);
             host.runUntil(replica, () -> !responses.isEmpty());

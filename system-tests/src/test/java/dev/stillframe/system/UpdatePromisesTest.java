@@ -105,6 +105,11 @@ class UpdatePromisesTest {
 
         ALL.forEach(cluster.nodes::kill);
         G0.forEach(cluster.nodes::start);
+        TestCluster.eventually(
+                "each replica waits for its witness",
+                () -> G0.stream()
+                        .allMatch(node -> cluster.nodes.admin().status(node).awaitsWitnesses()));
+        cluster.nodes.admin().forceElection(G0.getFirst());
         cluster.nodes.awaitReady(TestCluster.PATIENCE);
 
         assertThat(valueIn(recorded.body().path("result"))).isEqualTo("then");

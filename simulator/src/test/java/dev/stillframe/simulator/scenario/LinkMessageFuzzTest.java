@@ -23,6 +23,7 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.frame.NamedSeal;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.link.Tag;
+import dev.stillframe.core.updates.control.Standing;
 import dev.stillframe.core.updates.reproduce.MissedRows;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
@@ -194,6 +195,11 @@ class LinkMessageFuzzTest {
         var testimony = new Encoder();
         new WitnessNote.Answer(1, List.of(new NamedSeal(1, 1))).write(testimony);
         recent.put(Tag.WITNESS, new ArrayDeque<>(List.of(new Sent(3, 0, testimony.toBytes()))));
+        var standing = new Encoder();
+        new Standing(1, true, true, 0, 1, 1).write(standing);
+        recent.put(
+                Tag.CONTROL,
+                new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), standing.toBytes()))));
         recent.putAll(LOANS);
         cluster.machine(0).replica().survey().poll();
         cluster.export(0, (exports, done) -> exports.rows("back", "rows", null, null, done));
