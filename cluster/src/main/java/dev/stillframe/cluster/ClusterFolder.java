@@ -34,7 +34,11 @@ public record ClusterFolder(Path path, ClusterConfig config) {
 
     /** The cluster version in its file. It becomes this release's when {@code stillframe upgrade} decides to go on. */
     public int recordedVersion() {
-        Path file = path.resolve(ClusterFile.NAME);
+        return versionIn(path.resolve(ClusterFile.NAME));
+    }
+
+    /** The same for any copy of the cluster file, such as a node's own. */
+    public static int versionIn(Path file) {
         try {
             return RosterText.versionOf(ClusterFile.fields(Files.readString(file)));
         } catch (IOException e) {

@@ -87,11 +87,21 @@ record FileEdit(ClusterConfig edited, ClusterConfig folders, Roster running) {
         // A mistyped address must cut off no node that runs.
         for (Member node : edited.processes().stream().filter(this::hasMoved).toList()) {
             Member before = running.everyMember().get(node.node());
-            if (!answers(node, admin) && answers(before, admin)) {
+            if (answers(before, admin) && !runsAt(node, admin)) {
                 throw refusal(node.id() + " runs at its old address, and not at the new one. Stop it first");
             }
         }
         return new Plan(new Goal.OneEpoch(next), roster);
+    }
+
+    /** Only the node can say, since it also answers under another name of its host, and whatever its link port is. */
+    private static boolean runsAt(Member node, AdminClient admin) {
+        return answers(node, admin)
+                && admin.reaching(node)
+                        .rosterOf(node.node())
+                        .everyMember()
+                        .get(node.node())
+                        .hasAddressOf(node);
     }
 
     private static boolean answers(Member node, AdminClient admin) {

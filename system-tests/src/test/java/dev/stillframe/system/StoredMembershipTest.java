@@ -19,6 +19,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster knows its own nodes, so no copy of its file has to. */
 class StoredMembershipTest {
@@ -63,6 +65,30 @@ class StoredMembershipTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesOneWithNoDataWhetherOrNotItsHostHasAnOlderFile(boolean olderFile) throws IOException {
+        var plan = TestCluster.plan(1, 1).withReaders(0).withFirstPort(FreePorts.find(4));
+        try (TestCluster cluster = TestCluster.start(plan, dir.resolve("cluster"))) {
+            Path folder = cluster.folder().path();
+            Path host = Files.createDirectory(dir.resolve("host"));
+            if (olderFile) {
+                Files.copy(folder.resolve(ClusterFile.NAME), host.resolve(ClusterFile.NAME));
+            }
+            run(folder, "reader", "add", "--wait-s", 0).complaint();
+            Path moved = Files.move(folder.resolve("reader-0"), host.resolve("reader-0"));
+            assertThat(moved.resolve("data")).doesNotExist();
+
+            Process node = Cli.start("node", moved);
+            try {
+                assertThat(run(folder, "reader", "add").output()).contains("reader-0");
+            } finally {
+                node.destroy();
+                node.onExit().join();
+            }
+        }
+    }
+
     @Test
     void anEditedFileIsAppliedOrRefusedWithTheReason() throws IOException {
         int port = FreePorts.find(8);
@@ -84,6 +110,11 @@ class StoredMembershipTest {
                     .replace("http_port = " + (port + 2), "http_port = " + (port + 6))
                     .replace("link_port = " + (port + 5), "link_port = " + (port + 7));
             assertThat(apply(folder, edited).complaint()).contains("g0-r2 runs at its old address");
+            for (String unseen : List.of(
+                    printed.replace("link_port = " + (port + 3), "link_port = " + (port + 7)),
+                    printed.replace("\"127.0.0.1\"", "\"localhost\""))) {
+                assertThat(apply(folder, unseen).complaint()).contains("g0-r0 runs at its old address");
+            }
             cluster.nodes.stop(2);
             assertThat(apply(folder, edited).output())
                     .contains("g0-r1 is a reader", "g0-r1 is in the zone west", "ports " + (port + 6));

@@ -2,6 +2,7 @@ package dev.stillframe.server.conversion;
 
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
+import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.DataFolder;
 import dev.stillframe.cluster.Identity;
@@ -59,9 +60,9 @@ public record Conversion(NodeFolder folder, DataFolder data) {
 
     /** Whether this node's cluster file is, by now, from after {@code stillframe upgrade}, and still this cluster's. */
     public boolean isDecided() {
-        ClusterFolder cluster = ClusterFolder.open(folder.path().resolveSibling(""));
-        return cluster.recordedVersion() == Version.CURRENT
-                && cluster.config().everyMember().stream()
+        Path file = folder.clusterFile();
+        return ClusterFolder.versionIn(file) == Version.CURRENT
+                && ClusterFile.read(file).everyMember().stream()
                         .anyMatch(member -> Arrays.equals(
                                 member.publicKey(), folder.member().publicKey()));
     }
