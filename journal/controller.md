@@ -30,6 +30,21 @@ to do. `Goal.next` gives the next topology from the present one, so nothing is c
 | Announce: its own node takes the epoch | The same again, from newer answers. New readers run, and new groups are ready or have their first data | Either some node has stored it and spreads it, or the next leader announces it |
 | Finish | The keys and votes that left have their last frame. New nodes are ready | The next leader finishes |
 
+## The commands
+
+`WishRun` states a wish and follows it, `Growth` checks what the operator asked for, and `Refresh` brings the folder's file up to date.
+
+- **The file lists new readers and groups before their epoch begins,** with `unfinished_from`, because scripts start whatever it lists. It shows every other epoch only once some node has it.
+- **A new node's `node.toml` is written only once its epoch is agreed.** A node tells its peers all that its file says, so until then its folder must not run.
+- **`.change.wish` is the folder's memory.** Without it, a `group add` that was killed, finished by the cluster, and run again would add two groups.
+- **A wish that has taken no step is made anew** when its command runs again, since its folders may be from before a rotation.
+- **`replace` writes its file only after the first sibling has taken the successor,** and its dates travel with the roster. That removed `CatchUp` and `ReturnedMachines`. Two commands can still split the nodes between two successors, and the next `replace` retires both.
+- **Dates merge by "what I have stands".** The smallest would undo an operator's repair of `signed_until`, and the largest would prolong a key.
+- **Addresses have one number for the whole roster,** `addresses_of_epoch`. A file with the cluster's number is obeyed, edits and all. An older one is ignored, with a warning.
+
+The product did not shrink. The `cluster` module lost 1,380 lines and gained 1,400, of which 350 are `config`, `apply` and nodes' own files. `core` gained 1,800, and the server 260.
+`ChangeLock` stays, since commands still write folders, and so do `TomlEdit` and `TomlLayout`, since the file keeps its comments.
+
 ## Invariants
 
 1. **One epoch for each number.** An epoch is in the first group's log before any node, file or folder has it. A write of the row names the revision that it follows.
@@ -57,8 +72,28 @@ number. Nodes then refuse each other's rosters, and that node must be replaced. 
 | A new group's first state travels to shared nodes, jars and all | Two leaders would send two states. The bare one has about 300 bytes, lies in the row, and the group copies the applications as after any missed deployment |
 | `replace` goes through the controller, with a second path for emergencies | The path that matters most would run least. It always fences the old machine by its siblings, and the controller takes what its node has heard |
 
+## What was checked
+
+`ControllerTest` has 20 stories, one of which cuts the power at random moments of every kind of change. Each of 13 planted bugs fails one of them
+(`-Dplanted='The controller.*'`). Random and market seeds run the real controller for readers, groups and sizes, with rival wishes.
+
 ## What went wrong
 
 - **Two wishes displaced each other for ever** (8 of the first 65 seeds). Each command found its wish gone, and stated it again sooner than the controller could agree. A displaced wish is now told so.
 - **A group that shrank to two could stop for good** (bug 2300; about 1 seed in 100, such as 4000026). As the commands had done, the controller told the nodes that leave first, and they exited. If a node that stays restarted before it had heard, it waited for one of them to elect, and no controller was left to tell it. They now only turn their clients away, and hear of the epoch from a node that has stored it.
 - **Shrinking met no faults.** It waits 9 s for reads, which the imitation never did, and a storm lasts 7 s at most. A storm now goes on until a resizing ends, for up to 12 s.
+
+## What remains
+
+1. **Client keys and limits** are still in each host's file, so `apply` refuses edits of them, and `key add` needs the file copied. Keep the rule that a node obeys its own file's revocations.
+   They can travel as the dates do: a version in the `Notice`, agreed through the row. `KeyCheck`, `TomlEdit` and `TomlLayout` can then go.
+2. **Only changes of nodes, `replace` and `config` update a stale file.** `messages`, `timers`, `backup`, `bootstrap`, `rotate` and `upgrade` refuse it, and name `config --save`. Self-repair makes files stale
+   with no operator, so by then they must call `Refresh` themselves. A folder whose every listed node has left cannot find the cluster at all.
+3. **Zones.** Each node's `site` is in every stored roster, and `apply` sets it. The controller cannot read it. Carry it into `Seat`, move `HostSpread`'s rule into `Transition.whyUnsafe`, and check it before each agreement. Today only the command checks hosts, once for the whole wish.
+4. **Spares.** Make a spare a shared node that holds nothing, which `NextEpoch.build` now drops. It is then a member, is in the roll call, and needs no `Enrolment` or watching command. `Roster.reaching` already gives a replica that moves to it a new generation.
+   Repair is then a `Goal` that the controller wishes for by itself. `Vacating` will not do for it: it stops the old node first, and the copy must begin with no vote. An idle controller calls no roll, so it must learn of silence in a cheaper way.
+5. **A wish cannot simply be withdrawn.** A waiting `group remove` ends only when another wish takes its place.
+6. **The simulator** has no addresses or generations, so `Roster`, `Refresh`, `replace` and knocks are tested only on real processes and in unit tests. Layouts, undoing, killed commands and the removal of the first group are in `ControllerTest`, and not in random seeds.
+   No test has the first group lose an agreed epoch while its new nodes run (`WishRun.awaitController`).
+7. **Nothing is timed** on a quiet machine: neither a change under load, nor the roll call among 120 groups. A silent node costs each change 3 s, and so does each round of a layout.
+8. **No gauge or alert** says that a change has waited for long. Only `status` and the console do, through the leader's warning.

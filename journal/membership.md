@@ -15,7 +15,7 @@ I chose epochs. Quorums change by one vote, and the next change waits until each
 
 ## Who decides an epoch
 
-At first nobody did. The command wrote its file, and told one fixed node before the others. Nodes that leave were told before even that one, so
+[The controller](controller.md) has since taken the commands' place in this section. At first nobody did. The command wrote its file, and told one fixed node before the others. Nodes that leave were told before even that one, so
 when two operators removed different groups, the refused command still ended its group. A restart with a refused file split the cluster too.
 
 | Option | For | Against |
