@@ -42,7 +42,7 @@ to do. `Goal.next` gives the next topology from the present one, so nothing is c
 - **Dates merge by "what I have stands".** The smallest would undo an operator's repair of `signed_until`, and the largest would prolong a key.
 - **Addresses have one number for the whole roster,** `addresses_of_epoch`. A file with the cluster's number is obeyed, edits and all. An older one is ignored, with a warning.
 
-The product did not shrink. The `cluster` module lost 1,380 lines and gained 1,400, of which 350 are `config`, `apply` and nodes' own files. `core` gained 1,800, and the server 260.
+The product did not shrink. The `cluster` module lost 1,380 lines and gained 1,400, of which about 200 are `config`, `apply` and nodes' own files. `core` gained 1,800, and the server 260.
 `ChangeLock` stays, since commands still write folders, and so do `TomlEdit` and `TomlLayout`, since the file keeps its comments.
 
 ## Invariants
@@ -74,13 +74,13 @@ number. Nodes then refuse each other's rosters, and that node must be replaced. 
 
 ## What was checked
 
-`ControllerTest` has 20 stories, one of which cuts the power at random moments of every kind of change. Each of 13 planted bugs fails one of them
+`ControllerTest` has 21 stories, one of which cuts the power at random moments of every kind of change. Each of 13 planted bugs fails one of them
 (`-Dplanted='The controller.*'`). Random and market seeds run the real controller for readers, groups and sizes, with rival wishes.
 
 ## What went wrong
 
 - **Two wishes displaced each other for ever** (8 of the first 65 seeds). Each command found its wish gone, and stated it again sooner than the controller could agree. A displaced wish is now told so.
-- **A group that shrank to two could stop for good** (bug 2300; about 1 seed in 100, such as 4000026). As the commands had done, the controller told the nodes that leave first, and they exited. If a node that stays restarted before it had heard, it waited for one of them to elect, and no controller was left to tell it. They now only turn their clients away, and hear of the epoch from a node that has stored it.
+- **A group that shrank to two could stop for good** (bug 2300; about 1 seed in 100, such as 4000026). As the commands had done, the controller told the nodes that leave first, and they exited. If a node that stays restarted before it had heard, it waited for one of them to elect, and no controller was left to tell it. They now only turn their clients away, and hear of the epoch from a node that has stored it. My first fix left them running, since a replica with no vote dials nobody. The simulator had assumed that it does, and `GrowthTest` found it.
 - **Shrinking met no faults.** It waits 9 s for reads, which the imitation never did, and a storm lasts 7 s at most. A storm now goes on until a resizing ends, for up to 12 s.
 
 ## What remains

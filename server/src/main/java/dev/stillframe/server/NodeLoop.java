@@ -113,6 +113,7 @@ final class NodeLoop {
     private boolean listening;
     private boolean stopping;
     private boolean restarting;
+    private boolean leaving;
     private boolean removed;
     private long turnNanos;
     /** With the roster that is being taken. */
@@ -459,7 +460,19 @@ final class NodeLoop {
         }
     }
 
+    /** A replica with no vote sends nothing unasked. So it keeps dialling some that stay, one of which will tell it that it has left. */
+    private void askWhetherRemoved() {
+        Topology topology = settings.topology();
+        topology.groupNumbers().stream()
+                .limit(2)
+                .flatMap(group -> topology.votersOf(group).stream())
+                .map(topology::holderOf)
+                .filter(node -> node != settings.self())
+                .forEach(links::open);
+    }
+
     private void turnClientsAway() {
+        leaving = true;
         loop.execute(() -> Halt.onFailure(() -> lanes.drain()));
     }
 
@@ -528,6 +541,9 @@ final class NodeLoop {
             sweptNanos = System.nanoTime();
             health.beat();
             links.sweep();
+            if (leaving && !removed) {
+                askWhetherRemoved();
+            }
             stalls.check(sweptNanos);
 
             lendToStore();
