@@ -94,6 +94,6 @@ number. Nodes then refuse each other's rosters, and that node must be replaced. 
    Repair is then a `Goal` that the controller wishes for by itself. `Vacating` will not do for it: it stops the old node first, and the copy must begin with no vote. An idle controller calls no roll, so it must learn of silence in a cheaper way.
 5. **A wish cannot simply be withdrawn.** A waiting `group remove` ends only when another wish takes its place.
 6. **The simulator** has no addresses or generations, so `Roster`, `Refresh`, `replace` and knocks are tested only on real processes and in unit tests. Layouts, undoing, killed commands and the removal of the first group are in `ControllerTest`, and not in random seeds.
-   No test has the first group lose an agreed epoch while its new nodes run (`WishRun.awaitController`).
+   An addition that the first group has forgotten is wished for again from the file (`WishRun.additionListedIn`). Only an upgrade tests that, in `old-copy-upgrades-amid-change`, and no lost majority does.
 7. **Nothing is timed** on a quiet machine: neither a change under load, nor the roll call among 120 groups. A silent node costs each change 3 s, and so does each round of a layout.
 8. **No gauge or alert** says that a change has waited for long. Only `status` and the console do, through the leader's warning.

@@ -56,7 +56,7 @@ final class WishRun implements AutoCloseable {
             opened = new ControllerClient(ClusterFolder.open(path));
             this.controller = opened;
             controller.exchangeRosters();
-            this.progress = awaitController(controller, watch, lastWish(path));
+            this.progress = awaitController(controller, watch);
         } catch (RuntimeException e) {
             if (opened != null) {
                 opened.close();
@@ -66,28 +66,52 @@ final class WishRun implements AutoCloseable {
         }
     }
 
-    /** New nodes may run under an epoch that the first group has forgotten, with its majority. That epoch is then wished for again. */
-    private static Progress awaitController(ControllerClient controller, Watch watch, @Nullable Wish last) {
+    private static Progress awaitController(ControllerClient controller, Watch watch) {
         var told = new AtomicReference<Progress>();
+        Wish listed = additionListedIn(controller.folder().config());
         watch.atLeast(Duration.ofSeconds(5)).await(FIRST_GROUP, () -> {
-            ClusterConfig file = controller.folder().config();
-            boolean awaited = last != null
-                    && file.changes().from() != null
-                    && file.topology().epoch() == last.enrolment().epoch();
-            Progress progress = controller.ask(awaited);
+            Progress progress = controller.ask(false);
             if (progress != null
-                    && last != null
-                    && awaited
-                    && progress.now().epoch() == last.from().epoch()
+                    && listed != null
+                    && progress.now().epoch() == listed.from().epoch()
                     && !progress.hasBegun()) {
-                controller.state(last);
+                controller.state(listed);
+                controller.ask(true);
             } else if (progress != null && controller.note(progress)) {
                 told.set(progress);
                 return List.of();
             }
-            return List.of(Topology.groupName(Change.groupOf(file.topology())));
+            return List.of(Topology.groupName(
+                    Change.groupOf(controller.folder().config().topology())));
         });
         return Objects.requireNonNull(told.get());
+    }
+
+    /**
+     * The wish for the readers or groups that a file lists ahead of their epoch, if it does. Their nodes may run, so it is made again if
+     * the first group does not know it: an earlier release agreed on it, or the group has lost it with its majority.
+     */
+    private static @Nullable Wish additionListedIn(ClusterConfig file) {
+        Topology from = file.changes().from();
+        Topology next = file.topology();
+        String command = file.changes().unfinished();
+        if (from == null
+                || from.epoch() + 1 != next.epoch()
+                || !List.of(Wish.ADD_GROUPS, Wish.ADD_READERS).contains(command)) {
+            return null;
+        }
+        List<byte[]> keys = new Transition(from, next)
+                .newProcesses().stream()
+                        .map(node -> file.member(node).publicKey())
+                        .toList();
+        var enrolment = new Enrolment(next.epoch(), keys, file.roster().toBytes());
+        return new Wish(
+                new SecureRandom().nextLong(),
+                command,
+                new Goal.OneEpoch(next),
+                from,
+                file.changes().signers(),
+                enrolment);
     }
 
     ClusterConfig config() {
