@@ -139,7 +139,7 @@ class ArchiveTest {
                         "\"d\"",
                         "--format",
                         "csv"))
-                .containsExactly("shard,key,value", "\"cell-1\",\"b\",\"wrong\"", "\"cell-1\",\"c\",\"right\"");
+                .containsExactly("\uFEFFshard,key,value", "\"cell-1\",\"b\",\"wrong\"", "\"cell-1\",\"c\",\"right\"");
     }
 
     @Test

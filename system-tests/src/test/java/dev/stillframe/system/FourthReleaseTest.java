@@ -92,6 +92,9 @@ class FourthReleaseTest {
 
             decide();
 
+            eventually(
+                    "it waits for its witness", () -> cluster.admin().status(0).awaitsWitnesses());
+            cluster.nodes.start(1);
             eventually("it leads", () -> cluster.admin().status(0).isLeader());
         }
     }
