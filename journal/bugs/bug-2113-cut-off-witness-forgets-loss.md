@@ -29,3 +29,6 @@ After each change of leader, bulletins carry 18 more bytes for up to nine second
 
 Those nine seconds no longer matter to a [witness](../witnesses.md). It stores its last three names' seals, and each new leader asks it until it answers
 (`WaitingGroupTest.aWitnessThatWasAwayStillTellsLater`). They still bound what any other node remembers.
+
+A voter that followed, and served no read, told nobody what it remembered. It now sends its leader each former seal that no bulletin has
+carried. `LostEntriesTest` fails without that. Sending all its seals to each new leader was simpler, but that leader then began the hold for a silent group again.

@@ -295,6 +295,7 @@ final class Replication implements Raft.Events {
             certifier.pulse(proposer != null);
         } else if (raft.leader() >= 0) {
             reporter.report(node.sibling(raft.leader()), raft.term(), raft.lastIndex(), raft.joined());
+            horizon.tellFormerSeals(node.sibling(raft.leader()));
         }
         clockSearch.ask(raft.isLeader());
     }

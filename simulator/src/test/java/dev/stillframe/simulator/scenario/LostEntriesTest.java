@@ -99,10 +99,6 @@ class LostEntriesTest {
         stage.runFor(8_000);
         assertThat(cluster.machine(1).replica().catalog().service("vault")).hasSize(4);
 
-        // A voter that follows speaks to other groups only for a read.
-        if (witnessVotes) {
-            stage.startRead(witness, "vault.found", 1);
-        }
         assertMended();
     }
 

@@ -4,8 +4,10 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.node.Node;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -31,6 +33,10 @@ public final class FormerSeals {
 
     private final Node node;
     private final Map<Ended, Telling> ended = new LinkedHashMap<>();
+
+    /** Those of another name that no bulletin has carried, to or from here. This node may be the only one that knows them. */
+    private final Set<Ended> untold = new HashSet<>();
+
     private Consumer<NamedSeal> listener = _ -> {};
 
     FormerSeals(Node node) {
@@ -52,7 +58,15 @@ public final class FormerSeals {
     void noteOtherName(int group, NamedSeal earlier) {
         if (earlier.isNamed()) {
             note(group, earlier);
+            var each = new Ended(group, earlier);
+            if (ended.containsKey(each)) {
+                untold.add(each);
+            }
         }
+    }
+
+    boolean hasUntold() {
+        return !untold.isEmpty();
     }
 
     private void note(int group, NamedSeal seal) {
@@ -62,6 +76,7 @@ public final class FormerSeals {
 
     void write(Encoder out) {
         forgetOld();
+        untold.clear();
         out.varint(ended.size());
         ended.forEach((each, telling) -> out.varint(each.group())
                 .i64(each.seal().name())
@@ -71,7 +86,10 @@ public final class FormerSeals {
 
     void read(Decoder in) {
         for (int left = in.count(); left > 0; left--) {
-            hear(in.below(Topology.MOST_GROUPS), new NamedSeal(in.i64(), in.i64()), in.below(HUB_HOPS + 1));
+            int group = in.below(Topology.MOST_GROUPS);
+            var seal = new NamedSeal(in.i64(), in.i64());
+            untold.remove(new Ended(group, seal));
+            hear(group, seal, in.below(HUB_HOPS + 1));
         }
     }
 
@@ -93,5 +111,6 @@ public final class FormerSeals {
 
     private void forgetOld() {
         ended.values().removeIf(each -> node.now() > each.until());
+        untold.retainAll(ended.keySet());
     }
 }

@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.node.Node;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** What a node knows of the present: every group's seal, and how long ago its own group was sure of its leader. */
@@ -72,6 +73,13 @@ public final class Horizon {
     /** Sends a peer all that this node knows of the groups' seals and leaders. */
     public void tell(int peer) {
         node.send(peer, table.whole());
+    }
+
+    /** For a follower, which tells no other group. Its leader passes on what may be the only sign of a group's loss. */
+    public void tellFormerSeals(int leader) {
+        if (table.former.hasUntold()) {
+            node.send(leader, table.rowsOf(List.of()));
+        }
     }
 
     /** Hears that at the monotonic time {@code atMicros}, this node's group had sealed nothing after a stamp. */
