@@ -27,7 +27,7 @@ served at once if no running node remembered more (bugs 24, 1506 and 2113). Both
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
 | Ask before the election, or after? | Before. The logs stay untouched, so one right disk beside two old ones makes the group whole | After is simpler. But the new term's first entry would outrank the right disks, and truncate them when they return |
-| Who stores whose seals? | Three witnesses for each group, so a row has at most 6 groups and about 320 bytes | All store all: 17 MB for each round of writes at 1,000 groups. The next three in a ring: each added group would replace a witness with one that knows nothing |
+| Who stores whose seals? | Three witnesses for each group, on other nodes if there are any (bug 2480). A row has about 50 bytes for each group: at most 6, or with sets of shared nodes at most all groups of other sets | All store all: 17 MB for each round of writes at 1,000 groups. The next three in a ring: each added group would replace a witness with one that knows nothing |
 | Which seal? | The last block that changed the state. An idle cluster writes nothing | Every seal: each idle block would change the state, and have to be hashed and saved |
 | How many answers? | A majority, so that any two starts share a witness. It waits 2 s for the rest | Any one: a witness that had been down for a day would vouch for anything. All: one dead group would stop three others from restarting |
 | Rejoin by itself after a detected loss? | No. The operator may still have the right disks | As before: rejoining deletes shards, and voids tokens |

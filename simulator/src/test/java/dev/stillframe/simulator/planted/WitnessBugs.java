@@ -63,6 +63,14 @@ final class WitnessBugs {
                     "mostOfItsWitnessesAreEnough"),
             new ScriptedBug(
                     new PlantedBug(
+                            "Witnesses: they may share the group's nodes",
+                            "across/witness/Witnesses.java",
+                            "topology.heldBy(home).size() == all.size()",
+                            "true"),
+                    "WaitingGroupTest",
+                    "aGrownClusterNoticesThatOneSetOfNodesWentBack"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Witnesses: the slowest is not awaited",
                             "across/witness/Vouching.java",
                             "waitedMicros < ALL_MICROS",

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.host.MemoryDisk;
@@ -25,14 +26,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group that may have forgotten something serves nothing, until its disks return, its witnesses answer or an operator consents. */
 class WaitingGroupTest {
-    private static final byte[] JAR = TestJars.compile("""
+    private static final String SOURCE = """
             @Application(name = "shop", services = Price.class) class Shop {}
             @Service(name = "price") class Price {
                 static final Table<Boolean, String> TEXT = Table.of("text", Boolean.class, String.class);
                 @Exposed public static long put(Update cx, String text) { cx.put(TEXT, true, text); return cx.newId(); }
                 @Exposed public static String get(Read cx) { return cx.get(TEXT, true).orElse(""); }
             }
-            """);
+            """;
+    private static final byte[] JAR = TestJars.compile(SOURCE);
 
     private Stage stage;
     private SimulatedCluster cluster;
@@ -92,6 +94,46 @@ class WaitingGroupTest {
 
         restartAllWith(right);
         assertServes("kept");
+    }
+
+    /** The groups next to it in number are on its own nodes, and go back with it. */
+    @Test
+    void aGrownClusterNoticesThatOneSetOfNodesWentBack() {
+        List.of(0, 7).forEach(this::putBackTheNodesOf);
+    }
+
+    private void putBackTheNodesOf(int group) {
+        Topology grown = NextEpoch.addGroupsOnNewNodes(new Topology(4, 1).onSharedNodes(1), 4);
+        begin(new Topology(0, 8, 1, 1, grown.seats()));
+        if (group != 0) {
+            stage.administer(0, 0, new Command.MoveShard("price", group)).body();
+            stage.runFor(2_000);
+        }
+        Map<Machine, MemoryDisk> old = disksOf(cluster.group(group));
+        // A group that has changed nothing would go on.
+        cluster.deploy(TestJars.compile(SOURCE.replace("cx.newId()", "0")), 1);
+        put("last");
+
+        Map<Machine, MemoryDisk> right = restartAllWith(old);
+
+        assertThat(Consenter.waiting(cluster, Consenter.Wait.DISKS))
+                .map(Machine::group)
+                .contains(group);
+        assertRefuses();
+        restartAllWith(right);
+        assertServes("last");
+    }
+
+    @Test
+    void aGroupWithNoDiskAtAllIsNotToldToForceAnElection() {
+        begin(new Topology(1, 3));
+        Map<Machine, MemoryDisk> empty = disksOf(cluster.group(0));
+        empty.replaceAll((_, _) -> new MemoryDisk());
+
+        restartAllWith(empty);
+
+        assertWaits(Consenter.Wait.DISKS, "stillframe restore");
+        assertThat(stage.warnings()).noneMatch(warning -> warning.contains("force-election"));
     }
 
     @Test

@@ -25,17 +25,32 @@ public final class WitnessedSeals {
 
     private static final int MOST_NAMES = 3;
 
-    private WitnessedSeals() {}
+    private final Node node;
+    private final Horizon horizon;
+
+    /** The groups that it remembers, as of {@link #epoch}. */
+    private List<Integer> remembered = List.of();
+
+    private long epoch = -1;
+
+    public WitnessedSeals(Node node, Horizon horizon) {
+        this.node = node;
+        this.horizon = horizon;
+    }
 
     public static byte[] key() {
         return KEY.clone();
     }
 
     /** The row with what a leader has heard since it was stored, or null if that is nothing. */
-    public static byte @Nullable [] newerRow(Rows state, Node node, Horizon horizon) {
+    public byte @Nullable [] newerRow(Rows state) {
+        if (epoch != node.topology().epoch()) {
+            epoch = node.topology().epoch();
+            remembered = Witnesses.rememberedBy(node.group(), node.topology());
+        }
         Map<Integer, List<NamedSeal>> seals = read(state.get(KEY));
         boolean newer = false;
-        for (int group : Witnesses.rememberedBy(node.group(), node.topology())) {
+        for (int group : remembered) {
             NamedSeal heard = horizon.namedSeal(group);
             List<NamedSeal> stored = seals.getOrDefault(group, List.of());
             if (heard.stamp() > (stored.isEmpty() ? 0 : stored.getFirst().stamp())) {

@@ -3,10 +3,11 @@ package dev.stillframe.core.across.witness;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * Says which groups remember which. A group's witnesses are the three before it, or the first three others. So adding a group to four
- * or more changes no other's witnesses, and no group remembers more than six.
+ * Says which groups remember which. A group's witnesses are the three before it, or else the first after it. So adding a group to
+ * many changes no other's witnesses. Groups that share its nodes go back with it, so they count only if there is no other.
  */
 final class Witnesses {
     private static final int MOST = 3;
@@ -15,17 +16,22 @@ final class Witnesses {
 
     static List<Integer> of(int group, Topology topology) {
         List<Integer> all = topology.groupNumbers();
-        int first = Math.max(0, Collections.binarySearch(all, group) - MOST);
-        return all.subList(first, Math.min(all.size(), first + MOST + 1)).stream()
-                .filter(other -> other != group)
+        int place = Collections.binarySearch(all, group);
+        if (place < 0) {
+            return List.of();
+        }
+        int home = homeOf(group, topology);
+        boolean oneSet = topology.heldBy(home).size() == all.size();
+        return Stream.concat(all.subList(0, place).reversed().stream(), all.subList(place + 1, all.size()).stream())
+                .filter(other -> oneSet || homeOf(other, topology) != home)
+                .limit(MOST)
+                .sorted()
                 .toList();
     }
 
     /** The groups of which one is a witness. */
     static List<Integer> rememberedBy(int witness, Topology topology) {
-        List<Integer> all = topology.groupNumbers();
-        int place = Math.max(0, Collections.binarySearch(all, witness));
-        return all.subList(Math.max(0, place - MOST), Math.min(all.size(), place + MOST + 1)).stream()
+        return topology.groupNumbers().stream()
                 .filter(group -> of(group, topology).contains(witness))
                 .toList();
     }
@@ -33,5 +39,10 @@ final class Witnesses {
     /** How many must answer. Any two starts then share a witness, which has run beside the earlier one. */
     static int needed(int witnesses) {
         return witnesses == 0 ? 0 : witnesses / 2 + 1;
+    }
+
+    /** The process of its first replica, which stands for its set of nodes. */
+    private static int homeOf(int group, Topology topology) {
+        return topology.holderOf(topology.node(group, 0));
     }
 }

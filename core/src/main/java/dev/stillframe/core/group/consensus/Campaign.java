@@ -187,8 +187,10 @@ final class Campaign implements Role {
         if (lacksDisks()) {
             return "it waits for the disks of " + member.names(each -> standing(each) == Standing.BLANK)
                     + ", which are empty or damaged, and may have held the only copies of some updates."
-                    + " Put the disks back and restart those nodes. If they are gone, use `stillframe restore`,"
-                    + " or give up those updates with `stillframe force-election " + member.name(member.self) + "`";
+                    + " Put the disks back and restart those nodes. If they are gone, use `stillframe restore`"
+                    + (member.entries.lastIndex() == 0
+                            ? ""
+                            : ", or give up those updates with `stillframe force-election " + member.name(member.self) + "`");
         }
         return "it is trying to elect a leader, which after restarts or lost disks takes more than a bare majority"
                 + clause("no answer from", member.names(asked(), each -> each != member.self && ballots[each] == null))

@@ -132,6 +132,7 @@ public final class Proposer {
     private final ColdChores coldChores;
     private final Admission admission;
     private final Bars bars;
+    private final WitnessedSeals witnessedSeals;
 
     /** What the next blocks may forget of each channel. */
     private final Map<Channel, Long> prunes = new LinkedHashMap<>();
@@ -184,6 +185,7 @@ public final class Proposer {
         this.crowding = new Crowding(node, horizon);
 
         this.bars = new Bars(node);
+        this.witnessedSeals = new WitnessedSeals(node, horizon);
         this.worker = parts.worker();
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
         if (HistoryLoss.keepsApart(ledger.certified())) {
@@ -615,7 +617,7 @@ public final class Proposer {
         leading.courier().drainPrunable(cut.stamp(), prunes::put);
         Map<Channel, Long> due = takePrunes(tip.state());
         Consumer<BlockBuilder> ending = pipeline.ending();
-        byte[] witnessed = beginsIdleStep(tick, tip) ? WitnessedSeals.newerRow(tip.state(), node, horizon) : null;
+        byte[] witnessed = beginsIdleStep(tick, tip) ? witnessedSeals.newerRow(tip.state()) : null;
         Runnable finish = () -> {
             if (sealDue || cut.isWanted()) {
                 prune(cut, due);
