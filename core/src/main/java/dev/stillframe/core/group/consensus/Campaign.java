@@ -190,7 +190,8 @@ final class Campaign implements Role {
                     + " Put the disks back and restart those nodes. If they are gone, use `stillframe restore`"
                     + (member.entries.lastIndex() == 0
                             ? ""
-                            : ", or give up those updates with `stillframe force-election " + member.name(member.self) + "`");
+                            : ", or give up those updates with `stillframe force-election " + member.name(member.self)
+                                    + "`");
         }
         return "it is trying to elect a leader, which after restarts or lost disks takes more than a bare majority"
                 + clause("no answer from", member.names(asked(), each -> each != member.self && ballots[each] == null))
