@@ -134,10 +134,6 @@ final class Archivists {
         return backups;
     }
 
-    boolean isWanted() {
-        return wanted;
-    }
-
     SimulatedArchive archive() {
         return archive;
     }

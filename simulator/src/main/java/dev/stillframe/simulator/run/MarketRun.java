@@ -3,10 +3,10 @@ package dev.stillframe.simulator.run;
 import dev.stillframe.core.across.backup.Pins;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Answer;
-import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.updates.archive.Moment;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.history.check.Rule;
@@ -48,7 +48,7 @@ public final class MarketRun {
     private static final long STEP_MICROS = 10_000_000;
 
     private static final int SHARDS = 4;
-    private static final int MOST_BACKUP_TRIES = 10;
+    private static final int MOST_BACKUP_TRIES = 2;
     private static final Set<Fault> OF_CLOCKS = EnumSet.range(Fault.WALL_CLOCK_JUMP, Fault.CLOCKS_APART);
     private static final Set<Fault> OF_THE_PROBE = EnumSet.of(Fault.DIVERGED_CODE, Fault.MOVE, Fault.REDEPLOY);
 
@@ -281,24 +281,21 @@ public final class MarketRun {
         at.truth.judge(at::broke);
     }
 
-    /** Only the pin of a backup or a base that a fault has cut short may keep another from finishing. */
+    /** The pin of a backup or a base that a fault has cut short may refuse the first try. The command makes only one more. */
     private void backUpInPeace(SimulatedCluster calm) {
-        boolean mayBePinned =
-                archivists.isWanted() || !backups.keySet().stream().allMatch(SimulatedBackup::isFinished);
         for (int tries = 0; tries < MOST_BACKUP_TRIES; tries++) {
             var backup = new SimulatedBackup(calm, Restores.awaitSources(calm, dice));
             calm.await(
                     "a backup to end",
                     () -> backup.isFinished() || !backup.refusals().isEmpty());
-            if (backup.isFinished()
-                    || (mayBePinned && backup.refusals().getFirst().overload() == Overload.OPERATORS)) {
+            if (backup.isFinished()) {
                 return;
             }
             if (!Pins.isPassing(backup.refusals().getFirst().message())) {
                 scene.broke(Rule.RECOVERS, "a backup got " + backup.refusals());
             }
             // As the command does, since the other groups may have pinned this try's frame.
-            calm.timeline().runFor(Pins.SILENCE_MICROS);
+            calm.timeline().runFor(Pins.SILENCE_MICROS + Signers.FRAME_MARGIN_MICROS);
         }
         scene.broke(Rule.RECOVERS, "no backup finishes");
     }
