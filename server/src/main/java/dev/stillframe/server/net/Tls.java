@@ -120,7 +120,7 @@ public sealed interface Tls {
             int certifiedGeneration)
             implements Tls {
         private static final String REISSUE =
-                ". Run `stillframe rotate certificates --renamed`, and copy the node's folder here";
+                ". Run `stillframe rotate certificates --renamed`, and copy the node's folder and cluster.toml here";
 
         private static On load(NodeFolder folder) {
             try {
