@@ -44,6 +44,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Proving a computed answer](proofs.md)
 - [A signature names its epoch](signed-epochs.md)
 - [Following a table](following.md)
+- [Cursors and positions name what they belong to](cursors.md)
 - [Why following a large table was slow in the clients](follower-speed.md)
 - [Watches](watches.md)
 - [Exporting tables at one frame](export.md)
@@ -73,6 +74,8 @@ Each entry records one decision: the problem, the options with their figures, an
 
 - [Consensus: a Raft core of our own](consensus.md)
 - [Quick failovers that starved machines can afford](failover.md)
+- [A group that may have forgotten waits](witnesses.md)
+- [Tokens and ids after the whole cluster went back](forgotten-histories.md)
 - [Pacing, and the slowest replica](pacing.md)
 - [Many groups' replicas in one process](shared-nodes.md)
 - [Shared or separate nodes, and the way between them](layouts.md)
@@ -106,7 +109,8 @@ Each entry records one decision: the problem, the options with their figures, an
 
 ## Operating a cluster
 
-- [Changing who is in a running cluster](membership.md)
+- [The controller](controller.md)
+- [Changing who is in a running cluster](membership.md), in part replaced by the controller
 - [Moving and splitting shards](placement.md)
 - [Backups, and replacing a machine](backup-and-replace.md)
 - [Growing by a final backup](final-backup.md)
@@ -136,6 +140,9 @@ Each entry records one decision: the problem, the options with their figures, an
 
 - [What the code assumes of others](assumptions.md)
 - [Checking every page without slowing the load](benchmark.md)
+- [A bad day, in the benchmark](bad-day.md)
+- [The fixes for 0.6.0, and the checks that changed](fixes-0.6.0.md)
+- [Five eased checks, restored](eased-checks.md)
 - [Checks that changed for 0.4.0](changed-checks.md)
 - [Checks that were loosened for 0.4.0, and tests that might be unsteady](loosened-checks.md)
 - [Running the checks side by side](checks-side-by-side.md)

@@ -1,19 +1,16 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 2200.
+A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 2600.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
 
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
-| 890 | **A loss.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
-| 542 | **A loss.** `upgrade` on an old `cluster.toml` wakes the old sole disk of a group that grew under 0.3.0, which then serves alone | [No fix is possible](no-fix.md) | `old-file-wakes-old-sole-disk` |
-| 1413 | **The wrong caller.** A node whose disk and file are both old, and which reaches no peer in 2 s, takes revoked keys until it does. An empty one shows its status to such a key, and stops or forces an election for it | It sees what it would after a plain restart. Refusing the election was tried, and broke `bootstrap` | `lone-old-disk-takes-revoked-key` |
-| 2107 | **The wrong caller.** An update that crosses a very slow link can run after its key's revocation. By the code, so can one if the deadlines were lowered without a restart, and a command whose node has restarted | A leader counts an update's deadline from its arrival. To refuse it by its sender's clock would fail every update of a node whose clock is behind, and was not built | `slow-update-outlives-revocation`, `slow-link-update-outlives-revocation` |
+| 890 | **A loss, after consent.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
+| 251 | A leader whose links crawl stops its group's updates for some seconds, where the manual says 300 ms | No fix was tried | `crawling-leader-stops-updates` |
 | 2152 | Jars that different nodes take at once do not count each other's constants, and can end nodes with smaller heaps | Only one node's deployments are added up. No fix was tried | `constants-add-up-at-two-nodes` |
-| 1509 | If the only stamp at hand is from before a loss, `replace --force` ends the old key too early, so true proofs are refused | [No one end is right](no-fix.md). `LastStamp` could still use stopped nodes' newer data | `stale-survivor-hides-leap-from-replace` |
 | 2105 | On shared nodes, a flood of updates in one group has half of another's long reads refused as `overloaded` | The fix of bug 1840 causes it, since all seats share one `Precedence`. Without that, one group's scans would starve another's updates. Telling the two cases apart needs to know why a read is long, and was not built | `busy-group-refuses-others-reads` |
 | 870 | A full group under heavy overwrites has every backup given up | A backup's pin outgrows its share of the heap. No fix was tried | `overwrites-outrun-every-backup` |
 | 320 | A queue that must grow before it shrinks stops at a sixteenth of the disk | No fix was tried | `swelling-queue-stops-on-small-disk` |
@@ -31,32 +28,34 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 409 | With several nodes, `load` can fail at 10 to 14 KB/s | A read that may still be uploading is no longer hedged. The script then passed once, and failed once on a busy machine | `hedged-load-fails-on-slow-link` |
 | 80 | The first fivefold burst of long scans that nodes meet can halve the reads that are answered within 300 ms, while it lasts | One run in four. The script's old generator was mostly at fault: see [its file](bugs/bug-080-scan-burst.md). No fix was tried | `scan-burst` |
 
-## Shown in the simulator
+## Losses, wrong answers and wrong callers that the fixes have left
 
-All three need old copies on all of a group's disks, and no running node that knows better. `LostHistoryTest` asserts that each still shows.
-
-| | What happens | What was tried |
+| | What happens | Why it stays |
 |--:|---|---|
-| 1506 | **A loss.** A group that served on old disks, and holds a shard that had moved away, can rejoin only by deleting what it acknowledged for that shard meanwhile. It asks for consent | [No fix is possible](no-fix.md) |
-| 24 | **Wrong answers.** Such a group takes lost tokens, and ids can repeat. After a snapshot with memory, an outcome that is still on its way can reach the callback of a message that its sender has forgotten | [No complete fix is possible](no-fix.md). A token that names its history, and a floor for ids by the clock, would narrow it, and were not built. [No rule can decide every message](bugs/bug-570-message-swallowed-after-a-snapshot.md#what-no-rule-can-do) |
-| 1164 | **A wrong answer.** If the whole cluster goes back to before an earlier loss, so that nothing remembers its leap, one wall clock must be right. With two forgotten leaps, lost tokens are taken even so | While all groups answer, a token beyond every group's clock could be refused. That was not built |
+| 24 | **A loss.** Old copies on most of a group's disks go unnoticed if they lack only the last half second before the witnesses stopped, if the witnesses that answer were away ever since, or if the machines were put back with their memory. Such a group also vouches for the keys in its old files | [Nothing can tell](no-fix.md) |
+| 1164 | **Wrong answers.** After the whole cluster went back, a lost token is taken and an id may repeat if the wall clocks went back too, or the machines came back with their memory | [Nothing can tell](forgotten-histories.md#what-is-left) |
+| 2406 | **A loss, behind a broken proxy.** A cache that keeps replies to `POST`, and ignores both `no-store` and the idempotency key, confirms a repeated update that never ran. By reading, a proxy that drops the token hides `bad_token`, and one that drops both the header and the query hides `fresh` | Replies would have to repeat the call's key and token. That was not built |
+| 2107 | **The wrong caller,** by reading. A call of a key that was deleted by hand can run at a leader that has restarted since. A revoked key's deployment may stay half done | It ends when the keys move into the cluster |
+| 1413 | A revoked admin key can read the status of a node that waits for `upgrade` with an old disk and an old file | That node has no peer to ask. The key can change nothing there |
+| 2441 | A raw page of a table, sent with a newer token that did not come from that table's changes, does not notice that the table was made again | No documented use sends that |
+| 2221 | Service code could catch a bug of the core outside the state tree and the store, unless that shows as an assertion | No such bug is known |
 
 ## Left by a fix, with no script
 
 | | What may happen |
 |--:|---|
-| 2171 | After the first group's removal, an earlier release's proof of a read on any shard can be edited to what the code gives on another shard |
-| 2113 | A group on old disks misses its loss if no node reaches its leader within about 9 s |
+| 1413 | While a node takes no key yet, its `/metrics` gives 503. `status` and `force-election` then need some node's `cluster.key`, and say so |
+| 2420 | A true token gets `bad_token` if it is older than 1,024 outages of every group, or if only a removed group without shards ran at its frame |
+| 2401 | Paging from a stored nil or largest UUID is refused, with advice |
+| 2402 | The TypeScript client omits properties that are not enumerable or have symbols as keys, as JSON does |
+| 2242 | The TypeScript client takes a token that swaps one further audience for another to be another user's |
+| 2340 | After a deployer's death, an atomic update that needs a group with its fence waits for up to 65 s, unless `deploy` is run again |
+| | With a page cache of 1 KiB, a leader that followed one with wrong code took 0.65 s to commit a backlog, and an update missed its deadline. It was seed 36 at `d79de9d6`, and was not traced |
 | 2115 | In a group that never lost updates, a kept callback is passed on only at its first retry |
-| 2010 | A timer that fired in lost updates is not kept if the majority's clocks are set back before its time ahead of the rejoin |
-| 2011 | `group remove` of a group that is down needs no consent if every running group has itself lost the note of that group's loss |
-| 2111 | If every group has lost a deployment, a node of a group that was added later says `not_found` for a lost method, and not `bad_token` |
-| 2016 | The TypeScript client reads a `BigDecimal` whose text is that of one of eight tiny doubles, such as `4.9E-324`, as that double |
 | 1942 | While a moved shard's old copy is being deleted, its timers and messages can keep a jar out |
 | 2153 | A node that waits for `upgrade` opens each replica's folder with no time limit. One thread closes all folders' deleted files |
 | 2144 | An interrupted `replace` still shuts out an old machine that does not answer at the next command |
-| 251 | A leader whose links crawl can stop its group's updates for some seconds. The recorder's seeds 551003 and 551007 saw 4.1 to 4.7 s, where the manual says 300 ms. Not traced |
-| 1806 | A table that 0.4.0 left may return unchecked for equal members under any jar that has run. By the code, a removed method's timer with equal members still bars its jar |
+| 1806 | By the code, a removed method's timer with equal members still bars its jar |
 | 1460 | A routed scan that ends at `(n + 1, 0)` needs the next key's group, even if no key is negative |
 | 1824 | By the code, an earlier release's proof that depends on an overflow's message still needs the launcher's JVM option |
 | 1860 to 1862 | A message that is kept as failed after a lost merge or move calls no callback. A callback that needs rows of two new shards stays failed |
@@ -76,7 +75,6 @@ All three need old copies on all of a group's disks, and no running node that kn
 | 40, 480 | In a cluster that outgrew a size under 0.3.0 or earlier, hosts that go back to their old disks, their old `cluster.toml` and the old release serve alone while no peer reaches them. No code of this release runs there. A final backup and a restore end that |
 | 134 | A majority of one epoch's keys can forge that epoch's frames. Frames from before the upgrade keep the old rule |
 | 393 | If a service returned and was removed again in the lost updates, the group rejoins with its mark, and the service can return only after a `drop` |
-| 1361, 1426 | A group of one that starts alone with a wrong clock tells that clock's time until a majority answers, though never a time before its log's. Rows that it takes meanwhile can expire early by its downtime |
 | 1363 | A watch does not count the journey of its quickest event, which may take up to 1 s |
 | 1360 | Between 3 and 5 replicas on three hosts, one host briefly holds 2 of 4 votes |
 | 1329, 1334 | A wrong guess borrows up to 8 MiB in vain. A timer's id as a key can lose every try if a loan takes over half of `hold_ms` |
@@ -148,20 +146,17 @@ None of these is known to lose data or to answer wrongly.
 | | A replica that reaches too few of its leader's followers serves no proofs, and the simulator excuses those |
 | | A read that stays in one group, sent to a voter of it, can fail while the only reader is overloaded, since it is relayed (seen once) |
 | | On a saturated machine, `follow-starved-by-dead-group` once had a follower wait 12 s, and `relayed-overload-leaves-doubt` left 18 of 4,000 updates in doubt, as in bug 386. Each passed one run on quiet cores, as 0.3.0 did. The cause of the first is not known |
-| | Service code may catch the `IllegalStateException` of a broken invariant inside a call of `cx`. |
 | | A deployment during a purge may check stale copies, and be refused for them |
 | | A leader that loses a fifth of its packets stalled its group for 1.5 to 2.7 s, in two runs of the recorder on a busy machine (`--fault lossy`). It has no script or control yet |
 | | `torn` once named a move from after the rejoin, probably since `LoanHistory.Span` keeps only a shard's first and last move |
 | | A starting node once failed with `ClassNotFoundException` for a class in its own jar, in `LogCommandTest`. It ran with compact headers, but without the compiler of bug 1638 |
-| | Two empty nodes that reach only each other may take a revoked admin key. `key add` knows no issuer of keys that 0.4.0 revoked |
 | | Syncs of just under 100 ms in one folder may slow a shared node's other groups for good. A replica that is added to a shared node is recovered on that node's thread |
 | | The generated types refuse a keyed method under its shard's name |
 | | A watch's event once seemed to miss an update while its shard moved, in the recorder's seed 771001. Probably the checker used the groups of an older answer |
 | | Some [scripts failed](fixes-0.5.0.md#the-fourth-landing) on busy cores, and were not traced |
 | | A `backup --final` that is killed at its first rename leaves a draft, so that its folder is refused. A stopped cluster of 0.4.0 that was upgraded once refused a resharded service's index scans while `status` showed no fill |
-| | A node that waits for `upgrade` may vouch for an old folder's keys. A change under way may remove a node whose key has only a provisional limit, and so void true proofs |
-| | Timers that are kept as failed during an erasure may keep the erased field. A follower with a hung folder once had its group refuse large updates for 4 s. A shared node starts with less than the sum of its replicas' least heaps |
-| | An interrupted `drop` of an empty table may forget its backfills in only some groups. A follower of a lost table gets `not_found`, where the manual says `bad_token`. A `TreeMap`'s range compares its last key by identity |
+| | A change under way may remove a node whose key has only a provisional limit, and so void true proofs |
+| | A follower with a hung folder once had its group refuse large updates for 4 s. A shared node starts with less than the sum of its replicas' least heaps |
 | | A failed backup keeps its pin for up to 10 s, so that an immediate repeat is refused |
 | | A deployment may get no answer from a group that is apart and cannot elect again. |
 | | Each follower of a table has its own ration of retries, and only the replica that is asked keeps a followed table's longer past |
