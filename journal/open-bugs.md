@@ -32,7 +32,8 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 
 | | What happens | Why it stays |
 |--:|---|---|
-| 24 | **A loss.** Old copies on most of a group's disks go unnoticed if they lack only the last half second before the witnesses stopped, if the witnesses that answer were away ever since, or if the machines were put back with their memory. Such a group also vouches for the keys in its old files | [Nothing can tell](no-fix.md) |
+| 24 | **A loss.** Old copies on most of a group's disks go unnoticed if they lack only the last half second before the witnesses stopped, if the witnesses that answer were away ever since, if the machines were put back with their memory, or at the first start after an upgrade from 0.5.0 or earlier. Such a group also vouches for the keys in its old files | [Nothing can tell](no-fix.md) |
+| 2480 | **A loss, after consent.** If a set of shared nodes restarts on old volumes, its groups that had changed nothing since the copy serve on them. When the latest volumes return, those groups wait, and consent gives up what they took meanwhile | Their old copies were complete, so nothing could tell |
 | 1164 | **Wrong answers.** After the whole cluster went back, a lost token is taken and an id may repeat if the wall clocks went back too, or the machines came back with their memory | [Nothing can tell](forgotten-histories.md#what-is-left) |
 | 2406 | **A loss, behind a broken proxy.** A cache that keeps replies to `POST`, and ignores both `no-store` and the idempotency key, confirms a repeated update that never ran. By reading, a proxy that drops the token hides `bad_token`, and one that drops both the header and the query hides `fresh` | Replies would have to repeat the call's key and token. That was not built |
 | 2107 | **The wrong caller,** by reading. A call of a key that was deleted by hand can run at a leader that has restarted since. A revoked key's deployment may stay half done | It ends when the keys move into the cluster |
@@ -45,6 +46,8 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | | What may happen |
 |--:|---|
 | 1413 | While a node takes no key yet, its `/metrics` gives 503. `status` and `force-election` then need some node's `cluster.key`, and say so |
+| 2200 | A whole restart with one machine lost for good stops every group of a cluster with two or three groups, or two sets of shared nodes, until `force-election`. A witness answers only with all its replicas |
+| 2300 | If the first group loses its majority between agreeing on an epoch and announcing it, two epochs can get one number. The nodes then refuse each other |
 | 2420 | A true token gets `bad_token` if it is older than 1,024 outages of every group, or if only a removed group without shards ran at its frame |
 | 2401 | Paging from a stored nil or largest UUID is refused, with advice |
 | 2402 | The TypeScript client omits properties that are not enumerable or have symbols as keys, as JSON does |

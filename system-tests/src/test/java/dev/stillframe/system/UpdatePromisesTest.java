@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -105,11 +106,13 @@ class UpdatePromisesTest {
 
         ALL.forEach(cluster.nodes::kill);
         G0.forEach(cluster.nodes::start);
-        TestCluster.eventually(
-                "each replica waits for its witness",
-                () -> G0.stream()
-                        .allMatch(node -> cluster.nodes.admin().status(node).awaitsWitnesses()));
-        cluster.nodes.admin().forceElection(G0.getFirst());
+        TestCluster.eventually("the replica that the others back waits for its witness", () -> {
+            Optional<Integer> waiting = G0.stream()
+                    .filter(node -> cluster.nodes.admin().status(node).awaitsWitnesses())
+                    .findFirst();
+            waiting.ifPresent(cluster.nodes.admin()::forceElection);
+            return waiting.isPresent();
+        });
         cluster.nodes.awaitReady(TestCluster.PATIENCE);
 
         assertThat(valueIn(recorded.body().path("result"))).isEqualTo("then");
