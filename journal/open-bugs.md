@@ -48,6 +48,12 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 1413 | While a node takes no key yet, its `/metrics` gives 503. `status` and `force-election` then need some node's `cluster.key`, and say so |
 | 2200 | A whole restart with one machine lost for good stops every group of a cluster with two or three groups, or two sets of shared nodes, until `force-election`. A witness answers only with all its replicas |
 | 2300 | If the first group loses its majority between agreeing on an epoch and announcing it, two epochs can get one number. The nodes then refuse each other |
+| 2502 | With TLS, a node checks its certificate by the host in its own file, and not by the one that `apply` gave it. So a change of host still needs `cluster.toml` copied |
+| 2503 | A node that is added from an old copy of the folder runs with that copy's limits and client keys. `status` names the difference, and nothing refuses it |
+| 2504 | If a forced election makes the first group forget an agreed `group add`, another change can take its epoch. The first one's nodes then run apart, and `group add` in its folder says only "two accounts of the cluster disagree". The rest serves |
+| 2505 | After `layout` has moved every node, an older copy of the folder reaches none, and cannot bring itself up to date. The manual says "any copy" |
+| 2506 | A `layout` that is killed may leave old nodes stopped without having named them. If a sibling then restarts, the group waits for them, and the repeated command names only the unready siblings |
+| 2507 | A resumed `layout shared` also prints held replicas, such as `g0-r1`, as new nodes whose folders are to be copied |
 | 2420 | A true token gets `bad_token` if it is older than 1,024 outages of every group, or if only a removed group without shards ran at its frame |
 | 2401 | Paging from a stored nil or largest UUID is refused, with advice |
 | 2402 | The TypeScript client omits properties that are not enumerable or have symbols as keys, as JSON does |
