@@ -26,19 +26,19 @@ beyond [the records](promises-checked-0.6.0.md).
 |---|---|---|
 | Scenarios and about 40 scripts that stage a lost majority or old disks, or restart one group alone (8f3ac9d0, 55fd214f) | They have an operator who consents. Their assertions stay. Only `oneLossNeedsOnlyOneConsent` would notice a needless second request | Yes |
 | `LostHistoryTest` | It asserted that bugs 24, 1164 and 1506 show. `WaitingGroupTest` and `OldClusterTest` assert the refusals | Yes, but not 1164's |
-| `ReleasedFormatsTest`, `UpdatePromisesTest`, `FourthReleaseTest` | A group that starts alone must wait for its witness, and then gets consent or the witness | See the records |
-| `WrongClockTest` | A cut-off group whose clock is an hour ahead refuses another group's token, where it answered | See the records |
+| `ReleasedFormatsTest`, `UpdatePromisesTest`, `FourthReleaseTest` | A group that starts alone must wait for its witness, and then gets consent or the witness | Yes |
+| `WrongClockTest` | A cut-off group whose clock is an hour ahead refuses another group's token, where it answered | Yes |
 | `WallClockTest` | Three lone starts expect `unavailable` in place of the time | Yes |
 | `FailureRules` | It excuses `unavailable` for a token that only a silent group could vouch for. It takes any gap of a second for an outage | Yes |
-| `Run.play` | With groups of one, clocks are set right after the storm if half of them may be wrong. The first version did so always, which was too loose | The first version |
+| `Run.play` | With groups of one, clocks are set right after the storm if half of them may be wrong. The first version did so always, which was too loose | Yes |
 | `FinalStopTest`, `SalvagedMailTest`, and tests that now pass `--drop-messages`, `--never-grew`, `--latest-data` or `--allow-incomplete` | They follow the new refusals | No |
 | `UsersTest`, `EndedAccessTest`, `OpenChangesTest` | The wait after a revocation is gone, and empty claims are kept | Yes |
 | Tests of both clients that took an answer older than their token; `JsonTest`, `ForgeryTest`, `TableExportTest` | They follow the new rules | Yes |
 | `IndexScanTest` | A foreign cursor must be rejected | Yes |
 | `TraceContextTest`, the followers' tests, the shop's full cart, scripts that sent idle parameters | They follow the new rules | No |
-| `KeyLifeTest`, `CursorProofTest` | A short life of keys is refused in a file of version 6. The cursors' key is a certified row | See the records |
+| `KeyLifeTest`, `CursorProofTest` | A short life of keys is refused in a file of version 6. The cursors' key is a certified row | Yes |
 | The simulator's `Operator`, and tests and three scripts of copies of `cluster.toml` | `ControllerTest` and the real controller replace them. No test now kills a real `replace`, and none has a node that missed a leap while a key is dated | Most |
-| The market's model | It repeats a `drop` that a loss may have taken, and tries a calm backup twice, 12 s apart | The first |
+| The market's model | It repeats a `drop` that a loss may have taken, and tries a calm backup twice, 12 s apart | Yes |
 | `NodeLifeTest` | The least heap is 96 MiB | No |
 
 ## Seeds

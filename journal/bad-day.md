@@ -1,0 +1,52 @@
+# A bad day, in the benchmark
+
+## The problem
+
+The peak passes when nothing happens, but a deployment, a restart or a bad link costs seconds of pages. `bench` could not play most of those, so their figures came from
+scripts on five cores. `workloads/bad-day.toml` now plays them in turn at the peak, and each fault says how many bad seconds it may cost.
+
+## The options
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How are packets lost? | By the kernel, through `nft`, on the victim's own ports. It needs root | In the node: the harm is TCP's backing off, and a model of that would have to be trusted. By the process's group id: the nodes would need ids of their own |
+| How is one group made late? | Each receiver holds back what that group's replicas send outside it | By delaying links: the 12 groups share the same seven nodes, so all would be late to the readers, and none to the others |
+| How is a zone lost? | Its nodes are frozen, and later killed and restarted | By killing them: closed connections tell the others at once, which a loss of power does not. A frozen node's kernel still acknowledges packets, which a dead one would not |
+| Whose is a bad second? | The fault's that began last | Only the seconds until the victims are ready: the harm of cold code comes after that |
+
+## The first figures
+
+One run at `78191efe`, before any work on these faults, on 28 otherwise idle cores of a Xeon. It checked 24.5 million pages, and none was wrong.
+
+```sh
+./stillframe bench workloads/bad-day.toml --groups 12 --replicas 7 --readers 2 --readers-apart --tls --scale 0.1 --rate 60000
+```
+
+| Fault | Bad seconds | Target | What was seen |
+|---|--:|--:|---|
+| A deployment and its rollback | 7 | 0 | Calls failed only after the deployment |
+| A rolling restart | 3 | 0 | Calls failed only around the readers' turns, most when the first was ready and the second stopped |
+| The leader loses a fifth of its packets | 19 | 2 | Updates first resumed after 3.9 s |
+| `auth`'s group is 900 ms late | 21 | 2 | Almost no page was served |
+| A zone is lost | 11 | 2 | Calls failed at the loss, and again about 15 to 25 s after its nodes restarted, when they were becoming ready |
+| A freeze of 300 ms; a killed leader; a killed reader | 0; 0; 0 | 2 each | |
+
+The calm peak was run once on that commit and once on 0.5.0, in turn, on the same cores. One pair cannot show a difference this small.
+
+| | µs a page | Voters' cores | Readers' cores | Pages' p99, ms | Logins' median, ms |
+|---|--:|--:|--:|--:|--:|
+| 0.5.0 | 176 | 5.0 | 6.1 | 4.1 | 8.8 |
+| `78191efe` | 183 | 5.5 | 6.0 | 4.0 | 8.8 |
+
+The voters' tenth more was not traced. The witnesses' rows are the first suspect.
+
+## Two causes that are gone
+
+| Trouble | The rule now | Not chosen |
+|---|---|---|
+| A refused call waited for the client's ration of retries until its deadline, so callers heard after 10 s | With no retry left, the caller gets the refusal | To fail loads and followers so too: one refusal would end the whole job. An update in doubt also waits, since it has no refusal to give |
+| Watches took all of a reader's connections, and pages and `/metrics` failed | Streams may take seven eighths of them | To close the oldest stream for a new connection: its client would return at once, and close the next |
+
+One run of each tester's script followed. At three times the readers' capacity, the Java client's median refusal took 7 ms. It got 515 good pages a second, where bare HTTP
+with retries got 722, and that gap was not traced. The TypeScript client has only a unit test. With 4,500 watchers on a reader of 4,096 connections, no page and no probe failed.
+Neither change has had a tester of its own.
