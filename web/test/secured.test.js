@@ -55,6 +55,8 @@ test("with TLS the console needs the admin key, stores it nowhere, and shows mar
     const body = `{"result":${numbers},"heights":{},"sub_reads":1,"trace":${JSON.stringify(call)}}`;
     await page.route("**/v1/read/**", (route) => route.fulfill({ body }));
     await trace({});
-    assert.equal((await page.locator("#trace pre").textContent())?.replace(/\s/g, ""), numbers);
+    // The last refusal stays on the page until this answer has come.
+    const shown = await page.locator("#trace pre:not(.bad)").textContent();
+    assert.equal(shown?.replace(/\s/g, ""), numbers);
   });
 });
