@@ -102,7 +102,7 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
                     + (ready == 0 && readers.stream().noneMatch(NodeStatus::isUnknown)
                             ? ", so the other nodes serve reads themselves"
                             : ""));
-            lines.addAll(remarksOn(nodesThat(config.topology()::isApart)));
+            lines.addAll(remarksOn(nodesThat(config.topology()::isNonVoting)));
         }
         lines.addAll(advice());
         return String.join("\n", lines);
@@ -236,7 +236,7 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
         if (replicas.stream().anyMatch(NodeStatus::cannotCommit)) {
             return "STUCK: its leader cannot commit; " + counts;
         }
-        if (replicas.stream().anyMatch(NodeStatus::leadsApart)) {
+        if (replicas.stream().anyMatch(NodeStatus::leadsQuarantined)) {
             return "STUCK: it has yet to rejoin the other groups; " + counts;
         }
         if (replicas.stream().anyMatch(NodeStatus::leadsStopped)) {

@@ -200,7 +200,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** A node for a command that goes through the file's groups, and would miss any that it lacks. */
     int readyForEveryGroup() {
-        int node = anyReadyOr(NodeStatus::leadsApart).node();
+        int node = anyReadyOr(NodeStatus::leadsQuarantined).node();
         requireCurrent(List.of(status(node)));
         return node;
     }
@@ -299,20 +299,20 @@ public final class AdminClient implements AutoCloseable {
         }
         consent.erased().forEach(field -> query.add("erase=" + URLEncoder.encode(field, UTF_8)));
         consent.expiring().forEach(table -> query.add("expire=" + URLEncoder.encode(table, UTF_8)));
-        int node = anyReadyOr(status -> status.cannotLoadAnApplication() || status.leadsApart())
+        int node = anyReadyOr(status -> status.cannotLoadAnApplication() || status.leadsQuarantined())
                 .node();
         HttpRequest.Builder request = request(node, "/v1/admin/deploy" + query).POST(BodyPublishers.ofByteArray(jar));
         return JSON.readTree(succeed(node, request, DEPLOY_TIMEOUT));
     }
 
-    /** A node that cannot load an application, or whose group is apart, is not ready, but takes what mends that. */
+    /** A node that cannot load an application, or whose group is quarantined, is not ready, but takes what mends that. */
     private Member anyReadyOr(Predicate<NodeStatus> willDo) {
         return anyReadyOr(config.members(), willDo);
     }
 
     /** Deletes what is left of a removed service, or of a removed table that is named {@code service.table}. */
     public void drop(String name) {
-        int node = anyReadyOr(NodeStatus::leadsApart).node();
+        int node = anyReadyOr(NodeStatus::leadsQuarantined).node();
         succeed(node, request(node, "/v1/admin/drop").POST(BodyPublishers.ofString(name)), DEPLOY_TIMEOUT);
     }
 

@@ -124,14 +124,15 @@ public record ClusterPlan(
         Topology whole = whole();
         List<String> apart = readers.hosts().isEmpty() ? hosts.reversed() : readers.hosts();
         List<Integer> nodes = withPorts(whole);
-        int voters = (int)
-                whole.processes().stream().filter(node -> !whole.isApart(node)).count();
+        int voters = (int) whole.processes().stream()
+                .filter(node -> !whole.isNonVoting(node))
+                .count();
         var members = new Member[whole.nodes()];
         for (int place = 0; place < nodes.size(); place++) {
             int node = nodes.get(place);
             boolean voter = place < voters;
             Address address = Address.parse(
-                    whole.isApart(node) ? apart.get((place - voters) % apart.size()) : hostOf(node, whole, hosts));
+                    whole.isNonVoting(node) ? apart.get((place - voters) % apart.size()) : hostOf(node, whole, hosts));
             members[node] = new Member(
                     node,
                     whole.nodeName(node),

@@ -60,7 +60,7 @@ public final class Growth implements AutoCloseable {
         }
         require(!config().readers().isEmpty(), "this cluster has no readers");
         List<Member> apart = config().readers().stream()
-                .filter(reader -> topology().isApart(reader.node()))
+                .filter(reader -> topology().isNonVoting(reader.node()))
                 .toList();
         return (apart.isEmpty() ? config().readers() : apart).getLast().id();
     }

@@ -111,7 +111,7 @@ public record NodeStatus(Member member, JsonNode json) {
     }
 
     /** Whether it leads a group that has yet to rejoin the others, after it lost its majority. */
-    public boolean leadsApart() {
+    public boolean leadsQuarantined() {
         return json.path("gauges").path("apart").asLong() > 0;
     }
 

@@ -113,7 +113,7 @@ public record Replacement(
 
     private Done replace(ClusterFolder cluster, AdminClient admin, Address address, Refresh refresh) {
         Member old = cluster.config().process(id);
-        boolean voter = !cluster.config().topology().isApart(old.node());
+        boolean voter = !cluster.config().topology().isNonVoting(old.node());
         if (voter && cluster.config().topology().replicas() == 1) {
             throw new ClusterException(id + " has no peer to take its state from. Use `stillframe restore`");
         }

@@ -75,7 +75,7 @@ final class RosterText {
                 + ("http_port = " + member.httpPort() + "\n")
                 + ("link_port = " + member.linkPort() + "\n")
                 + (member.site() == null ? "" : quoted("site", member.site()))
-                + (seat.kind() == Kind.READER && !topology.isApart(member.node()) ? "reader = true\n" : "")
+                + (seat.kind() == Kind.READER && !topology.isNonVoting(member.node()) ? "reader = true\n" : "")
                 + keysOf(member);
     }
 

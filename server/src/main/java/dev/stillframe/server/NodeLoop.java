@@ -424,7 +424,7 @@ final class NodeLoop {
         Topology next = roster.topology();
         if (next.isVoter(settings.self())
                 && next.hasOutgrown(settings.topology().replicas())
-                && !replica.footing().empty()) {
+                && !replica.membership().empty()) {
             LOG.warn("restarting: its group has grown since this disk was in use");
             rosterFile.keepForNextStart(roster);
             Restart.now();

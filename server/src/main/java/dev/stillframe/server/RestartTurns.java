@@ -25,7 +25,7 @@ final class RestartTurns {
         boolean votes = topology.isVoter(self);
         List<Integer> line = votes
                 ? topology.nodesOf(topology.groupOf(self))
-                : topology.readers().stream().filter(topology::isApart).toList();
+                : topology.readers().stream().filter(topology::isNonVoting).toList();
         int others = line.size() - 1;
         if (others <= 0) {
             return true;

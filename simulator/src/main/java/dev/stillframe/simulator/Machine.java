@@ -159,7 +159,7 @@ public final class Machine {
         note("hears of " + heard);
         boolean outgrown = settings.hasGroup()
                 && heard.hasOutgrown(known.replicas())
-                && !replica.footing().empty();
+                && !replica.membership().empty();
         known = heard;
         if (heard.hasNode(node()) && outgrown) {
             cluster.timeline().after(0, this::startBlank);

@@ -107,7 +107,7 @@ class ResizedProofsTest {
             }
             CLUSTER.await(
                     "the epoch to settle",
-                    () -> CLUSTER.awaitLeader(0).replica().footing().settledEpoch() == next.epoch());
+                    () -> CLUSTER.awaitLeader(0).replica().membership().settledEpoch() == next.epoch());
             CLUSTER.awaitReady();
             CLUSTER.timeline().runFor(300_000);
             signers = signers.withVotersEnded(prove().get("frame").asLong());

@@ -51,7 +51,7 @@ final class NodeFault implements Episode {
         return fault.drawn()
                 && fault.who() == Fault.Who.FOLLOWER
                 && number % 2 == 0
-                && topology.readers().stream().anyMatch(topology::isApart);
+                && topology.readers().stream().anyMatch(topology::isNonVoting);
     }
 
     private void chooseInGroups() {

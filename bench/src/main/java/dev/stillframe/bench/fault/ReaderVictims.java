@@ -16,7 +16,7 @@ record ReaderVictims(Topology topology) {
      */
     Victims choose(Fault.Who who, int turn, IntPredicate taken, IntPredicate sheltered) {
         List<Integer> readers = new ArrayList<>(topology.readers());
-        readers.removeIf(node -> who == Fault.Who.TENTH && !topology.isApart(node));
+        readers.removeIf(node -> who == Fault.Who.TENTH && !topology.isNonVoting(node));
         int wanted = who == Fault.Who.READER ? 1 : Math.ceilDiv(readers.size(), who == Fault.Who.TENTH ? 10 : 3);
         Collections.rotate(readers, -turn * wanted);
         List<Integer> struck = new ArrayList<>();

@@ -15,7 +15,7 @@ record Shelter(Topology topology) {
 
     /** Whether this is its group's sheltered follower, the replica before the preferred leader, or the last reader. */
     boolean holds(int node) {
-        if (topology.isApart(node)) {
+        if (topology.isNonVoting(node)) {
             return node == topology.readers().getLast();
         }
         int replica = topology.replicasOn(node).getFirst();

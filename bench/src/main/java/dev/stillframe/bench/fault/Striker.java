@@ -142,7 +142,7 @@ public final class Striker {
     /** Those whose traffic a fault acts on: the other nodes of its groups, or all for a reader. */
     private List<String> peersOf(int node, Fault fault, List<Integer> left) {
         Topology topology = config.topology();
-        boolean all = !fault.who().takesGroup() || topology.isApart(node);
+        boolean all = !fault.who().takesGroup() || topology.isNonVoting(node);
         return config.processes().stream()
                 .filter(member ->
                         all || !Collections.disjoint(topology.groupsOn(node), topology.groupsOn(member.node())))

@@ -34,8 +34,11 @@ record ZoneVictims(ClusterConfig config) {
             return zone.equals(member.site());
         }
         Topology topology = config.topology();
-        int place = topology.isApart(member.node())
-                ? topology.readers().stream().filter(topology::isApart).toList().indexOf(member.node())
+        int place = topology.isNonVoting(member.node())
+                ? topology.readers().stream()
+                        .filter(topology::isNonVoting)
+                        .toList()
+                        .indexOf(member.node())
                 : topology.replicaOf(topology.replicasOn(member.node()).getFirst());
         return place % ZONES == 0;
     }

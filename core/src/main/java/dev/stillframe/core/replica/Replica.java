@@ -204,8 +204,8 @@ public final class Replica {
         return voter != null;
     }
 
-    public Footing footing() {
-        return new Footing(
+    public MembershipStatus membership() {
+        return new MembershipStatus(
                 node.topology(),
                 node.settings().isReader(),
                 voter == null ? -1 : voter.replication.raft.settledEpoch(),

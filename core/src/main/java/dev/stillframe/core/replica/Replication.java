@@ -106,9 +106,9 @@ final class Replication implements Raft.Events {
     }
 
     /** Whether its group has yet to rejoin the others, after an election that may have lost entries. */
-    boolean isApart() {
-        return HistoryLoss.keepsApart(ledger.certified())
-                || (proposer != null && proposer.rejoiner().isApart());
+    boolean isQuarantined() {
+        return HistoryLoss.keepsQuarantined(ledger.certified())
+                || (proposer != null && proposer.rejoiner().isQuarantined());
     }
 
     /** Whether its newest certified block is that old. */

@@ -36,7 +36,7 @@ final class Voter {
         this.exportServer =
                 new ExportServer(node, rows, ledger, replication.catalogs, replication.leaders, horizon::isInTouch);
         this.blockSource = new BlockSource(
-                node, ledger, replication.raft, frames, () -> replication.isServing() && !replication.isApart());
+                node, ledger, replication.raft, frames, () -> replication.isServing() && !replication.isQuarantined());
         this.pins = new Pins(node, ledger, frames, replication::isServing);
     }
 }

@@ -97,7 +97,7 @@ final class VoterDispatcher {
                 }
             }
             case DELIVER -> {
-                if (proposer != null && !proposer.rejoiner().isApart()) {
+                if (proposer != null && !proposer.rejoiner().isQuarantined()) {
                     proposer.mail().receive(topology.groupOf(from), Deliver.read(in));
                 }
             }
@@ -107,24 +107,24 @@ final class VoterDispatcher {
                 }
             }
             case SHARD_MOVE -> {
-                if (proposer != null && proposer.rejoiner().isApart()) {
+                if (proposer != null && proposer.rejoiner().isQuarantined()) {
                     proposer.rejoiner().receive(MoveNote.read(in));
                 } else if (proposer != null) {
                     proposer.mover().receive(MoveNote.read(in));
                 }
             }
             case RESHARD -> {
-                if (proposer != null && !proposer.rejoiner().isApart()) {
+                if (proposer != null && !proposer.rejoiner().isQuarantined()) {
                     proposer.resharder().receive(ReshardNote.read(in));
                 }
             }
             case STALLED -> {
-                if (proposer != null && !proposer.rejoiner().isApart()) {
+                if (proposer != null && !proposer.rejoiner().isQuarantined()) {
                     proposer.mail().receive(Stalled.read(in));
                 }
             }
             case DELIVERED -> {
-                if (proposer != null && !proposer.rejoiner().isApart()) {
+                if (proposer != null && !proposer.rejoiner().isQuarantined()) {
                     proposer.mail().receive(Delivered.read(in));
                 }
             }

@@ -30,7 +30,7 @@ final class VoterStatuses {
     static boolean isReady(Replication replication) {
 
         return replication.isServing()
-                && !replication.isApart()
+                && !replication.isQuarantined()
                 && !replication.awaitsConsent()
                 && !replication.applier.isDiskHung()
                 && !replication.hasStoodStillFor(STANDSTILL_MICROS)

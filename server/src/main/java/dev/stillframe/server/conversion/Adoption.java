@@ -33,7 +33,7 @@ public final class Adoption {
     /** For data that needs no conversion, before the replica's first turn. {@code runEvents} lets its workers report. */
     public static void adopt(NodeFolder folder, DataFolder data, Replica replica, Runnable runEvents)
             throws IOException {
-        boolean hasData = replica.hasGroup() && !replica.footing().empty();
+        boolean hasData = replica.hasGroup() && !replica.membership().empty();
         if (hasData) {
             while (!DiskWaits.allowed(replica::replay)) {
                 runEvents.run();
@@ -51,7 +51,7 @@ public final class Adoption {
     /** For a replica that has replayed its log. */
     static void requireOwn(NodeFolder folder, DataFolder data, Replica replica) throws IOException {
         requireEveryNeighbourListed(folder);
-        Topology topology = replica.footing().topology();
+        Topology topology = replica.membership().topology();
         AppliedBlock tip = replica.tip();
         for (Shard shard : replica.catalog().shards()) {
             if (shard.group() != topology.groupOf(folder.member().node())

@@ -50,7 +50,7 @@ final class Inspection implements Host, Worker {
             throws IOException {
         var host = new Inspection(fresh);
         Replica replica = Replica.start(settings, host);
-        if (replica.footing().empty()) {
+        if (replica.membership().empty()) {
             return Preparation.EMPTY;
         }
         host.replay(replica);

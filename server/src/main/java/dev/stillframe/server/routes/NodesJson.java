@@ -30,7 +30,7 @@ final class NodesJson {
                         "group", topology.isVoter(node) ? Topology.groupName(topology.groupOf(node)) : null);
                 out.writeNumberField(
                         "weight",
-                        areAlike(topology, node, self) ? lanes : topology.isApart(node) ? USUAL_LANES_APART : 1);
+                        areAlike(topology, node, self) ? lanes : topology.isNonVoting(node) ? USUAL_LANES_APART : 1);
                 out.writeEndObject();
             }
             out.writeEndArray();
@@ -38,6 +38,7 @@ final class NodesJson {
     }
 
     private static boolean areAlike(Topology topology, int one, int other) {
-        return topology.isApart(one) == topology.isApart(other) && topology.isReader(one) == topology.isReader(other);
+        return topology.isNonVoting(one) == topology.isNonVoting(other)
+                && topology.isReader(one) == topology.isReader(other);
     }
 }

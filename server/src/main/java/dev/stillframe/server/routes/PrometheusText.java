@@ -50,9 +50,9 @@ final class PrometheusText {
         gauge(
                 "stillframe_reader",
                 "1 if the node is a reader",
-                reading.footing().reader() ? 1 : 0);
+                reading.membership().reader() ? 1 : 0);
         gauge("stillframe_epoch", "counts the changes of nodes and version that it knows of", (double)
-                reading.footing().topology().epoch());
+                reading.membership().topology().epoch());
         gauge("stillframe_cluster_version", "the version that the cluster has recorded", Version.CURRENT);
         metrics.add(InfoSnapshot.builder()
                 .name("stillframe_build")
@@ -64,7 +64,7 @@ final class PrometheusText {
         gauge(
                 "stillframe_groups",
                 "the groups that the cluster has",
-                reading.footing().topology().groupCount());
+                reading.membership().topology().groupCount());
     }
 
     private void add(Reading reading, Predicate<String> shown) {

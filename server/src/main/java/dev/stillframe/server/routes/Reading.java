@@ -1,6 +1,6 @@
 package dev.stillframe.server.routes;
 
-import dev.stillframe.core.replica.Footing;
+import dev.stillframe.core.replica.MembershipStatus;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.replica.ShardFigures;
 import dev.stillframe.core.replica.Status;
@@ -17,7 +17,7 @@ import java.util.TreeMap;
 record Reading(
         String id,
         Status status,
-        Footing footing,
+        MembershipStatus membership,
         Map<Counter, Long> counters,
         Map<Code, Long> failures,
         Map<Overload, Long> overloads,
@@ -60,6 +60,14 @@ record Reading(
                 .filter(shard -> shard.calls() > 0)
                 .forEach(shard -> shardCalls.put(shard.name(), shard.calls()));
         return new Reading(
-                id, copy, replica.footing(), counters, failures, overloads, calls, replica.shardFigures(), shardCalls);
+                id,
+                copy,
+                replica.membership(),
+                counters,
+                failures,
+                overloads,
+                calls,
+                replica.shardFigures(),
+                shardCalls);
     }
 }

@@ -32,12 +32,12 @@ final class StatusJson {
             out.writeStartObject();
             out.writeStringField("id", reading.id());
             out.writeStringField("role", status.role());
-            out.writeBooleanField("reader", reading.footing().reader());
+            out.writeBooleanField("reader", reading.membership().reader());
             out.writeStringField("version", Version.release());
             out.writeNumberField("newest_cluster_version", Version.CURRENT);
-            out.writeNumberField("epoch", reading.footing().topology().epoch());
-            out.writeNumberField("settled_epoch", reading.footing().settledEpoch());
-            out.writeBooleanField("empty", reading.footing().empty());
+            out.writeNumberField("epoch", reading.membership().topology().epoch());
+            out.writeNumberField("settled_epoch", reading.membership().settledEpoch());
+            out.writeBooleanField("empty", reading.membership().empty());
             out.writeNumberField("term", status.term());
             out.writeNumberField("leader", status.leader());
             out.writeNumberField("height", status.height());

@@ -41,7 +41,7 @@ final class SurveyJson {
             }
             out.writeEndArray();
             List<Member> apart = config.readers().stream()
-                    .filter(member -> config.topology().isApart(member.node()))
+                    .filter(member -> config.topology().isNonVoting(member.node()))
                     .toList();
             writeNodes("readers", apart, config, answers, out);
             writeNodes(

@@ -44,7 +44,7 @@ final class AtomicBugs {
                     "reads/export/ChangeLog",
                     "prefix == Amendment.TABLE && !row.isDelete()",
                     "false"),
-            seeded("a page ignores amendments", "reads/export/LentPages", "part.stored.get(i).length > 0", "false"),
+            seeded("a page ignores amendments", "reads/export/LentScanParts", "part.stored.get(i).length > 0", "false"),
             seeded(
                     "the younger update never gives way",
                     "updates/loan/Borrower",
@@ -81,14 +81,14 @@ final class AtomicBugs {
             scripted(
                     "a lent row expires",
                     "updates/mail/Expirer",
-                    "!cut.gate().isLent(key) &&",
+                    "!builder.gate().isLent(key) &&",
                     "",
                     "AtomicUpdateTest",
                     "aLentRowDoesNotExpire"),
             scripted(
                     "ids are not set aside",
                     "updates/lead/LoanWait",
-                    "cut.add(new Item.RaiseIds(counts.getLast()));",
+                    "builder.add(new Item.RaiseIds(counts.getLast()));",
                     "",
                     "AtomicUpdateTest",
                     "rowsThatDependOnIdsTheTimeOrABusyRowAreReached"),
@@ -137,7 +137,7 @@ final class AtomicBugs {
             scripted(
                     "a fence goes up over a lent row",
                     "updates/deploy/DataCheck",
-                    "loans.callIn(cut.run().state(), cut.run().catalog(), release.application())",
+                    "loans.callIn(builder.run().state(), builder.run().catalog(), release.application())",
                     "true",
                     "AtomicFenceTest",
                     "aRowThatIsStillWithItsBorrowerIsChecked"),

@@ -57,7 +57,7 @@ final class ChangeBugs {
                     "",
                     "itsReadsOfItsOwnShardSeeWhatItsEarlierRowsWrote"),
             widening(
-                    "is cut short",
+                    "is builder short",
                     "codec/IntegerCodec.java",
                     "throw new UnknownNameException(number + \" is out of range for \" + kind);",
                     "",

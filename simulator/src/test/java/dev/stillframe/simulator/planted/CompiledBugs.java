@@ -8,8 +8,8 @@ final class CompiledBugs {
             inCluster(bug(
                     "a call enters a group of another release",
                     "CompiledRun",
-                    "state.catalog().isApart() || !groups.runs(group, placement)",
-                    "!groups.runs(group, placement) && state.catalog().isApart()")),
+                    "state.catalog().isQuarantined() || !groups.runs(group, placement)",
+                    "!groups.runs(group, placement) && state.catalog().isQuarantined()")),
             new ScriptedBug(
                     bug(
                             "a missing row is taken for absent",

@@ -25,7 +25,7 @@ final class GroupBugs {
                     new PlantedBug(
                             "Keys: a leader runs a revoked key's update",
                             "updates/propose/CallJob.java",
-                            "requireRight(cut);",
+                            "requireRight(builder);",
                             ""),
                     "RevokedKeysTest",
                     "anUpdateThatIsOnItsWayDoesNotRunButAnotherKeysDoes"),
@@ -63,7 +63,7 @@ final class GroupBugs {
                     new PlantedBug(
                             "Stop: a stopped group takes a new release",
                             "updates/propose/UntilStopped.java",
-                            " && !repeatsDeployment(cut)",
+                            " && !repeatsDeployment(builder)",
                             " && ticket == null"),
                     "FinalStopTest",
                     "anOperatorsChangesAreRefusedToo"),

@@ -177,7 +177,7 @@ final class HistoryBugs {
                     new PlantedBug(
                             "Losses: a dropped sender keeps its callbacks",
                             "updates/mail/DroppedMail.java",
-                            "channel.dropCallback(cut.writes(), message)",
+                            "channel.dropCallback(builder.writes(), message)",
                             "channel.keeps(state, message.name())"),
                     "LostDropTest",
                     "itFinishesTheDropAloneAndNothingOldReachesTheNewService"),
@@ -201,7 +201,7 @@ final class HistoryBugs {
                     new PlantedBug(
                             "Losses: old messages reach a service that has returned",
                             "updates/mail/DroppedMail.java",
-                            "settle(cut, channel)",
+                            "settle(builder, channel)",
                             "channel != null"),
                     "LostDropTest",
                     "itFinishesTheDropAloneAndNothingOldReachesTheNewService"));

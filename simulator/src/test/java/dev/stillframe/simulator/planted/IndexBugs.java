@@ -115,7 +115,7 @@ final class IndexBugs {
                     "itGoesOnThroughDeploymentsAndReshardingsOnAnyNode"),
             ofCursors(
                     "a cursor's page names no table",
-                    "reads/export/Page",
+                    "reads/export/ScanPart",
                     "|| !in.string().equals(table)",
                     "",
                     "p9APageOfAnotherTableHasItsFollowerBeginAgain"));

@@ -25,8 +25,8 @@ class MarketBugsTest {
             new PlantedBug(
                     "reshard-during-fill-loses-entries",
                     "updates/deploy/FillJob.java",
-                    "!cut.gate().admits(Writer.NEW_WORK, shard.name())",
-                    "cut.gate().isStopped() || dev.stillframe.core.across.move.Move.isPaused(cut.run().state(), shard.name())"),
+                    "!builder.gate().admits(Writer.NEW_WORK, shard.name())",
+                    "builder.gate().isStopped() || dev.stillframe.core.across.move.Move.isPaused(builder.run().state(), shard.name())"),
             new PlantedBug(
                     "reshard-during-fill-loses-entries",
                     "updates/lead/BlockBuilder.java",
@@ -45,7 +45,7 @@ class MarketBugsTest {
             new PlantedBug(
                     "dropped-table-keeps-backfill-place",
                     "updates/deploy/DropJob.java",
-                    "Backfills.drop(cut.writes(), cut.run().catalog(), name);",
+                    "Backfills.drop(builder.writes(), builder.run().catalog(), name);",
                     "{};"),
             new PlantedBug(
                     "read-after-outage-has-old-time", "runtime/frame/Choice.java", "toldTime = wasToldTime;", ""),
@@ -54,8 +54,8 @@ class MarketBugsTest {
             new PlantedBug(
                     "rejoin-and-deployment-wait-for-each-other",
                     "across/rejoin/Rejoiner.java",
-                    "return !apart || heardByAll;",
-                    "return !apart;"));
+                    "return !quarantined || heardByAll;",
+                    "return !quarantined;"));
 
     static Stream<String> chosen() {
         return EDITS.stream()

@@ -17,7 +17,7 @@ final class MessageBugs {
                     new PlantedBug(
                             "A resharding's timer runs in the first shard",
                             "updates/mail/Addressee.java",
-                            "name = ownerOf(cut, limits, subject).name();",
+                            "name = ownerOf(builder, limits, subject).name();",
                             "name = catalog.reshardedAs(name).name();"),
                     "ReshardTest",
                     "messagesStayInOrderForEachKeyAndTimersFindTheirShard"),
@@ -66,7 +66,7 @@ final class MessageBugs {
                             "A full group fails messages that are in nobody's way",
                             "updates/mail/InboxJob.java",
                             "if (search == null && !inTheWay) {",
-                            "if (!inTheWay) { return fail(cut, message, e.failure()); } if (search == null) {"),
+                            "if (!inTheWay) { return fail(builder, message, e.failure()); } if (search == null) {"),
                     "FailedMessagesTest",
                     "aFullGroupKeepsItsQueueInOrderAndSaysWhyItWaits"),
             new ScriptedBug(

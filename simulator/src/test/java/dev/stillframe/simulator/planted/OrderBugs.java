@@ -104,14 +104,14 @@ final class OrderBugs {
             bug(
                     "a read combines words of two eras",
                     "Cover",
-                    "oneEra &= word.era() == era;",
+                    "oneEra &= attestation.era() == era;",
                     "",
                     VOUCHING,
                     "wordsOfTwoErasDoNotCombine"),
             bug(
                     "the stable frame combines words of two eras",
                     "Vantage",
-                    "&& (era == Era.ALONE || word.era() == era)",
+                    "&& (era == Era.ALONE || attestation.era() == era)",
                     "",
                     VOUCHING,
                     "wordsOfTwoErasDoNotCombine"),
@@ -124,7 +124,7 @@ final class OrderBugs {
                     "groupsThatAreAloneDoNotCombine"),
             bug(
                     "a word vouches below its low",
-                    "OrderReport",
+                    "Attestation",
                     "low <= frame ?",
                     "low >= 0 ?",
                     VOUCHING,
@@ -132,7 +132,7 @@ final class OrderBugs {
             bug(
                     "the stable frame includes a group whose word is older",
                     "Vantage",
-                    "word.high() >= frame &&",
+                    "attestation.high() >= frame &&",
                     "",
                     VOUCHING,
                     "aReadStepsDownToTheFrameOfALateGroup"),
@@ -153,15 +153,15 @@ final class OrderBugs {
             bug(
                     "a round dates a word that ends at its result",
                     "Anchors",
-                    "word.high() > anchor.stamp()",
-                    "word.high() >= anchor.stamp()",
+                    "attestation.high() > anchor.stamp()",
+                    "attestation.high() >= anchor.stamp()",
                     VOUCHING,
                     "aFreshReadNeedsAFrameStrictlyAboveARoundOfItsEra"),
             bug(
                     "a round dates another era",
                     "Anchors",
-                    "word.era() == anchor.era()",
-                    "word.era() != Era.ALONE",
+                    "attestation.era() == anchor.era()",
+                    "attestation.era() != Era.ALONE",
                     VOUCHING,
                     "aFreshReadNeedsAFrameStrictlyAboveARoundOfItsEra"),
             bug(
@@ -181,7 +181,7 @@ final class OrderBugs {
             bug(
                     "a token needs no word of an unknown group",
                     "Cover",
-                    "&& word.groups() == newWords.length",
+                    "&& attestation.groups() == newAttestations.length",
                     "",
                     VOUCHING,
                     "soDoesOneThatALeaderWithAnotherListOfGroupsHasVouchedFor"),
@@ -323,20 +323,20 @@ final class OrderBugs {
             bug(
                     "a pledge to any era vouches for a token",
                     "Vantage",
-                    "word.era() == era && word.groups()",
-                    "word.groups()",
+                    "attestation.era() == era && attestation.groups()",
+                    "attestation.groups()",
                     VOUCHING,
                     "aPledgeToAnotherEraDoesNot"),
             bug(
                     "a pledge vouches for groups that this node does not know",
                     "Vantage",
-                    "&& word.groups() == cover.words().length",
+                    "&& attestation.groups() == cover.attestations().length",
                     "",
                     VOUCHING,
                     "norDoesOneWithAnotherListOfGroups"),
             bug(
                     "a young spell pledges",
-                    "OrderReport",
+                    "Attestation",
                     "isRipe() ? until : high",
                     "until",
                     VOUCHING,

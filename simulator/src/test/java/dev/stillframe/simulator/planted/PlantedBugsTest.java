@@ -20,7 +20,7 @@ class PlantedBugsTest {
             new PlantedBug(
                     "Leases: a row that was renewed expires",
                     "updates/mail/Expirer.java",
-                    "writable && dueMicros <= cut.timerMicros()",
+                    "writable && dueMicros <= builder.timerMicros()",
                     "writable"),
             new PlantedBug(
                     "Leases: a block's own rows do not count against a limit",
@@ -245,7 +245,7 @@ class PlantedBugsTest {
                     ""),
             new PlantedBug(
                     "Order: a word vouches below its low",
-                    "runtime/frame/OrderReport.java",
+                    "runtime/frame/Attestation.java",
                     "low <= frame ?",
                     "low >= 0 ?"),
             new PlantedBug(
@@ -281,8 +281,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "Stop: a stopped group refuses before it has looked for a receipt",
                     "updates/propose/CallJob.java",
-                    "Receipt receipt = findReceipt(cut);",
-                    "refuseIfStopped(cut); Receipt receipt = findReceipt(cut);"),
+                    "Receipt receipt = findReceipt(builder);",
+                    "refuseIfStopped(builder); Receipt receipt = findReceipt(builder);"),
             new PlantedBug(
                     "The notary works out a state on its worker",
                     "reads/proof/Notary.java",
@@ -321,8 +321,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "An update may be stamped before its token or message",
                     "updates/lead/UpdateAttempt.java",
-                    "if (cut.stamp() <= after)",
-                    "if (cut.stamp() <= 0)"),
+                    "if (builder.stamp() <= after)",
+                    "if (builder.stamp() <= 0)"),
             new PlantedBug(
                     "A retry without a key runs again under a new leader",
                     "updates/propose/CallJob.java",
@@ -351,8 +351,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A group handles messages for a shard that has left",
                     "updates/mail/InboxJob.java",
-                    "if (elsewhere || !cut.gate()",
-                    "if (elsewhere && node.group() < 0 || node.group() < 0 && !cut.gate()"),
+                    "if (elsewhere || !builder.gate()",
+                    "if (elsewhere && node.group() < 0 || node.group() < 0 && !builder.gate()"),
             new PlantedBug(
                     "A move leaves out the queues and keys that changed during its copy",
                     "across/move/Copy.java",
@@ -416,13 +416,13 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A timer is sent twice",
                     "updates/mail/DueTimers.java",
-                    "Timer.cancel(cut.writes(), shard, timer.id());",
+                    "Timer.cancel(builder.writes(), shard, timer.id());",
                     ""),
             new PlantedBug(
                     "A timer overtakes those that wait for room",
                     "updates/mail/DueTimers.java",
-                    "!held.containsKey(to.shard()) && !offer(cut, timer, to, Channel.Backlog.NONE)",
-                    "!offer(cut, timer, to, Channel.Backlog.NONE) && !held.containsKey(to.shard())"),
+                    "!held.containsKey(to.shard()) && !offer(builder, timer, to, Channel.Backlog.NONE)",
+                    "!offer(builder, timer, to, Channel.Backlog.NONE) && !held.containsKey(to.shard())"),
             new PlantedBug(
                     "A timer goes before its resharding has sorted it",
                     "updates/mail/TimerJob.java",

@@ -113,7 +113,7 @@ final class RowBugs {
                     new PlantedBug(
                             "A renewed row expires",
                             "updates/mail/Expirer.java",
-                            "writable && dueMicros <= cut.timerMicros()",
+                            "writable && dueMicros <= builder.timerMicros()",
                             "writable"),
                     "ExpiryTest",
                     "aRowThatIsRenewedWhileItsDeleteIsUnderWayStays"),

@@ -9,7 +9,7 @@ final class UpdateBugs {
                     new PlantedBug(
                             "Time: an update that calls reads sees its frame",
                             "updates/lead/UpdateAttempt.java",
-                            "earlier, cut.timeAt(frame));",
+                            "earlier, builder.timeAt(frame));",
                             "earlier, frame);"),
                     "WallClockTest",
                     "aTimeThatAMajorityPutAheadComesRightAndStaysSo"),
@@ -17,15 +17,15 @@ final class UpdateBugs {
                     new PlantedBug(
                             "An update reads at a block that was sealed before it arrived",
                             "updates/lead/UpdateAttempt.java",
-                            "current : begin(cut, cut.stamp())",
-                            "current : begin(cut, cut.previousStamp())"),
+                            "current : begin(builder, builder.stamp())",
+                            "current : begin(builder, builder.previousStamp())"),
                     "ChainedUpdateTest",
                     "itReadsAtThePlainUpdatesStampAndGetsIntoTheNextBlock"),
             new ScriptedBug(
                     new PlantedBug(
                             "Pace: a plain update goes between two tries of a frame",
                             "updates/lead/UpdateAttempt.java",
-                            "claims.lay(cut, attempt, reads, true, true);",
+                            "claims.lay(builder, attempt, reads, true, true);",
                             ""),
                     "HotAccountTest",
                     "nobodyWaitsLongAndEachItemIsPaidForOnce"),
@@ -97,7 +97,7 @@ final class UpdateBugs {
                     new PlantedBug(
                             "Keys stay in a shard that has no use for them",
                             "updates/lead/StepJob.java",
-                            "KeyInheritance.thin(row, owned, shardExists).ifPresent(cut::add);",
+                            "KeyInheritance.thin(row, owned, shardExists).ifPresent(builder::add);",
                             ""),
                     "IdempotencyKeysTest",
                     "eachKeyGoesToOneShardThroughSplitsAndMergesAndKeepsItsTime"),

@@ -13,7 +13,7 @@ final class UserBugs {
             bug("users share their idempotency keys", REQUEST, "+ owner() +", "+"),
             bug("a key's users count as one", REQUEST, "caller.indexOf('&')", "caller.indexOf(\"?\")"),
             bug("new claims make a new user", REQUEST, "claims < 0 ?", "true ?"),
-            bug("one user bars another's call", "updates/block/Bar", "+ call.owner()", "+ call.byUser()"));
+            bug("one user bars another's call", "updates/block/Tombstone", "+ call.owner()", "+ call.byUser()"));
 
     private UserBugs() {}
 

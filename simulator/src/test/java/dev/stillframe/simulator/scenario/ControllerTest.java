@@ -96,7 +96,7 @@ class ControllerTest {
 
         cluster.timeline().runUntil(() -> it.now().voting() == 5, 30_000_000);
         assertThat(cluster.group(1))
-                .anyMatch(machine -> machine.replica().footing().settledEpoch() == 2);
+                .anyMatch(machine -> machine.replica().membership().settledEpoch() == 2);
         cluster.group(1).forEach(machine -> machine.drive().slowBy(0));
         it.succeeds(command);
     }

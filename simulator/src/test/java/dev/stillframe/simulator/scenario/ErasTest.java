@@ -39,7 +39,7 @@ class ErasTest {
     void theGroupsOfSharedNodesAreReadTogetherThoughNoOtherNodeIsLeft() {
         Stage stage = start(new Topology(2, 1).withReadersApart(2).onSharedNodes(1));
         stage.cluster.machines().stream()
-                .filter(machine -> stage.cluster.topology().isApart(machine.node()))
+                .filter(machine -> stage.cluster.topology().isNonVoting(machine.node()))
                 .forEach(Machine::kill);
 
         assertServedFor(4_000, stage);

@@ -464,7 +464,7 @@ class LostHistoryTest {
     }
 
     private int reader() {
-        return cluster.nodes(cluster.topology()::isApart).iterator().next();
+        return cluster.nodes(cluster.topology()::isNonVoting).iterator().next();
     }
 
     private static String tokenOf(Stage.Reply reply) {

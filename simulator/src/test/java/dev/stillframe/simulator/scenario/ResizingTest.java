@@ -47,7 +47,7 @@ class ResizingTest {
 
         assertThat(cluster.machine(0).epoch()).isEqualTo(2);
         assertThat(role(0)).isEqualTo("leader");
-        assertThat(cluster.machine(0).replica().footing().settledEpoch()).isLessThan(2);
+        assertThat(cluster.machine(0).replica().membership().settledEpoch()).isLessThan(2);
     }
 
     @Test
@@ -271,7 +271,7 @@ class ResizingTest {
         announce(next);
         cluster.await(
                 "the epoch to settle",
-                () -> cluster.awaitLeader(0).replica().footing().settledEpoch() == next.epoch());
+                () -> cluster.awaitLeader(0).replica().membership().settledEpoch() == next.epoch());
         cluster.awaitReady();
     }
 }

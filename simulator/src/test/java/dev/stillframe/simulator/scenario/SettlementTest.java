@@ -12,7 +12,7 @@ import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
-import dev.stillframe.core.updates.block.Bar;
+import dev.stillframe.core.updates.block.Tombstone;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.history.Json;
 import dev.stillframe.simulator.Machine;
@@ -494,7 +494,7 @@ class SettlementTest {
         return switch (response) {
             case Answer answer -> Json.parse(answer.json()).path("result").asText(NOT_RUN);
             case Failure failure ->
-                failure.equals(Bar.REFUSAL) ? BARRED : failure.code().label();
+                failure.equals(Tombstone.REFUSAL) ? BARRED : failure.code().label();
         };
     }
 }

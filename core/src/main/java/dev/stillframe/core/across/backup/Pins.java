@@ -151,7 +151,7 @@ public final class Pins {
 
     private void take(Pin wanted) {
         AppliedBlock block = serving.getAsBoolean() ? ledger.atFrame(wanted.frame) : null;
-        if (block == null || HistoryLoss.keepsApart(block)) {
+        if (block == null || HistoryLoss.keepsQuarantined(block)) {
             pin = null;
             wanted.pinned.accept(new Failure(Code.UNAVAILABLE, "it has not sealed that frame, or no longer holds it"));
             return;

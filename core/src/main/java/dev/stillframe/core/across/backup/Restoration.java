@@ -116,7 +116,7 @@ public final class Restoration {
                     MOVES,
                     KEYED_BUNDLES,
                     ATTEMPT_BUNDLES,
-                    COPIED_BARS,
+                    COPIED_TOMBSTONES,
                     RESHARD,
                     TIMER_SORTING,
                     SORTING_KEYS,

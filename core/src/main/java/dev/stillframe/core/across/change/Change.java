@@ -140,7 +140,7 @@ public record Change(
 
     /** A removal undoes only its own part of an addition. The rest goes on. */
     private Change backToItsAddition(@Nullable Refused last) {
-        String command = wish.from().isApart(joining.getFirst()) ? Wish.ADD_READERS : Wish.ADD_GROUPS;
+        String command = wish.from().isNonVoting(joining.getFirst()) ? Wish.ADD_READERS : Wish.ADD_GROUPS;
         var rest = new Wish(sequelOf(wish.id()), command, new Goal.None(), wish.from(), wish.signers(), Enrolment.NONE);
         return new Change(rest, revision, true, epoch, step, joining, last);
     }

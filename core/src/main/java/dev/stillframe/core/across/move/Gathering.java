@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * One term's moves between groups that are apart, which bring together the shards of a merge that they all have lost. Any other
+ * One term's moves between groups that are quarantined, which bring together the shards of a merge that they all have lost. Any other
  * move, and one whose peer falls silent, is left to {@link LostMoves}. No update runs meanwhile, so either end may give up.
  */
 public final class Gathering {
@@ -48,7 +48,7 @@ public final class Gathering {
 
     public void receive(MoveNote note) {
         if (note instanceof MoveNote.Offer offer) {
-            if (offer.deployment().apart()) {
+            if (offer.deployment().quarantined()) {
                 heardAt.putIfAbsent(offer.move().id(), node.now());
             } else {
                 // The move would wait for the rejoin, and keep out the deployment that the rejoin waits for.

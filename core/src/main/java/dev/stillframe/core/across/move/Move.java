@@ -99,10 +99,10 @@ public record Move(
                 || Deployment.isUnconfirmed(state);
     }
 
-    /** The loans that must come back before frozen tables have their last rows. A group that is apart takes none back, so it waits for none. */
+    /** The loans that must come back before frozen tables have their last rows. A group that is quarantined takes none back, so it waits for none. */
     public static List<Loan> awaitedLoans(Rows state, List<Long> tables) {
         List<Loan> loans = Loan.on(state, tables);
-        return loans.isEmpty() || Deployment.of(state.get(Deployment.key())).apart() ? List.of() : loans;
+        return loans.isEmpty() || Deployment.of(state.get(Deployment.key())).quarantined() ? List.of() : loans;
     }
 
     static List<Long> tablesOf(Shard shard) {

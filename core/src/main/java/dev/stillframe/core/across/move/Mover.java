@@ -152,7 +152,7 @@ public final class Mover {
             throw staysHere(name, Objects.requireNonNullElse(departures.whyGivenUp(name), "the move was undone"));
         }
         // Entries that stayed behind would count again if the index and the shard returned.
-        boolean deletesIndex = !catalog.isApart()
+        boolean deletesIndex = !catalog.isQuarantined()
                 && Leftovers.of(state).hasIndexOf(shard.service().name());
         if (move == null && (deletesIndex || Move.mustWait(state, stamp))) {
             return new MoveProgress(MoveProgress.Stage.WAITING, home, 0, 0);
@@ -233,8 +233,8 @@ public final class Mover {
         }
         List<String> halfDropped = Stream.concat(Condemned.all(state).stream(), Condemned.tables(state).stream())
                 .toList();
-        // A group that is apart only gathers a lost merge, and its target has the same marks by then.
-        if (!halfDropped.isEmpty() && !catalog.isApart()) {
+        // A group that is quarantined only gathers a lost merge, and its target has the same marks by then.
+        if (!halfDropped.isEmpty() && !catalog.isQuarantined()) {
             throw staysHere(
                     shard.name(),
                     "it may have timers that a drop has yet to delete, or backfills that it has forgotten: first finish with `stillframe drop "

@@ -150,7 +150,8 @@ public final class Retirement {
                             + ", so start that group. Deploy again first, once it runs");
         }
         // A group that has lost updates may have lost its note of the other's loss, and new groups copy its notes.
-        if (!dropMessages && (catalog.isApart() || !PossibleKeepers.all(state).isEmpty())) {
+        if (!dropMessages
+                && (catalog.isQuarantined() || !PossibleKeepers.all(state).isEmpty())) {
             throw new Refusal(
                     Code.BAD_REQUEST,
                     "the cluster has once lost updates, and " + Topology.groupName(group)

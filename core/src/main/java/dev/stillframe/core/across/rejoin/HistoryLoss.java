@@ -25,11 +25,11 @@ import java.util.List;
  */
 public record HistoryLoss(long era, long noticedAt, boolean awaitsConsent, long wallMicros) {
     /** Whether a group must keep to itself at a certified block. */
-    public static boolean keepsApart(AppliedBlock block) {
+    public static boolean keepsQuarantined(AppliedBlock block) {
         long term = block.header().term();
         return eraOf(term) > 0
                 && (isUnnoticed(block.state(), term)
-                        || Deployment.of(block.state().get(Deployment.key())).apart());
+                        || Deployment.of(block.state().get(Deployment.key())).quarantined());
     }
 
     public static boolean isUnnoticed(Rows state, long term) {
@@ -57,14 +57,14 @@ public record HistoryLoss(long era, long noticedAt, boolean awaitsConsent, long 
         return new HistoryLoss(eraOf(term), now, !consented, wallMicros);
     }
 
-    /** Sets the group apart. {@code keptUntil} is the stamp up to which it has kept all that it showed. */
+    /** Sets the group quarantined. {@code keptUntil} is the stamp up to which it has kept all that it showed. */
     public void enter(WritableRows state, long keptUntil) {
         Deployment before = Deployment.of(state.get(Deployment.key()));
         store(state);
         var time = new LostTime(keptUntil, noticedAt + LossNotice.FIRST_LEAD_MICROS);
         OwnLosses.add(state, time);
         List<LostTime> lost = LostTime.union(before.lost(), List.of(time));
-        state.put(Deployment.key(), before.apart(true).lost(lost).toBytes());
+        state.put(Deployment.key(), before.quarantined(true).lost(lost).toBytes());
     }
 
     static void consent(WritableRows state) {
@@ -83,7 +83,7 @@ public record HistoryLoss(long era, long noticedAt, boolean awaitsConsent, long 
         }
         state.put(
                 Deployment.key(),
-                Deployment.of(state.get(Deployment.key())).apart(false).toBytes());
+                Deployment.of(state.get(Deployment.key())).quarantined(false).toBytes());
     }
 
     public static HistoryLoss of(Rows state) {

@@ -1,7 +1,7 @@
 package dev.stillframe.core.across.rejoin;
 
 import dev.stillframe.core.across.move.Steps;
-import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
+import dev.stillframe.core.across.rejoin.RejoinNote.RecoveryReport;
 import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.LostTime;
@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Gets every other group to hear of a {@link LostTime} before it ends. The group that is apart sets the end a little ahead, the
+ * Gets every other group to hear of a {@link LostTime} before it ends. The group that is quarantined sets the end a little ahead, the
  * others take it only while it still is, and if one was too late the end moves on.
  */
 final class LossNotice {
@@ -61,11 +61,12 @@ final class LossNotice {
      * A group that serves has been heard by all. So if this one lacks any of that group's lost times, its own lost history went on
      * past their leap. It then takes them, and notices its loss again a whole leap later. Returns whether it has.
      */
-    static boolean passForgotten(Collection<Ties> others, WritableRows state, long term, long now) {
+    static boolean passForgotten(Collection<RecoveryReport> others, WritableRows state, long term, long now) {
         List<LostTime> known = Deployment.of(state.get(Deployment.key())).lost();
         List<LostTime> forgotten = others.stream()
-                .filter(ties -> !ties.isApart())
-                .flatMap(ties -> LostTime.unheard(LostTime.own(ties.deployment().lost()), known).stream())
+                .filter(report -> !report.isQuarantined())
+                .flatMap(report ->
+                        LostTime.unheard(LostTime.own(report.deployment().lost()), known).stream())
                 .toList();
         if (!LostTime.add(state, forgotten)) {
             return false;
@@ -98,9 +99,9 @@ final class LossNotice {
     }
 
     /** For a group whose loss all have heard of: marks the part of it, if any, whose tokens they all refuse as well. */
-    static void noteShared(Collection<Ties> others, WritableRows state, long noticedAt) {
+    static void noteShared(Collection<RecoveryReport> others, WritableRows state, long noticedAt) {
         List<List<LostTime>> theirs =
-                others.stream().map(ties -> ties.deployment().lost()).toList();
+                others.stream().map(report -> report.deployment().lost()).toList();
         var _ = LostTime.add(
                 state,
                 ownOf(state).stream()
@@ -110,12 +111,12 @@ final class LossNotice {
     }
 
     /** Returns whether all the others have heard. If not, it gives them more time where that is up. */
-    boolean isHeardBy(Collection<Ties> others, WritableRows state, long noticedAt, long now) {
+    boolean isHeardBy(Collection<RecoveryReport> others, WritableRows state, long noticedAt, long now) {
         List<LostTime> unheard = ownOf(state).stream()
                 .filter(time -> time.until() >= noticedAt)
                 .filter(time -> !others.stream()
-                        .allMatch(ties ->
-                                time.elsewhere(true).isAmong(ties.deployment().lost())))
+                        .allMatch(report ->
+                                time.elsewhere(true).isAmong(report.deployment().lost())))
                 .toList();
         List<LostTime> longer = unheard.stream()
                 .filter(time -> time.until() <= now)

@@ -9,7 +9,7 @@ import dev.stillframe.core.runtime.frame.NamedSeal;
 /**
  * Finds a {@link HistoryLoss} that no election has shown, as when all of a group's disks are old copies. Every seal is the stamp
  * of a certified block. So if any node knows a seal of this group for which the log has no block, or one of another
- * {@linkplain Lineage name}, the group has lost that block.
+ * {@linkplain TimelineHistory name}, the group has lost that block.
  *
  * <p>A leader that has yet to serve waits for the right disks, or for consent. One that has served can no longer take those disks back,
  * and would go on answering reads. So it goes apart at once, and waits there.
@@ -50,7 +50,7 @@ public final class MissingBlocks {
     /** Whether a leader must make no block, since it may lack some. This may end its term with a leap. */
     public boolean holdsBackLeader(boolean hasServed) {
         boolean beyond = isBehind();
-        if ((beyond || keptUntil != NONE || raft.hasConsent()) && HistoryLoss.keepsApart(ledger.certified())) {
+        if ((beyond || keptUntil != NONE || raft.hasConsent()) && HistoryLoss.keepsQuarantined(ledger.certified())) {
             return false;
         }
         keptUntil = keptUntil != NONE && isNoticed(keptUntil + 1) && isNoticed(lostSeal) ? NONE : keptUntil;
@@ -70,7 +70,10 @@ public final class MissingBlocks {
 
     /** Whether this leader surely lacks blocks, and holds back. */
     public boolean awaitsConsent() {
-        return round != NONE && horizon.isConfirmed(round) && isBehind() && !HistoryLoss.keepsApart(ledger.certified());
+        return round != NONE
+                && horizon.isConfirmed(round)
+                && isBehind()
+                && !HistoryLoss.keepsQuarantined(ledger.certified());
     }
 
     private boolean isBehind() {
@@ -96,7 +99,7 @@ public final class MissingBlocks {
     private long keptBeforeOwnSeal() {
         NamedSeal seal = horizon.ownNamedSeal();
         return seal.isNamed() && seal.stamp() > ledger.tip().stamp()
-                ? Math.min(stampOnDisk, Lineage.sharedUntil(ledger.newestState(), seal))
+                ? Math.min(stampOnDisk, TimelineHistory.sharedUntil(ledger.newestState(), seal))
                 : stampOnDisk;
     }
 
@@ -108,8 +111,8 @@ public final class MissingBlocks {
             return;
         }
         Rows state = ledger.certified().state();
-        if (Lineage.lacks(state, seal)) {
-            lose(Lineage.sharedUntil(state, seal), seal.stamp());
+        if (TimelineHistory.lacks(state, seal)) {
+            lose(TimelineHistory.sharedUntil(state, seal), seal.stamp());
         } else {
             StampGaps.startAround(state, seal.stamp()).ifPresent(start -> lose(start, seal.stamp()));
         }

@@ -1,6 +1,6 @@
 package dev.stillframe.core.across.rejoin;
 
-import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
+import dev.stillframe.core.across.rejoin.RejoinNote.RecoveryReport;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Homes.Home;
 import java.util.Collection;
@@ -9,16 +9,16 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether a shard belongs to a group that is apart. The other groups did not all answer at one moment. */
+/** Decides whether a shard belongs to a group that is quarantined. The other groups did not all answer at one moment. */
 final class Ownership {
     private final String shard;
     private final int firstGroup;
     private final int self;
     private final Home own;
-    private final Collection<Ties> others;
+    private final Collection<RecoveryReport> others;
     private final Topology topology;
 
-    Ownership(String shard, int firstGroup, Ties own, Collection<Ties> others, Topology topology) {
+    Ownership(String shard, int firstGroup, RecoveryReport own, Collection<RecoveryReport> others, Topology topology) {
         this.topology = topology;
         this.shard = shard;
         this.firstGroup = firstGroup;
@@ -66,15 +66,15 @@ final class Ownership {
             return home;
         }
         // Its rows are lost. Of the groups that may have had them, the lowest takes it.
-        return others.stream().anyMatch(ties -> ties.isApart() && ties.group() < self)
+        return others.stream().anyMatch(report -> report.isQuarantined() && report.group() < self)
                 ? null
                 : new Home(self, home.epoch() + 1);
     }
 
     private @Nullable Home whileHeld(Home latest) {
-        for (Ties rival : claimants()) {
+        for (RecoveryReport rival : claimants()) {
             long epoch = homeIn(rival).epoch();
-            if (epoch > own.epoch() || (epoch == own.epoch() && (!rival.isApart() || rival.group() < self))) {
+            if (epoch > own.epoch() || (epoch == own.epoch() && (!rival.isQuarantined() || rival.group() < self))) {
                 return homeIn(rival);
             }
         }
@@ -83,19 +83,21 @@ final class Ownership {
         }
         // If the group that took it has lost that too, or is gone, the only rows are here.
         return isGone(latest.group())
-                        || others.stream().anyMatch(ties -> ties.group() == latest.group() && ties.isApart())
+                        || others.stream()
+                                .anyMatch(report -> report.group() == latest.group() && report.isQuarantined())
                 ? new Home(self, latest.epoch() + 1)
                 : null;
     }
 
     private @Nullable Home whileNotHeld(Home latest) {
-        List<Ties> claimants = claimants();
+        List<RecoveryReport> claimants = claimants();
         if (claimants.isEmpty()) {
             // It came here in the lost entries, and so did its rows. Or it lay in a group that is gone. Or else it is
             // on its way between two others.
             return latest.group() == self || isGone(latest.group()) ? latest : null;
         }
-        if (claimants.stream().allMatch(ties -> ties.isApart() && homeIn(ties).epoch() < latest.epoch())) {
+        if (claimants.stream()
+                .allMatch(report -> report.isQuarantined() && homeIn(report).epoch() < latest.epoch())) {
             return null;
         }
         // A source that has not let go yet offers it again.
@@ -110,13 +112,14 @@ final class Ownership {
         return topology.hasRemoved(group);
     }
 
-    private List<Ties> claimants() {
+    private List<RecoveryReport> claimants() {
         return others.stream()
-                .filter(ties -> homeIn(ties).group() == ties.group())
+                .filter(report -> homeIn(report).group() == report.group())
                 .toList();
     }
 
-    private Home homeIn(Ties ties) {
-        return new Home(ties.homes().groupOf(shard, firstGroup), ties.homes().epochOf(shard));
+    private Home homeIn(RecoveryReport report) {
+        return new Home(
+                report.homes().groupOf(shard, firstGroup), report.homes().epochOf(shard));
     }
 }

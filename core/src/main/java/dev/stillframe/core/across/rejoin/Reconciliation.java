@@ -4,7 +4,7 @@ import dev.stillframe.core.across.message.Salvage;
 import dev.stillframe.core.across.move.Gathering;
 import dev.stillframe.core.across.move.LostMoves;
 import dev.stillframe.core.across.move.Steps;
-import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
+import dev.stillframe.core.across.rejoin.RejoinNote.RecoveryReport;
 import dev.stillframe.core.across.reshard.LostReshardings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -34,7 +34,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** One block's work to make a group's state agree with the other groups' {@link Ties}. Only this group's state changes. */
+/** One block's work to make a group's state agree with the other groups' {@link RecoveryReport}. Only this group's state changes. */
 final class Reconciliation {
     /** It cannot go on with the answers that it has. The message says what it waits for. */
     static final class Obstacle extends Exception {
@@ -50,14 +50,14 @@ final class Reconciliation {
     private final Node node;
     private final Steps.Edit edit;
     private final Catalog catalog;
-    private final Ties own;
-    private final Collection<Ties> others;
+    private final RecoveryReport own;
+    private final Collection<RecoveryReport> others;
 
-    Reconciliation(Node node, Steps.Edit edit, Catalog catalog, long ids, Collection<Ties> others) {
+    Reconciliation(Node node, Steps.Edit edit, Catalog catalog, long ids, Collection<RecoveryReport> others) {
         this.node = node;
         this.edit = edit;
         this.catalog = catalog;
-        this.own = Ties.of(0, node.group(), edit.state(), catalog, ids);
+        this.own = RecoveryReport.of(0, node.group(), edit.state(), catalog, ids);
         this.others = others;
     }
 
@@ -85,7 +85,7 @@ final class Reconciliation {
             throw new Obstacle("it waits for the other groups to hear of its loss");
         }
         if (!catalog.placements().isEmpty()) {
-            long ids = all().mapToLong(Ties::ids).max().orElseThrow();
+            long ids = all().mapToLong(RecoveryReport::ids).max().orElseThrow();
             edit.raiseIds(Tally.leapOfIds(ids, node.host().random()));
         }
         LossNotice.noteShared(others, edit.state(), noticedAt);
@@ -128,7 +128,7 @@ final class Reconciliation {
     /** A service that runs elsewhere has returned, which it could do only once every group had finished its drop. */
     private void requireNoLostDrop(Consumer<String> lostDrops) throws Obstacle {
         for (String service : own.halfDropped()) {
-            if (others.stream().anyMatch(ties -> ties.running().contains(service))) {
+            if (others.stream().anyMatch(report -> report.running().contains(service))) {
                 lostDrops.accept(service);
                 throw new Obstacle("it is deleting what is left here of the " + service + " that was dropped");
             }
@@ -140,49 +140,52 @@ final class Reconciliation {
             LostReleases.note(
                     edit.state(),
                     others.stream()
-                            .flatMap(ties -> ties.deployment().releases().stream())
+                            .flatMap(report -> report.deployment().releases().stream())
                             .map(Release::version)
                             .toList(),
                     others.stream()
-                            .flatMap(ties -> ties.pastVersions().stream())
+                            .flatMap(report -> report.pastVersions().stream())
                             .toList());
         }
     }
 
-    private boolean runsTheSame(Ties other) {
+    private boolean runsTheSame(RecoveryReport other) {
         return other.deployment().releases().equals(own.deployment().releases());
     }
 
     /** Groups differ after a deployment that stopped halfway too, so it is enough to run what one other does. */
     private void requireSameReleases() throws Obstacle {
-        List<Ties> whole = others.stream().filter(ties -> !ties.isApart()).toList();
+        List<RecoveryReport> whole =
+                others.stream().filter(report -> !report.isQuarantined()).toList();
         if (!others.isEmpty() && (whole.isEmpty() ? others : whole).stream().noneMatch(this::runsTheSame)) {
             throw new Obstacle("it has lost a deployment: `stillframe deploy` each application's present jar again");
         }
     }
 
-    /** Groups that are apart repeat the same steps, oldest first, and none before the others have come as far. */
+    /** Groups that are quarantined repeat the same steps, oldest first, and none before the others have come as far. */
     private boolean beginResharding(LostReshardings reshardings, Gathering gathering) throws Obstacle {
         Map.Entry<String, Homes.Count> lost = others.stream()
-                .flatMap(ties -> ties.homes().resharded().entrySet().stream())
+                .flatMap(report -> report.homes().resharded().entrySet().stream())
                 .filter(count -> count.getValue().generation() > own.homes().generationOf(count.getKey()))
                 .min(Comparator.comparingLong(count -> count.getValue().generation()))
                 .orElse(null);
-        for (Ties ties : others) {
-            if (ties.isApart() && lacksAResharding(ties, own) && !lacksAResharding(own, ties)) {
-                throw new Obstacle("it waits for " + Topology.groupName(ties.group()) + " to repeat a resharding");
+        for (RecoveryReport report : others) {
+            if (report.isQuarantined() && lacksAResharding(report, own) && !lacksAResharding(own, report)) {
+                throw new Obstacle("it waits for " + Topology.groupName(report.group()) + " to repeat a resharding");
             }
         }
         if (lost == null) {
             return false;
         }
         SortingKeys keys = SortingKeys.among(
-                others.stream().flatMap(ties -> ties.sortings().stream()).toList(),
+                others.stream().flatMap(report -> report.sortings().stream()).toList(),
                 lost.getKey(),
                 lost.getValue().generation());
         String lacked = LostReshardings.lackedCode(edit.state(), catalog, lost.getKey(), keys);
         // Only groups that run the same code can bring a merge's shards together.
-        if (lacked != null || keys == null || others.stream().anyMatch(ties -> ties.isApart() && !runsTheSame(ties))) {
+        if (lacked != null
+                || keys == null
+                || others.stream().anyMatch(report -> report.isQuarantined() && !runsTheSame(report))) {
             requireSameReleases();
         }
         if (lacked != null) {
@@ -199,7 +202,7 @@ final class Reconciliation {
                 lost.getKey(),
                 lost.getValue(),
                 keys,
-                others.stream().map(Ties::homes).toList());
+                others.stream().map(RecoveryReport::homes).toList());
         if (obstacle != null) {
             throw new Obstacle(obstacle);
         }
@@ -209,9 +212,10 @@ final class Reconciliation {
         return true;
     }
 
-    private static boolean lacksAResharding(Ties ties, Ties other) {
+    private static boolean lacksAResharding(RecoveryReport report, RecoveryReport other) {
         return other.homes().resharded().entrySet().stream()
-                .anyMatch(count -> count.getValue().generation() > ties.homes().generationOf(count.getKey()));
+                .anyMatch(
+                        count -> count.getValue().generation() > report.homes().generationOf(count.getKey()));
     }
 
     /**
@@ -219,9 +223,9 @@ final class Reconciliation {
      * shard, so the lowest of those groups first gets them all. Returns false once this group has nothing left to do for that.
      */
     private boolean gather(List<Shard> shards, int heirs, Gathering gathering) throws Obstacle {
-        List<Ties> peers = others.stream()
-                .filter(ties -> ties.isApart()
-                        && ties.homes().resharded().equals(own.homes().resharded()))
+        List<RecoveryReport> peers = others.stream()
+                .filter(report -> report.isQuarantined()
+                        && report.homes().resharded().equals(own.homes().resharded()))
                 .toList();
         if (adoptUnfinishedDrop(peers)) {
             return true;
@@ -246,8 +250,8 @@ final class Reconciliation {
             int target = targets.getOrDefault(shard.index() % heirs, Topology.NO_GROUP);
             if (shard.group() == node.group() && target != node.group()) {
                 if (peers.stream()
-                        .anyMatch(ties ->
-                                ties.group() == target && !ties.halfDropped().containsAll(own.halfDropped()))) {
+                        .anyMatch(report -> report.group() == target
+                                && !report.halfDropped().containsAll(own.halfDropped()))) {
                     throw new Obstacle("it waits for " + Topology.groupName(target) + " to hear of an unfinished drop");
                 }
                 try {
@@ -266,11 +270,11 @@ final class Reconciliation {
         return false;
     }
 
-    /** No service can be dropped while a group is apart, so the mark must reach whichever group gets the timers. */
-    private boolean adoptUnfinishedDrop(List<Ties> peers) {
-        for (Ties ties : peers) {
-            for (Leftovers.Service service : ties.removed()) {
-                if (ties.halfDropped().contains(service.name())
+    /** No service can be dropped while a group is quarantined, so the mark must reach whichever group gets the timers. */
+    private boolean adoptUnfinishedDrop(List<RecoveryReport> peers) {
+        for (RecoveryReport report : peers) {
+            for (Leftovers.Service service : report.removed()) {
+                if (report.halfDropped().contains(service.name())
                         && !own.halfDropped().contains(service.name())
                         && catalog.service(service.name()) == null) {
                     Leftovers.of(edit.state()).knowing(List.of(service)).store(edit.state());
@@ -405,10 +409,10 @@ final class Reconciliation {
     }
 
     private Stream<Leftovers.Service> removed() {
-        return all().flatMap(ties -> ties.removed().stream()).distinct();
+        return all().flatMap(report -> report.removed().stream()).distinct();
     }
 
-    private Stream<Ties> all() {
+    private Stream<RecoveryReport> all() {
         return Stream.concat(Stream.of(own), others.stream());
     }
 

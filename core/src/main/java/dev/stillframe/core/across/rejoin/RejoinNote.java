@@ -17,7 +17,7 @@ import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 import java.util.List;
 
-/** What a group that is apart asks the others, and what they answer. {@code noticedAt} is its {@link HistoryLoss}'s. */
+/** What a group that is quarantined asks the others, and what they answer. {@code noticedAt} is its {@link HistoryLoss}'s. */
 public sealed interface RejoinNote extends LinkMessage {
     /** @param lost what the others must hear, as in {@link LossNotice} */
     record Question(long noticedAt, List<LostTime> lost) implements RejoinNote {}
@@ -30,7 +30,7 @@ public sealed interface RejoinNote extends LinkMessage {
      * @param pastVersions those that it has replaced
      * @param keepers its {@link PossibleKeepers}
      */
-    record Ties(
+    record RecoveryReport(
             long noticedAt,
             int group,
             Deployment deployment,
@@ -42,8 +42,8 @@ public sealed interface RejoinNote extends LinkMessage {
             List<Integer> keepers,
             long ids)
             implements RejoinNote {
-        static Ties of(long noticedAt, int group, Rows state, Catalog catalog, long ids) {
-            return new Ties(
+        static RecoveryReport of(long noticedAt, int group, Rows state, Catalog catalog, long ids) {
+            return new RecoveryReport(
                     noticedAt,
                     group,
                     Deployment.of(state.get(Deployment.key())),
@@ -63,15 +63,15 @@ public sealed interface RejoinNote extends LinkMessage {
             return deployment.homes();
         }
 
-        boolean isApart() {
-            return deployment.apart();
+        boolean isQuarantined() {
+            return deployment.quarantined();
         }
     }
 
     static RejoinNote read(Decoder in) {
         return in.bool()
                 ? new Question(in.i64(), in.list(LostTime::read))
-                : new Ties(
+                : new RecoveryReport(
                         in.i64(),
                         in.below(Topology.MOST_GROUPS),
                         Deployment.of(in.bytes()),
@@ -93,17 +93,17 @@ public sealed interface RejoinNote extends LinkMessage {
     default void write(Encoder out) {
         switch (this) {
             case Question question -> out.bool(true).i64(question.noticedAt()).list(question.lost(), LostTime::write);
-            case Ties ties -> {
-                out.bool(false).i64(ties.noticedAt()).varint(ties.group());
-                new Leftovers(List.of(), ties.removed())
-                        .write(out.bytes(ties.deployment().toBytes()));
-                out.list(ties.halfDropped(), (service, _) -> out.string(service));
+            case RecoveryReport report -> {
+                out.bool(false).i64(report.noticedAt()).varint(report.group());
+                new Leftovers(List.of(), report.removed())
+                        .write(out.bytes(report.deployment().toBytes()));
+                out.list(report.halfDropped(), (service, _) -> out.string(service));
 
-                out.list(ties.running(), (service, _) -> out.string(service));
-                out.list(ties.pastVersions(), (version, _) -> out.string(version));
-                out.list(ties.sortings(), SortingKeys::write);
-                out.list(ties.keepers(), (group, _) -> out.varint(group));
-                out.varint(ties.ids());
+                out.list(report.running(), (service, _) -> out.string(service));
+                out.list(report.pastVersions(), (version, _) -> out.string(version));
+                out.list(report.sortings(), SortingKeys::write);
+                out.list(report.keepers(), (group, _) -> out.varint(group));
+                out.varint(report.ids());
             }
         }
     }

@@ -5,7 +5,7 @@ import dev.stillframe.core.across.move.LostMoves;
 import dev.stillframe.core.across.move.MoveNote;
 import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.Steps;
-import dev.stillframe.core.across.rejoin.RejoinNote.Ties;
+import dev.stillframe.core.across.rejoin.RejoinNote.RecoveryReport;
 import dev.stillframe.core.across.reshard.LostReshardings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -54,8 +54,8 @@ public final class Rejoiner {
 
     private final long term;
     private final long begunAt;
-    private final boolean apart;
-    private final Map<Integer, Ties> answers = new TreeMap<>();
+    private final boolean quarantined;
+    private final Map<Integer, RecoveryReport> answers = new TreeMap<>();
     private boolean heardByAll;
     private long askAt;
     private long seenHeight = -1;
@@ -80,33 +80,33 @@ public final class Rejoiner {
         this.gathering = new Gathering(node, ledger, catalogs, leaders, steps);
         this.term = raft.term();
         this.begunAt = node.clock().now();
-        this.apart = HistoryLoss.keepsApart(ledger.certified());
+        this.quarantined = HistoryLoss.keepsQuarantined(ledger.certified());
     }
 
     /** Whether this term must take no update, message, move or resharding. */
-    public boolean isApart() {
-        return apart;
+    public boolean isQuarantined() {
+        return quarantined;
     }
 
     /**
-     * Whether this term may give back borrowed rows. A group that is apart must, since it may need a deployment that waits for them. But
+     * Whether this term may give back borrowed rows. A group that is quarantined must, since it may need a deployment that waits for them. But
      * each lender must first have heard of the loss, while it can still tell which of its tables that concerns.
      */
     public boolean mayGiveBack() {
-        return !apart || heardByAll;
+        return !quarantined || heardByAll;
     }
 
-    /** Whether the group is apart after a loss to which no operator has agreed. It repairs nothing until then. */
+    /** Whether the group is quarantined after a loss to which no operator has agreed. It repairs nothing until then. */
     public boolean awaitsConsent() {
         Rows state = ledger.certified().state();
-        return apart
+        return quarantined
                 && !HistoryLoss.isUnnoticed(state, term)
                 && HistoryLoss.of(state).awaitsConsent();
     }
 
     /** Whether this term is about to end, so that the next can serve. */
     public boolean isOver() {
-        return apart != HistoryLoss.keepsApart(ledger.certified());
+        return quarantined != HistoryLoss.keepsQuarantined(ledger.certified());
     }
 
     public void receive(int from, RejoinNote note) {
@@ -118,10 +118,11 @@ public final class Rejoiner {
                     answer(from, question, certified);
                 }
             }
-            case Ties ties -> {
-                if (apart
-                        && ties.noticedAt() == HistoryLoss.of(certified.state()).noticedAt()) {
-                    answers.put(ties.group(), ties);
+            case RecoveryReport report -> {
+                if (quarantined
+                        && report.noticedAt()
+                                == HistoryLoss.of(certified.state()).noticedAt()) {
+                    answers.put(report.group(), report);
                     seenHeight = -1;
                 }
             }
@@ -136,7 +137,7 @@ public final class Rejoiner {
                 && LossNotice.newTo(state, question.lost(), node.clock().now()).isEmpty()) {
             Catalog catalog = Objects.requireNonNullElse(catalogs.of(state), Catalog.EMPTY);
             long ids = certified.header().tally().ids();
-            node.send(asker, Ties.of(question.noticedAt(), node.group(), state, catalog, ids));
+            node.send(asker, RecoveryReport.of(question.noticedAt(), node.group(), state, catalog, ids));
         } else {
             steps.take("the loss that " + asker + " tells of", 0, edit -> hear(edit, group, question));
         }
@@ -160,7 +161,7 @@ public final class Rejoiner {
         LossNotice.hear(edit, question.lost(), !lent.isEmpty(), now);
     }
 
-    /** For a term that is apart. */
+    /** For a term that is quarantined. */
     public void receive(MoveNote note) {
         if (!isOver() && !HistoryLoss.isUnnoticed(ledger.certified().state(), term) && !awaitsConsent()) {
             gathering.receive(note);
@@ -172,7 +173,7 @@ public final class Rejoiner {
             raft.standAgain(false);
             return;
         }
-        if (!apart || HistoryLoss.isUnnoticed(ledger.certified().state(), term)) {
+        if (!quarantined || HistoryLoss.isUnnoticed(ledger.certified().state(), term)) {
             return;
         }
         node.clock().hear(HistoryLoss.of(ledger.certified().state()).noticedAt());
@@ -210,7 +211,7 @@ public final class Rejoiner {
         }
     }
 
-    /** Why a group that is apart does not serve, and what an operator can do about it. */
+    /** Why a group that is quarantined does not serve, and what an operator can do about it. */
     public String describe() {
         if (awaitsConsent()) {
             return "it has lost updates, and has served without them. Rejoining the other groups also deletes whatever it has"
@@ -236,14 +237,14 @@ public final class Rejoiner {
                 || LostReshardings.isUnderWay(state)
                 || !HistoryLoss.of(state)
                         .equals(HistoryLoss.of(ledger.certified().state()))
-                || !Deployment.of(state.get(Deployment.key())).apart()) {
+                || !Deployment.of(state.get(Deployment.key())).quarantined()) {
             return;
         }
-        List<Ties> others = node.topology().groupNumbers().stream()
+        List<RecoveryReport> others = node.topology().groupNumbers().stream()
                 .filter(group -> group != node.group())
                 .map(group -> Objects.requireNonNull(answers.get(group)))
                 .toList();
-        Stream.concat(Stream.of(node.group()), others.stream().flatMap(ties -> ties.keepers().stream()))
+        Stream.concat(Stream.of(node.group()), others.stream().flatMap(report -> report.keepers().stream()))
                 .forEach(group -> PossibleKeepers.add(edit.state(), group));
         if (LossNotice.passForgotten(others, edit.state(), term, node.clock().now())) {
             answers.clear();

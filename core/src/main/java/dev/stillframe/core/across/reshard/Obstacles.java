@@ -62,8 +62,8 @@ final class Obstacles {
         if (unowned != null) {
             return unowned;
         }
-        // A group that is apart repeats what the others have done, and can run no backfill first.
-        String unfinished = catalog.isApart() ? null : Backfills.whyNotResharded(state, shards);
+        // A group that is quarantined repeats what the others have done, and can run no backfill first.
+        String unfinished = catalog.isQuarantined() ? null : Backfills.whyNotResharded(state, shards);
         if (unfinished != null) {
             return unfinished;
         }

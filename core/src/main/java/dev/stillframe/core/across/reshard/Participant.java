@@ -133,11 +133,11 @@ final class Participant {
                     rows.bequeathFills(edit.state());
 
                     Deployment before = Deployment.of(edit.state().get(Deployment.key()));
-                    if (!before.apart()) {
+                    if (!before.quarantined()) {
                         SortingKeys.declaredBy(rows.shards().getFirst(), plan.id(), edit.state())
                                 .store(edit.state());
                     }
-                    edit.place(before.apart() ? plan.repeatedOn(before.homes()) : plan.appliedTo(before.homes()));
+                    edit.place(before.quarantined() ? plan.repeatedOn(before.homes()) : plan.appliedTo(before.homes()));
                 }
                 new Reshard(
                                 own.plan(),
@@ -295,7 +295,7 @@ final class Participant {
                         .isNearlyFull(ledger.certified().state(), copy.changes().bytes())) {
             problem = Topology.groupName(node.group()) + " has no room for a second copy of its shards ("
                     + steps.room().describe() + "). Move others away first";
-        } else if (frozen && !Deployment.of(state().get(Deployment.key())).apart()) {
+        } else if (frozen && !Deployment.of(state().get(Deployment.key())).quarantined()) {
             problem = Obstacles.atLast(state(), own.plan());
         }
         if (copy == null || problem != null) {

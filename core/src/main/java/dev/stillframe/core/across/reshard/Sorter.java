@@ -76,7 +76,7 @@ final class Sorter {
     Sorter(Plan plan, List<Shard> shards, Catalog catalog, Rows state, int group, Limits limits) {
         ServiceType service = shards.getFirst().service();
         this.plan = plan;
-        this.repeated = catalog.isApart();
+        this.repeated = catalog.isQuarantined();
         this.limits = limits;
         this.all = shards;
         this.own = shards.stream().filter(shard -> shard.group() == group).toList();

@@ -88,7 +88,7 @@ public final class NextEpoch {
     /** A replica gains or loses the role, and a reader with no vote that loses it leaves. */
     public static Topology setReader(Topology now, int node, boolean reader) {
         var next = new NextEpoch(now);
-        next.set(node, reader ? Kind.READER : now.isApart(node) ? Kind.GONE : Kind.PLAIN);
+        next.set(node, reader ? Kind.READER : now.isNonVoting(node) ? Kind.GONE : Kind.PLAIN);
         return next.build();
     }
 

@@ -36,8 +36,8 @@ public record NodeSets(Topology topology) {
 
     /** Whether two processes are of one layout. They are, unless that is changing and only one of them has moved. */
     public boolean areOfOneLayout(int one, int other) {
-        return topology.isApart(one)
-                || topology.isApart(other)
+        return topology.isNonVoting(one)
+                || topology.isNonVoting(other)
                 || (topology.isShared(one) == topology.isShared(other)
                         && (!topology.isShared(one) || divisionAround(one).equals(divisionAround(other))));
     }

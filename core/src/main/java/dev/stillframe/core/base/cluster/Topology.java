@@ -286,7 +286,7 @@ public final class Topology {
     }
 
     /** Whether it is a reader with no vote. */
-    public boolean isApart(int node) {
+    public boolean isNonVoting(int node) {
         return !seats.get(node).hasGroup() && !isShared(node);
     }
 

@@ -18,7 +18,7 @@ public final class Catalog {
     private final List<Placement> placements;
     private final Homes homes;
     private final boolean unconfirmed;
-    private final boolean apart;
+    private final boolean quarantined;
     private final boolean stopped;
     private final List<LostTime> lost;
     private final Map<String, Shard> shards = new LinkedHashMap<>();
@@ -32,11 +32,11 @@ public final class Catalog {
             List<Placement> releases,
             Homes homes,
             boolean unconfirmed,
-            boolean apart,
+            boolean quarantined,
             boolean stopped,
             List<LostTime> lost) {
         this.stopped = stopped;
-        this.apart = apart;
+        this.quarantined = quarantined;
         this.lost = lost;
         this.unconfirmed = unconfirmed;
         this.placements = releases.stream().map(release -> release.with(homes)).toList();
@@ -73,8 +73,8 @@ public final class Catalog {
     }
 
     /** As {@link Deployment#apart}. */
-    public boolean isApart() {
-        return apart;
+    public boolean isQuarantined() {
+        return quarantined;
     }
 
     /** As {@link Deployment#stopped}. */
@@ -90,7 +90,9 @@ public final class Catalog {
     /** Whether calls run on another catalog exactly as on this one. */
     public boolean runsAs(Catalog other) {
         return this == other
-                || (placements.equals(other.placements) && unconfirmed == other.unconfirmed && apart == other.apart);
+                || (placements.equals(other.placements)
+                        && unconfirmed == other.unconfirmed
+                        && quarantined == other.quarantined);
     }
 
     /** Whether another catalog has the same code and the same shards, and differs at most in where those lie. */
@@ -99,7 +101,7 @@ public final class Catalog {
                 || (programs().equals(other.programs())
                         && homes.resharded().equals(other.homes.resharded())
                         && unconfirmed == other.unconfirmed
-                        && apart == other.apart
+                        && quarantined == other.quarantined
                         && lost.equals(other.lost));
     }
 

@@ -123,7 +123,7 @@ public final class Catalogs {
                     twinOf(deployment).orElse(placements),
                     deployment.homes(),
                     deployment.unconfirmed(),
-                    deployment.apart(),
+                    deployment.quarantined(),
                     deployment.stopped(),
                     deployment.lost());
             catalogs.put(ByteBuffer.wrap(row), catalog);

@@ -20,12 +20,17 @@ import org.jspecify.annotations.Nullable;
  * Until a shard moves, the row holds only the releases, which is format 1.
  *
  * @param unconfirmed whether the group is new, and may have missed a deployment since its first state was copied
- * @param apart whether the group may have lost entries, and serves nothing until it agrees with the others again
+ * @param quarantined whether the group may have lost entries, and serves nothing until it agrees with the others again
  * @param stopped whether the group has stopped for a final backup, so that another cluster may have later rows
- * @param lost one for each time that it has been apart, and those of the groups from which it has had shards
+ * @param lost one for each time that it has been quarantined, and those of the groups from which it has had shards
  */
 public record Deployment(
-        List<Release> releases, Homes homes, boolean unconfirmed, boolean apart, boolean stopped, List<LostTime> lost) {
+        List<Release> releases,
+        Homes homes,
+        boolean unconfirmed,
+        boolean quarantined,
+        boolean stopped,
+        List<LostTime> lost) {
     private static final int FORMAT = 2;
     private static final int UNCONFIRMED_FORMAT = 3;
     private static final int SETBACK_FORMAT = 4;
@@ -53,8 +58,8 @@ public record Deployment(
         return first.next() && Arrays.compareUnsigned(first.key(), PlatformRow.JAR.endOfSpace()) < 0;
     }
 
-    /** What a group that is apart says to a call. */
-    public static Failure whileApart(int group) {
+    /** What a group that is quarantined says to a call. */
+    public static Failure whileQuarantined(int group) {
         return new Failure(
                 Code.UNAVAILABLE,
                 Topology.groupName(group)
@@ -92,10 +97,10 @@ public record Deployment(
 
     public byte[] toBytes() {
         Encoder out = new Encoder().list(releases, Release::write);
-        if (apart || stopped || !lost.isEmpty()) {
+        if (quarantined || stopped || !lost.isEmpty()) {
             return homes.write(out.u8(stopped ? STOPPED_FORMAT : SETBACK_FORMAT))
                     .bool(unconfirmed)
-                    .bool(apart)
+                    .bool(quarantined)
                     .list(lost, LostTime::write)
                     .toBytes();
         }
@@ -106,23 +111,23 @@ public record Deployment(
     }
 
     public Deployment unconfirmed(boolean changed) {
-        return new Deployment(releases, homes, changed, apart, stopped, lost);
+        return new Deployment(releases, homes, changed, quarantined, stopped, lost);
     }
 
-    public Deployment apart(boolean changed) {
+    public Deployment quarantined(boolean changed) {
         return new Deployment(releases, homes, unconfirmed, changed, stopped, lost);
     }
 
     public Deployment stopped(boolean changed) {
-        return new Deployment(releases, homes, unconfirmed, apart, changed, lost);
+        return new Deployment(releases, homes, unconfirmed, quarantined, changed, lost);
     }
 
     public Deployment lost(List<LostTime> changed) {
-        return new Deployment(releases, homes, unconfirmed, apart, stopped, changed);
+        return new Deployment(releases, homes, unconfirmed, quarantined, stopped, changed);
     }
 
     public Deployment with(Homes changed) {
-        return new Deployment(releases, changed, unconfirmed, apart, stopped, lost);
+        return new Deployment(releases, changed, unconfirmed, quarantined, stopped, lost);
     }
 
     /** This deployment, with a release in the place of its application's present one. */
@@ -135,7 +140,7 @@ public record Deployment(
                         .toList(),
                 homes,
                 unconfirmed,
-                apart,
+                quarantined,
                 stopped,
                 lost);
     }

@@ -69,7 +69,7 @@ public final class Equipment {
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,
-                    COPIED_BARS,
+                    COPIED_TOMBSTONES,
                     RESHARD,
                     TIMER_SORTING,
                     MERGED_QUEUES,
@@ -102,7 +102,10 @@ public final class Equipment {
         if (!deployment.lost().isEmpty()) {
             shared.put(
                     Deployment.key(),
-                    deployment.apart(false).lost(lostTimesOfNewGroup(state)).toBytes());
+                    deployment
+                            .quarantined(false)
+                            .lost(lostTimesOfNewGroup(state))
+                            .toBytes());
         }
         return rowsOf(shared);
     }
@@ -179,7 +182,7 @@ public final class Equipment {
             Deployment copied = Deployment.of(state.get(Deployment.key()));
             state.put(
                     Deployment.key(),
-                    copied.apart(before.apart())
+                    copied.quarantined(before.quarantined())
                             .lost(LostTime.union(before.lost(), copied.lost()))
                             .toBytes());
         }

@@ -47,7 +47,7 @@ public enum ShardState {
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,
-                    COPIED_BARS,
+                    COPIED_TOMBSTONES,
                     RESHARD,
                     TIMER_SORTING,
                     SORTING_KEYS,

@@ -112,7 +112,7 @@ final class Journal {
         round.clear();
         if (files.canDropThrough(unneeded)) {
             files.dropThrough(unneeded);
-        } else if (!oldest.isApart()) {
+        } else if (!oldest.isWrittenAlone()) {
             return unneeded < files.newestStart() ? oldest : null;
         } else if (files.count() > MOST_WAITING_FILES) {
             keep(oldest);

@@ -38,7 +38,7 @@ final class Segments implements Closeable {
     /** Whether the journal takes more batches under that name. */
     private boolean marked;
     /** Whether a thread has it outside the node's rounds. It is set only while no thread is running a round. */
-    private volatile boolean apart;
+    private volatile boolean writtenAlone;
 
     private Segment newest;
     private long newestNumber;
@@ -149,12 +149,12 @@ final class Segments implements Closeable {
         marked = false;
     }
 
-    boolean isApart() {
-        return apart;
+    boolean isWrittenAlone() {
+        return writtenAlone;
     }
 
-    void setApart(boolean now) {
-        apart = now;
+    void setWrittenAlone(boolean now) {
+        writtenAlone = now;
     }
 
     int count() {

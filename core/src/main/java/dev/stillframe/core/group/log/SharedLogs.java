@@ -26,7 +26,7 @@ public final class SharedLogs {
     private final Journal journal;
     private final List<LogWrite> gathered = new ArrayList<>();
     private final List<Leaving> leaving = new ArrayList<>();
-    private final List<Segments> apart = new ArrayList<>();
+    private final List<Segments> writtenAlone = new ArrayList<>();
     private final List<Segments> slow = new ArrayList<>();
     private @Nullable LogRound round;
     private Runnable afterRound = () -> {};
@@ -69,12 +69,13 @@ public final class SharedLogs {
         if (round != null || (gathered.isEmpty() && leaving.isEmpty())) {
             return;
         }
-        List<LogWrite> writes = take(gathered, write -> !write.segments().isApart());
+        List<LogWrite> writes = take(gathered, write -> !write.segments().isWrittenAlone());
         // A node's death is an election in every group that it led, and each vote takes two syncs.
         List<LogWrite> alone = take(writes, write -> write.vote() != null || slow.contains(write.segments()));
-        alone.forEach(write -> setApart(write.segments()));
-        List<Leaving> left =
-                take(leaving, each -> apart.stream().noneMatch(log -> log.disk().equals(each.replica())));
+        alone.forEach(write -> setWrittenAlone(write.segments()));
+        List<Leaving> left = take(
+                leaving,
+                each -> writtenAlone.stream().noneMatch(log -> log.disk().equals(each.replica())));
         if (!writes.isEmpty() || !left.isEmpty()) {
             afterRound = () -> left.forEach(each -> {
                 slow.removeIf(log -> log.disk().equals(each.replica()));
@@ -99,10 +100,10 @@ public final class SharedLogs {
             seen = visit;
             seenAt = now;
         } else if (now - seenAt >= PATIENCE_MICROS && running.leaveBehind(visit)) {
-            setApart(visit.log());
+            setWrittenAlone(visit.log());
             run(running);
         }
-        return round != null || !apart.isEmpty();
+        return round != null || !writtenAlone.isEmpty();
     }
 
     /** For a replica that has left for good, and whose writes have ended. {@code done} runs once nothing will touch its folder. */
@@ -157,15 +158,15 @@ public final class SharedLogs {
                 });
     }
 
-    private void setApart(Segments log) {
-        log.setApart(true);
-        apart.add(log);
+    private void setWrittenAlone(Segments log) {
+        log.setWrittenAlone(true);
+        writtenAlone.add(log);
         slow.remove(log);
     }
 
     private void takeBack(Segments log, boolean wasSlow) {
-        log.setApart(false);
-        apart.remove(log);
+        log.setWrittenAlone(false);
+        writtenAlone.remove(log);
         if (wasSlow) {
             slow.add(log);
         }

@@ -388,7 +388,7 @@ final class CompiledRun {
             if (state == null) {
                 throw giveUp(Fallback.MISSING_ROWS);
             }
-            if (state.catalog().isApart() || !groups.runs(group, placement)) {
+            if (state.catalog().isQuarantined() || !groups.runs(group, placement)) {
                 throw giveUp(Fallback.OTHER_RELEASE);
             }
         }

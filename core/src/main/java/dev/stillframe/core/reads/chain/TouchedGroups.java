@@ -274,8 +274,8 @@ final class TouchedGroups {
         if (!heights.add(group, state.height())) {
             throw new IllegalStateException("one frame has two heights of " + Topology.groupName(group));
         }
-        if (state.catalog().isApart()) {
-            chain.refuse(Deployment.whileApart(group));
+        if (state.catalog().isQuarantined()) {
+            chain.refuse(Deployment.whileQuarantined(group));
         }
         return state.catalog();
     }

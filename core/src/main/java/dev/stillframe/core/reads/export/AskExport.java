@@ -18,7 +18,7 @@ public record AskExport(
         String service,
         String table,
         long frame,
-        @Nullable Page page,
+        @Nullable ScanPart page,
         int firstRow) implements LinkMessage {
     /** Asks for the next piece of a block. */
     AskExport within(long stamp, int row) {
@@ -40,7 +40,7 @@ public record AskExport(
                 in.string(),
                 in.string(),
                 in.i64(),
-                in.bool() ? Page.read(in) : null,
+                in.bool() ? ScanPart.read(in) : null,
                 in.below(Integer.MAX_VALUE));
     }
 

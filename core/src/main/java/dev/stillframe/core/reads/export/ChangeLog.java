@@ -266,7 +266,7 @@ final class ChangeLog {
         if (next == null && !catalogs.lacksJarOf(row)) {
             return false;
         }
-        if (code != null && code.isApart()) {
+        if (code != null && code.isQuarantined()) {
             // Followers may hold changes that the group has lost.
             tables = Map.of();
         }

@@ -109,14 +109,14 @@ final class Export {
     }
 
     Failure tooLarge() {
-        return Pages.tooLarge(ask);
+        return ScanParts.tooLarge(ask);
     }
 
     /** Null until there is a response. */
     @Nullable
     Response advance() {
         if (more && changeBytes > MANY_BYTES && node.timers().isDue(deadlineAt)) {
-            return Pages.outOfOrder(ask);
+            return ScanParts.outOfOrder(ask);
         }
         try {
             Gathering.Whole found = whole == null ? take(gathering.advance()) : whole;
@@ -168,9 +168,9 @@ final class Export {
             return null;
         }
         return verdict == Verdict.STAND
-                ? Pages.ofRows(
+                ? ScanParts.ofRows(
                         ask, page.parts().getFirst(), tokens, node.memory().answerBytes())
-                : Pages.outOfOrder(ask);
+                : ScanParts.outOfOrder(ask);
     }
 
     /** The table is the same from its last change on, so either end of that stretch may vouch for it. */
@@ -179,11 +179,11 @@ final class Export {
                 ? Verdict.STAND
                 : frames.orders(upTo, touched());
         if (verdict == Verdict.STAND) {
-            return Pages.ofChanges(
+            return ScanParts.ofChanges(
                     ask, changes, upTo, more, tokens, node.memory().answerBytes());
         }
         if (verdict == Verdict.RUN && changeBytes > Exported.MOST_JSON_BYTES) {
-            return Pages.outOfOrder(ask);
+            return ScanParts.outOfOrder(ask);
         }
         await(upTo);
         if (verdict == Verdict.RUN && (more || node.timers().isDue(gatherAt))) {

@@ -37,7 +37,7 @@ public final class ExportServer {
     private final Ledger ledger;
     private final Catalogs catalogs;
     private final ChangeLog log;
-    private final LentPages lentPages;
+    private final LentScanParts lentPages;
     private final Leaders leaders;
     private final BooleanSupplier inTouch;
     private int jobs;
@@ -53,11 +53,11 @@ public final class ExportServer {
         this.catalogs = catalogs;
         this.inTouch = inTouch;
         this.log = new ChangeLog(ledger, catalogs, node.settings());
-        this.lentPages = new LentPages(node, own, ledger);
+        this.lentPages = new LentScanParts(node, own, ledger);
         ledger.beforeDropping(this::keepUpTo);
     }
 
-    public LentPages lentPages() {
+    public LentScanParts lentPages() {
         return lentPages;
     }
 
@@ -98,9 +98,9 @@ public final class ExportServer {
         catchUp();
         Catalog code = log.code();
         TableLog table = log.askFor(ask.service(), ask.table());
-        Page page = ask.page();
+        ScanPart page = ask.page();
         if (code == null
-                || code.isApart()
+                || code.isQuarantined()
                 || log.reached() < ask.frame()
                 || !own.serving().getAsBoolean()
                 || !inTouch.getAsBoolean()
@@ -120,7 +120,7 @@ public final class ExportServer {
     }
 
     /** The code of that frame says whether the table was there, where its rows lay, and how they looked. */
-    private void giveRows(int to, AskExport ask, Page page) {
+    private void giveRows(int to, AskExport ask, ScanPart page) {
         AppliedBlock block = own.at(ask.frame());
         if (block == null) {
             decline(to, ask, Exported.Outcome.TOO_OLD);
@@ -132,7 +132,7 @@ public final class ExportServer {
         TableType table = code == null ? null : Extract.tableOf(code, ask.service(), ask.table());
         if (code == null) {
             decline(to, ask, catalogs.lacksJarOf(deployment) ? Exported.Outcome.TOO_OLD : Exported.Outcome.NOT_NOW);
-        } else if (code.isApart()) {
+        } else if (code.isQuarantined()) {
             decline(to, ask, Exported.Outcome.TOO_OLD);
         } else if (table == null) {
             decline(to, ask, Exported.Outcome.ELSEWHERE);

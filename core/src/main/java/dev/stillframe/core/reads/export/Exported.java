@@ -24,7 +24,7 @@ public record Exported(
         Outcome outcome,
         long upTo,
         List<Line> lines,
-        @Nullable Page next,
+        @Nullable ScanPart next,
         @Nullable Custody custody,
         int firstRow)
         implements LinkMessage {
@@ -156,7 +156,7 @@ public record Exported(
                 in.oneOf(OUTCOMES),
                 in.i64(),
                 in.list(line -> new Line(line.i64(), line.bytes())),
-                in.bool() ? Page.read(in) : null,
+                in.bool() ? ScanPart.read(in) : null,
                 in.bool()
                         ? new Custody(
                                 in.i64(),

@@ -59,10 +59,10 @@ public final class Exports {
             String service, String table, @Nullable String token, @Nullable String page, Consumer<Response> done) {
         node.timers().refresh();
         try {
-            Page.Named named = Page.parse(page, service, table);
+            ScanPart.Named named = ScanPart.parse(page, service, table);
             // A later token comes from the table's changes, which tell if it has been replaced. With none, the page
             // must.
-            Page place = token == null && named.earlierToken() != null
+            ScanPart place = token == null && named.earlierToken() != null
                     ? named.page().ofTableSince(tokens.frameOf(named.earlierToken()))
                     : named.page();
             begin(service, table, token, place, named.earlierToken(), done);
@@ -159,7 +159,7 @@ public final class Exports {
             String service,
             String table,
             @Nullable String token,
-            @Nullable Page page,
+            @Nullable ScanPart page,
             @Nullable String earlierToken,
             Consumer<Response> done) {
         node.timers().refresh();
@@ -217,6 +217,10 @@ public final class Exports {
 
     /** Replicas that have only just passed a token may not have heard that its table is back. A fresh frame tells. */
     private void confirmAbsence(String service, String table, Consumer<Response> done) {
-        changes(service, table, null, fresh -> done.accept(fresh instanceof Failure ? fresh : Pages.deployedAnew()));
+        changes(
+                service,
+                table,
+                null,
+                fresh -> done.accept(fresh instanceof Failure ? fresh : ScanParts.deployedAnew()));
     }
 }

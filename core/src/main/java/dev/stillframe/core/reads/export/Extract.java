@@ -74,7 +74,7 @@ final class Extract {
     }
 
     /** It means nothing for a page that is not this group's. */
-    byte[] firstKeyOf(Page page) {
+    byte[] firstKeyOf(ScanPart page) {
         return new Encoder()
                 .i64(shards.get(page.shard() % shards.size()).prefixOf(table))
                 .raw(page.from())
@@ -82,7 +82,7 @@ final class Extract {
     }
 
     /** The code must be that state's. */
-    Exported rows(LentPages.Settled state, Page page) {
+    Exported rows(LentScanParts.Settled state, ScanPart page) {
         if (page.shard() >= shards.size() || shards.get(page.shard()).group() != group) {
             return Exported.of(ask.id(), Exported.Outcome.ELSEWHERE);
         }
@@ -103,12 +103,13 @@ final class Extract {
                 break;
             }
         }
-        Page next = page.shard() + 1 < shards.size() ? new Page(generation, page.shard() + 1, new byte[0]) : null;
+        ScanPart next =
+                page.shard() + 1 < shards.size() ? new ScanPart(generation, page.shard() + 1, new byte[0]) : null;
         if (taken < rows.size() || taken == PAGE_ROWS || Range.bytesOf(rows) > PAGE_BYTES) {
             byte[] last = rows.get(taken - 1).key();
-            next = new Page(generation, page.shard(), Arrays.copyOfRange(last, prefix.length, last.length + 1));
+            next = new ScanPart(generation, page.shard(), Arrays.copyOfRange(last, prefix.length, last.length + 1));
         } else if (!Arrays.equals(state.end(), StateKeys.after(prefix))) {
-            next = new Page(
+            next = new ScanPart(
                     generation, page.shard(), Arrays.copyOfRange(state.end(), prefix.length, state.end().length));
         }
         List<Exported.Writer> groups = Stream.concat(shards.stream().map(Shard::group), state.borrowers().stream())

@@ -126,8 +126,8 @@ final class Gathering {
         if (hopeful.isEmpty()) {
             throw new Refusal(
                     present.stream().allMatch(part -> part.said(Exported.Outcome.ABSENT))
-                            ? Pages.notFound(ask)
-                            : Pages.beginAgain(
+                            ? ScanParts.notFound(ask)
+                            : ScanParts.beginAgain(
                                     ask, present.stream().anyMatch(part -> part.forgot(reach)), node.limits()));
         }
         if (node.timers().isDue(deadlineAt)) {
@@ -149,11 +149,11 @@ final class Gathering {
             return false;
         }
         if (node.timers().isDue(deadlineAt)) {
-            throw new Refusal(Pages.tooMuchInABlock(ask, "arrives in the time of a request"));
+            throw new Refusal(ScanParts.tooMuchInABlock(ask, "arrives in the time of a request"));
         }
         if (unfinished.stream().mapToLong(GroupPart::jsonBytes).sum() > Exported.MOST_JSON_BYTES) {
             throw new Refusal(
-                    Pages.tooMuchInABlock(ask, "fits in " + (Exported.MOST_JSON_BYTES >> 20) + " MiB of JSON"));
+                    ScanParts.tooMuchInABlock(ask, "fits in " + (Exported.MOST_JSON_BYTES >> 20) + " MiB of JSON"));
         }
         unfinished.forEach(part -> part.pursueRest(ask));
         return true;
@@ -166,7 +166,7 @@ final class Gathering {
                 .toList();
         for (Exported answer : answers) {
             if (answer.outcome() == Exported.Outcome.LACKING) {
-                throw new Refusal(Pages.lacking(ask, answer));
+                throw new Refusal(ScanParts.lacking(ask, answer));
             } else if (answer.outcome() == Exported.Outcome.ALL && ask.page() != null) {
                 // While a shard is handed over, two groups have the same rows of it.
                 return new Whole(

@@ -71,8 +71,8 @@ public final class TornRows {
     /** The times of which this replica's own group may have lost blocks. */
     public Response lostTimes() {
         Deployment deployment = Deployment.of(ledger.newestState().get(Deployment.key()));
-        if (deployment.apart()) {
-            return Deployment.whileApart(node.group());
+        if (deployment.quarantined()) {
+            return Deployment.whileQuarantined(node.group());
         }
         List<LostTime> own = OwnLosses.of(ledger.newestState());
         // Earlier releases kept only the times whose tokens are refused.

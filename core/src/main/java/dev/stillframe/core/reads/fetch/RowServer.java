@@ -294,7 +294,7 @@ public final class RowServer {
         AppliedBlock block = ledger.hasSealed(frame + ClusterClock.HISTORY_MICROS / 2) ? ledger.atFrame(frame) : null;
         try {
             return block != null
-                    && Deployment.of(block.state().get(Deployment.key())).apart();
+                    && Deployment.of(block.state().get(Deployment.key())).quarantined();
         } catch (PageMiss _) {
             return true;
         }

@@ -8,8 +8,8 @@ import java.util.Map;
 /**
  * Ties stamps to this node's monotonic clock, with no trust in any other clock. Nothing in it ever changes.
  *
- * <p>An anchor of an era says that at some time here, nothing above a stamp was stored. A word of that era with a higher frame
- * must be younger, so all that its group had acknowledged by then is at or below that stamp, or the word's low. One round thus dates
+ * <p>An anchor of an era says that at some time here, nothing above a stamp was stored. An attestation of that era with a higher frame
+ * must be younger, so all that its group had acknowledged by then is at or below that stamp, or the attestation's low. One round thus dates
  * every group. A group can also date itself, which needs no timekeeper.
  */
 final class Anchors {
@@ -99,18 +99,22 @@ final class Anchors {
     }
 
     /** A frame that has all that a group had acknowledged by a time, or {@link #UNKNOWN}. */
-    long acknowledgedBy(int group, OrderReport newest, long atMicros) {
+    long acknowledgedBy(int group, Attestation newest, long atMicros) {
         long least = ofGroups.getOrDefault(group, Own.NONE).since(atMicros);
         for (int i = ofEras.length - 1; i >= 0 && ofEras[i].atMicros() >= atMicros; i--) {
             Anchor anchor = ofEras[i];
-            for (OrderReport word = newest; word != null && word.high() > anchor.stamp(); word = word.earlier()) {
-                least = word.era() == anchor.era() ? Math.min(least, Math.max(anchor.stamp(), word.low())) : least;
+            for (Attestation attestation = newest;
+                    attestation != null && attestation.high() > anchor.stamp();
+                    attestation = attestation.earlier()) {
+                least = attestation.era() == anchor.era()
+                        ? Math.min(least, Math.max(anchor.stamp(), attestation.low()))
+                        : least;
             }
         }
         return least;
     }
 
-    /** The latest time by which a frame has all that was acknowledged by the groups whose words cover it in an era. */
+    /** The latest time by which a frame has all that was acknowledged by the groups whose attestations cover it in an era. */
     long dateOf(long frame, long era) {
         for (int i = ofEras.length - 1; i >= 0; i--) {
             if (ofEras[i].era() == era && ofEras[i].stamp() < frame) {

@@ -25,7 +25,7 @@ public record Ask(int asker, Kind kind, long stamp, long question) implements Li
         DATE,
         /** From a node with a read that waits: a round of the timekeepers, and then another block in every group. */
         ROUND,
-        /** From a node with a read that waits for this group: a confirmation at once, and its next few words. */
+        /** From a node with a read that waits for this group: a confirmation at once, and its next few attestations. */
         CONFIRM
     }
 

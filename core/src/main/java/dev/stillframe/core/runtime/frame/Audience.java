@@ -26,7 +26,7 @@ final class Audience {
     private final Map<Integer, Long> askers = new LinkedHashMap<>();
 
     private final Map<Integer, Told> followers = new HashMap<>();
-    /** By node, until when it gets this group's words without a hub. */
+    /** By node, until when it gets this group's attestations without a hub. */
     private final Map<Integer, Long> direct = new LinkedHashMap<>();
 
     private long toldHigh;
@@ -61,7 +61,7 @@ final class Audience {
         return !listeners.isEmpty();
     }
 
-    /** {@code covered} is the newest frame that all words cover. */
+    /** {@code covered} is the newest frame that all attestations cover. */
     void turn(long ownSeal, long covered) {
         askers.entrySet().removeIf(asker -> {
             if (asker.getValue() <= ownSeal) {
@@ -69,7 +69,7 @@ final class Audience {
             }
             return asker.getValue() <= ownSeal;
         });
-        long high = table.word(node.group()).high();
+        long high = table.attestation(node.group()).high();
         if (high > toldHigh && !direct.isEmpty()) {
             Bulletin own = table.rowsOf(List.of(node.group()));
             direct.keySet().forEach(asker -> node.send(asker, own));

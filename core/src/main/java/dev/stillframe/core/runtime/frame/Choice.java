@@ -49,7 +49,7 @@ public final class Choice {
     /** The group that an unfinished run has found to be behind its frame. */
     private int late = Topology.NO_GROUP;
 
-    /** Whether it may wait for such a group. A frame that was only guessed says that words are not to be had. */
+    /** Whether it may wait for such a group. A frame that was only guessed says that attestations are not to be had. */
     private boolean patient;
 
     private long mark;
@@ -134,7 +134,7 @@ public final class Choice {
     public boolean waitsFor(int group) {
         Cover cover = frames.view().cover();
         boolean waits =
-                patient && cover.live().has(group) && cover.wordOf(group).high() < frame;
+                patient && cover.live().has(group) && cover.attestationOf(group).high() < frame;
         late = waits ? group : late;
         return waits;
     }
@@ -204,7 +204,7 @@ public final class Choice {
         return settled == null || !settled.get(group);
     }
 
-    /** While it waits after a run: the frame that its groups' words must reach, or 0 while it lacks a bound. */
+    /** While it waits after a run: the frame that its groups' attestations must reach, or 0 while it lacks a bound. */
     long needed() {
         return needed;
     }
@@ -235,7 +235,7 @@ public final class Choice {
         return verdict;
     }
 
-    /** In place of {@link #reconsider}: takes the frame up to which this node has the late group's word and rows. */
+    /** In place of {@link #reconsider}: takes the frame up to which this node has the late group's attestation and rows. */
     Verdict catchUp(long reach) {
         needed = oldest;
         lacking = late;
@@ -332,24 +332,27 @@ public final class Choice {
 
     private long oldestFor(int group, View now) {
         Cover cover = now.cover();
-        long recent = now.anchors().acknowledgedBy(group, cover.wordOf(group), since);
+        long recent = now.anchors().acknowledgedBy(group, cover.attestationOf(group), since);
         if (token == 0) {
             return recent;
         }
 
         // Until every group has vouched for the token's frame, only a fresh read can be sure.
-        return token <= cover.completeUpTo() && cover.wordOf(group).high() >= cover.completeUpTo()
+        return token <= cover.completeUpTo() && cover.attestationOf(group).high() >= cover.completeUpTo()
                 ? Math.max(recent, cover.completeFrom())
-                : now.anchors().acknowledgedBy(group, cover.wordOf(group), arrivedAt);
+                : now.anchors().acknowledgedBy(group, cover.attestationOf(group), arrivedAt);
     }
 
     private static int furthestBehind(Heights groups, Cover cover) {
         int worst = groups.next(0);
         for (int group = worst; group >= 0; group = groups.next(group + 1)) {
-            if (cover.wordOf(group).era() == Era.ALONE) {
+            if (cover.attestationOf(group).era() == Era.ALONE) {
                 return group;
             }
-            worst = cover.wordOf(group).high() < cover.wordOf(worst).high() ? group : worst;
+            worst = cover.attestationOf(group).high()
+                            < cover.attestationOf(worst).high()
+                    ? group
+                    : worst;
         }
         return worst;
     }

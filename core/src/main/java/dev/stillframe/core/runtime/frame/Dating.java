@@ -21,7 +21,7 @@ final class Dating {
         this.gate = gate;
     }
 
-    /** An asker that is in a hurry also needs words from after the round, and so another block. */
+    /** An asker that is in a hurry also needs attestations from after the round, and so another block. */
     void answer(Ask ask, boolean hurried) {
         if (gate.isIn()) {
             long era = horizon.eras.inUse().id();

@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * A leader's {@link OrderReport words} on their way. It drafts what it knows to be stored, and its followers' next echo confirms
+ * A leader's {@link Attestation attestations} on their way. It drafts what it knows to be stored, and its followers' next echo confirms
  * that. The echo often comes with a block's acknowledgements, and then costs no message.
  */
 final class Drafts {
@@ -54,7 +54,7 @@ final class Drafts {
         hurried |= ask.kind() == Ask.Kind.CONFIRM;
     }
 
-    /** Returns whether there is a new word that somebody waits for, as they do for any frame up to {@code wanted}. */
+    /** Returns whether there is a new attestation that somebody waits for, as they do for any frame up to {@code wanted}. */
     boolean turn(long ownSeal, long wanted) {
         if (spell != gate.spell()) {
             spell = gate.spell();
@@ -123,7 +123,7 @@ final class Drafts {
         long reach = gate.isAlone() ? sealed : gate.isIn() ? Math.min(sealed, confirmed) : 0;
         if (reach > high && reach >= gate.low()) {
             high = reach;
-            horizon.table.add(node.group(), gate.word(high));
+            horizon.table.add(node.group(), gate.attestation(high));
         }
     }
 }

@@ -47,8 +47,8 @@ final class Exchange {
         table.want(stamp + (horizon.isCrowded() ? INTERVALS_AHEAD * horizon.blockIntervalMicros() : 0));
     }
 
-    /** Returns its hub. {@code worded} says that somebody waits for its newest word. */
-    int turn(boolean worded, long wished) {
+    /** Returns its hub. {@code attested} says that somebody waits for its newest attestation. */
+    int turn(boolean attested, long wished) {
         table.turn();
         List<Integer> section = Sections.around(node.group(), node.topology());
         int hubGroup = Sections.hubOf(section, table);
@@ -57,7 +57,7 @@ final class Exchange {
         if (hub != node.self()) {
             toldWanted = Math.max(toldWanted, table.othersWanted());
         }
-        // A wish that has been told and is still to come will be followed by a word, which carries the next.
+        // A wish that has been told and is still to come will be followed by an attestation, which carries the next.
         boolean urgent =
                 (table.wanted() > toldWanted && toldWanted < node.clock().now())
                         || hub != toldHub
@@ -68,7 +68,7 @@ final class Exchange {
         if (hub == node.self()) {
             gather(section, urgent);
         } else {
-            report(section, hub, urgent || worded);
+            report(section, hub, urgent || attested);
         }
         lone = false;
         lastHub = hub == node.self() && Sections.hubOf(node.topology().groupNumbers(), table) == node.group();
@@ -77,11 +77,12 @@ final class Exchange {
         return hub;
     }
 
-    /** A seal that is wanted goes with its word. One that only marks time goes at once, with the word of the one before. */
+    /** A seal that is wanted goes with its attestation. One that only marks time goes at once, with the attestation of the one before. */
     private void report(List<Integer> section, int hub, boolean urgent) {
         long sealed = table.sealed(node.group());
-        boolean wordFollows = table.wanted() > table.word(node.group()).high();
-        if (toHub.take(wordFollows ? toHub.round() : sealed, sealed, urgent || lone)) {
+        boolean attestationFollows =
+                table.wanted() > table.attestation(node.group()).high();
+        if (toHub.take(attestationFollows ? toHub.round() : sealed, sealed, urgent || lone)) {
             toldWanted = table.wanted();
             Bulletin own = table.rowsOf(List.of(node.group()));
             if (lone) {
@@ -95,7 +96,7 @@ final class Exchange {
 
     private void gather(List<Integer> section, boolean urgent) {
         Topology topology = node.topology();
-        // The last round that was wanted has no next one to carry its words. Readers listen for them.
+        // The last round that was wanted has no next one to carry its attestations. Readers listen for them.
         boolean last = table.coveredByAll() >= table.wanted()
                 && settledWish < table.wanted()
                 && topology.readers().isEmpty();
@@ -121,7 +122,7 @@ final class Exchange {
     private void tellHubs(List<Integer> section, boolean urgent) {
         long news = 0;
         for (int group : section) {
-            news += table.sealed(group) + table.word(group).high();
+            news += table.sealed(group) + table.attestation(group).high();
         }
 
         if (toHubs.take(table.coveredBy(section), news, urgent)) {

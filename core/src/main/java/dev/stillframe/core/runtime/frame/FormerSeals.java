@@ -71,7 +71,7 @@ public final class FormerSeals {
 
     private void note(int group, NamedSeal seal) {
         // Each node may have seen a silence begin at another seal, so there is no room to pass on every voter's.
-        hear(group, seal, 1 + (seal.isNamed() || node.topology().isApart(node.self()) ? HUB_HOPS : 0));
+        hear(group, seal, 1 + (seal.isNamed() || node.topology().isNonVoting(node.self()) ? HUB_HOPS : 0));
     }
 
     void write(Encoder out) {

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 
 /** Picks and judges the frames of one node's reads, with or without a group. Each method says which threads may call it. */
 public final class Frames {
-    /** How far a feed may trail its group's word before the stable frame leaves it out. A word may trail at least as far. */
+    /** How far a feed may trail its group's attestation before the stable frame leaves it out. An attestation may trail at least as far. */
     private static final long SILENT_MICROS = 800_000;
     /** How long a read waits for a frame that suits every group, before it tries one that may suit its own. */
     private static final long PATIENCE_MICROS = 60_000;
@@ -33,7 +33,7 @@ public final class Frames {
 
     private static final int FEW_WAITING = 16;
 
-    /** How far a late group's feed may trail its word, and still be waited for. */
+    /** How far a late group's feed may trail its attestation, and still be waited for. */
     private static final long FEED_MICROS = 100_000;
 
     /** Reads that wait for a late group leave the rest of the room to those that do not touch it. */
@@ -74,7 +74,7 @@ public final class Frames {
 
     private long hubCheckedAt;
     private long fedARoundAgo;
-    private long promptBar;
+    private long promptThreshold;
 
     /** Whether the prompt frame leaves out some group that has not pledged it either. */
     private boolean straggling;
@@ -157,10 +157,10 @@ public final class Frames {
         return view.stable().frame();
     }
 
-    /** The replica's thread: the seal in a group's latest word, which most of its replicas have heard of, or 0. */
+    /** The replica's thread: the seal in a group's latest attestation, which most of its replicas have heard of, or 0. */
     public long sealOf(int group) {
         owner.check();
-        return table.word(group).high();
+        return table.attestation(group).high();
     }
 
     /**
@@ -232,7 +232,7 @@ public final class Frames {
         return waiting.size();
     }
 
-    /** Call it after anything that may have brought seals or words, and before the turn's batches leave. */
+    /** Call it after anything that may have brought seals or attestations, and before the turn's batches leave. */
     public void turn() {
         watchForSuspension();
         refreshView();
@@ -300,8 +300,8 @@ public final class Frames {
         table.turn();
         fedARoundAgo = pastFeeds.follow(table.newest(), node.now(), SealTable.STRAGGLER_MICROS);
         long version = table.version() + node.topology().epoch();
-        boolean worded = version != coverVersion;
-        if (worded) {
+        boolean attested = version != coverVersion;
+        if (attested) {
             coverVersion = version;
             // A reader waits for a slow group while the staleness limit allows, so that its reads are older instead of
             // slower.
@@ -311,27 +311,28 @@ public final class Frames {
                     Math.max(SILENT_MICROS, node.settings().isReader() ? refuge.mostAgeMicros() : 0));
         }
 
-        boolean news =
-                worded || horizon.anchors != view.anchors() || (table.promptBar() != promptBar && !waiting.isEmpty());
+        boolean news = attested
+                || horizon.anchors != view.anchors()
+                || (table.promptThreshold() != promptThreshold && !waiting.isEmpty());
         if (news || fed) {
             fed = false;
-            promptBar = table.promptBar();
+            promptThreshold = table.promptThreshold();
             renewView(news);
         }
     }
 
-    /** Each frame is the newest that its groups' words cover and the store has reached, leaving out feeds that are far behind. */
+    /** Each frame is the newest that its groups' attestations cover and the store has reached, leaving out feeds that are far behind. */
     private void renewView(boolean news) {
         long covered = cover.covered();
         long prompt = Long.MAX_VALUE;
         int outrun = 0;
         Heights live = cover.live();
         for (int group = live.next(0); group >= 0; group = live.next(group + 1)) {
-            long high = cover.wordOf(group).high();
+            long high = cover.attestationOf(group).high();
             boolean keepsUp = followed[group] > Math.max(0, high - SILENT_MICROS);
             long reach = keepsUp ? Math.min(high, followed[group]) : high;
             covered = Math.min(covered, reach);
-            prompt = high < promptBar || reach < table.lateBar() ? prompt : Math.min(prompt, reach);
+            prompt = high < promptThreshold || reach < table.lateThreshold() ? prompt : Math.min(prompt, reach);
             outrun += keepsUp ? 0 : 1;
         }
         trails = outrun > live.count() / 4;
@@ -389,7 +390,7 @@ public final class Frames {
     }
 
     private long reachOf(int group) {
-        long high = cover.wordOf(group).high();
+        long high = cover.attestationOf(group).high();
         return followed[group] > high - FEED_MICROS ? Math.min(high, followed[group]) : high;
     }
 
@@ -399,13 +400,13 @@ public final class Frames {
         if (view.anchors().last().atMicros() < choice.arrivedAt) {
             questions.round(choice.arrivedAt, choice.earliest(), view.prompt().groups());
         }
-        if (cover.wordOf(choice.lateGroup()).high() < choice.earliest()
+        if (cover.attestationOf(choice.lateGroup()).high() < choice.earliest()
                 && node.timers().isDue(read.sinceMicros() + ROUND_MICROS)) {
             questions.askAround(choice.lateGroup(), choice.earliest());
         }
     }
 
-    /** While every group is prompt, a token's words are most likely on their way, and it needs no anchor of its own. */
+    /** While every group is prompt, a token's attestations are most likely on their way, and it needs no anchor of its own. */
     private void askBeforeRun(Waiting read, boolean askingAround) {
         Choice choice = read.choice();
         boolean overdue = node.timers().isDue(read.sinceMicros() + ROUND_MICROS);
@@ -430,10 +431,11 @@ public final class Frames {
         }
     }
 
-    /** If a group's blocks come and its words do not, a hub is late. */
+    /** If a group's blocks come and its attestations do not, a hub is late. */
     private void askPastHubs() {
         for (int group : node.topology().groupNumbers()) {
-            if (table.word(group).high() < Math.min(followed[group], fedARoundAgo) && questions.hasQuestionsToSpare()) {
+            if (table.attestation(group).high() < Math.min(followed[group], fedARoundAgo)
+                    && questions.hasQuestionsToSpare()) {
                 questions.askAround(group, followed[group]);
             }
         }
@@ -471,7 +473,7 @@ public final class Frames {
     private void askForOrder(Heights groups, long frame) {
         boolean apart = cover.earliestInOrder(groups) == 0;
         for (int group = groups.next(0); group >= 0; group = groups.next(group + 1)) {
-            if (apart || cover.wordOf(group).high() < frame) {
+            if (apart || cover.attestationOf(group).high() < frame) {
                 questions.askAround(group, frame);
             }
         }

@@ -14,7 +14,7 @@ import java.util.ArrayDeque;
  * </ol>
  *
  * So an update is stamped above all that any group of the era had acknowledged before it was sent. Whatever this group did
- * outside the era lies at or below {@link #low}, and its {@link OrderReport words} vouch for nothing earlier. After it has
+ * outside the era lies at or below {@link #low}, and its {@link Attestation attestations} vouch for nothing earlier. After it has
  * left an era, the first rule still holds there for as far as its {@link Pledge} reaches.
  */
 final class OrderGate {
@@ -25,7 +25,7 @@ final class OrderGate {
     private static final long OVERTIME_MICROS = 2_000;
 
     private enum State {
-        /** New work waits for the round that will let it into the era. It gives no words, so replies need not wait. */
+        /** New work waits for the round that will let it into the era. It gives no attestations, so replies need not wait. */
         ENTERING,
         IN,
         /** It has given the timekeepers up, or is the only group. Nothing waits, and no read joins it with another group. */
@@ -93,7 +93,7 @@ final class OrderGate {
         this.pledge = new Pledge(node, eras, inherited);
         this.lastStamp = inherited;
         this.floor = inherited;
-        pledge.inherit(table.word(node.group()));
+        pledge.inherit(table.attestation(node.group()));
         change(isOnlyGroup() ? State.ALONE : State.ENTERING);
         this.low = inherited;
         // Its first updates have waited for the election too.
@@ -162,15 +162,16 @@ final class OrderGate {
         return isIn() ? new Voucher(era.id(), floor) : Voucher.NONE;
     }
 
-    /** Its pledge outlasts the word's way to the readers by about as long as it takes to replace lost timekeepers anyway. */
-    OrderReport word(long high) {
+    /** Its pledge outlasts the attestation's way to the readers by about as long as it takes to replace lost timekeepers anyway. */
+    Attestation attestation(long high) {
         Era of = isAlone() ? Era.NONE : era;
         long wayMicros = Math.max(register.tripMicros(), node.now() - silentSince);
-        // Words may go on, by other nodes' stores, while its own rounds are lost. They must not keep it from going
+        // Attestations may go on, by other nodes' stores, while its own rounds are lost. They must not keep it from
+        // going
         // alone.
         long leftMicros = silentSince + patienceMicros() + register.tripMicros() - node.now();
         long wanted = node.clock().now() + Math.min(wayMicros + node.limits().micros(Limit.HOLD_MS) / 2, leftMicros);
-        return new OrderReport(of.id(), low, high, groups, pledge.make(of, groups, low, high, wanted), null);
+        return new Attestation(of.id(), low, high, groups, pledge.make(of, groups, low, high, wanted), null);
     }
 
     /** Starts the work whose round has returned. One round serves all the rest, so it begins just in time for the next cut. */
@@ -253,7 +254,7 @@ final class OrderGate {
     /** {@code heldSince} is since when some certified reply has waited to be stored, or {@link EraSearch#NEVER}. */
     void turn(long ownSeal, long heldSince) {
         lastStamp = Math.max(lastStamp, ownSeal);
-        pledge.inherit(table.word(node.group()));
+        pledge.inherit(table.attestation(node.group()));
         if (state != State.ALONE && (isOnlyGroup() || node.timers().isDue(giveUpAt(heldSince)))) {
             change(State.ALONE);
             low = lastStamp + 1;

@@ -3,10 +3,10 @@ package dev.stillframe.core.runtime.frame;
 import dev.stillframe.core.runtime.node.Node;
 
 /**
- * What a group's words have promised about stamps that it has yet to use: up to some stamp, its work will follow a round of
- * the word's era, whoever leads it. So a read with a token need not hear from a late group that it does not touch.
+ * What a group's attestations have promised about stamps that it has yet to use: up to some stamp, its work will follow a round of
+ * the attestation's era, whoever leads it. So a read with a token need not hear from a late group that it does not touch.
  *
- * <p>Nothing of this is on disk. A new leader infers it from the last word that it knows of its group, by two rules. No pledge
+ * <p>Nothing of this is on disk. A new leader infers it from the last attestation that it knows of its group, by two rules. No pledge
  * reaches more than {@link #LONGEST_MICROS} beyond a seal, and a spell makes none until it has lasted {@link #RIPE_MICROS}.
  * Both are distances between stamps, so no clock has a part in keeping a pledge. The clock only says when to stop waiting.
  */
@@ -39,8 +39,8 @@ final class Pledge {
         this.blindUntil = inherited + LONGEST_MICROS;
     }
 
-    /** Takes the newest word that this node has of its group. */
-    void inherit(OrderReport last) {
+    /** Takes the newest attestation that this node has of its group. */
+    void inherit(Attestation last) {
         if (!guessing || last.high() == 0 || last.high() >= inherited || last.high() + RIPE_MICROS <= inherited) {
             return;
         }
@@ -54,7 +54,7 @@ final class Pledge {
         }
     }
 
-    /** Returns a word's {@link OrderReport#until}, and is bound by it from now on. */
+    /** Returns an attestation's {@link Attestation#until}, and is bound by it from now on. */
     long make(Era of, int knownGroups, long low, long high, long wanted) {
         if (of.exists() && high - low >= RIPE_MICROS) {
             guessing = false;

@@ -123,7 +123,7 @@ final class Questions {
         }
     }
 
-    /** Asks a prompt group for a round from after a time, which dates every group once their next words come. */
+    /** Asks a prompt group for a round from after a time, which dates every group once their next attestations come. */
     void round(long sinceMicros, long stamp, Heights prompt) {
         long gap = roundAt < sinceMicros
                 ? Math.clamp((roundAt - roundsOpenSince) / ROUNDS_AT_ONCE, ROUND_GAP_MICROS, UNANSWERED_MICROS)
@@ -152,7 +152,7 @@ final class Questions {
         }
     }
 
-    /** Asks a group to seal a stamp and to confirm a new word, unless it has been asked lately. */
+    /** Asks a group to seal a stamp and to confirm a new attestation, unless it has been asked lately. */
     void confirm(int group, long stamp) {
         confirm(group, NEVER, stamp);
     }

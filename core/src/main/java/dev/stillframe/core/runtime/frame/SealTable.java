@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest seal and {@link OrderReport} that this node knows of each group. Each is a fact that only a later one replaces, so
+ * The newest seal and {@link Attestation} that this node knows of each group. Each is a fact that only a later one replaces, so
  * tables may travel by any way, in any order, and no promise depends on who passed them on.
  */
 final class SealTable {
@@ -26,18 +26,18 @@ final class SealTable {
     private final Leaders leaders;
     private final long[] sealed;
     private final NamedSeal[] named;
-    private final OrderReport[] words;
+    private final Attestation[] attestations;
 
     private final Eras eras;
     final FormerSeals former;
     private final Delayed aRoundAgo = new Delayed();
     private final Delayed aWhileAgo = new Delayed();
 
-    /** A group whose word is below this is a straggler, and one whose seal is below the other is late. */
-    private long promptBar;
+    /** A group whose attestation is below this is a straggler, and one whose seal is below the other is late. */
+    private long promptThreshold;
 
-    private long lateBar;
-    /** The newest frame that half of the groups' words have reached, and whether a word has passed it since it was found. */
+    private long lateThreshold;
+    /** The newest frame that half of the groups' attestations have reached, and whether an attestation has passed it since it was found. */
     private long middleHigh;
 
     private boolean middlePassed;
@@ -61,8 +61,8 @@ final class SealTable {
         this.sealed = new long[node.settings().groupRoom()];
         this.named = new NamedSeal[sealed.length];
         Arrays.fill(named, NamedSeal.NONE);
-        this.words = new OrderReport[sealed.length];
-        Arrays.fill(words, OrderReport.NONE);
+        this.attestations = new Attestation[sealed.length];
+        Arrays.fill(attestations, Attestation.NONE);
         this.eras = eras;
         this.former = new FormerSeals(node);
     }
@@ -70,10 +70,10 @@ final class SealTable {
     /** Notes which groups have fallen behind by now. */
     void turn() {
         findMiddle();
-        long bar = aRoundAgo.follow(middleHigh, node.now(), STRAGGLER_MICROS);
-        roundsVersion = bar == promptBar ? roundsVersion : -1;
-        promptBar = bar;
-        lateBar = aWhileAgo.follow(newest, node.now(), LATE_MICROS);
+        long threshold = aRoundAgo.follow(middleHigh, node.now(), STRAGGLER_MICROS);
+        roundsVersion = threshold == promptThreshold ? roundsVersion : -1;
+        promptThreshold = threshold;
+        lateThreshold = aWhileAgo.follow(newest, node.now(), LATE_MICROS);
     }
 
     /** A few groups that cut more often than the rest must not make stragglers of those. */
@@ -82,9 +82,9 @@ final class SealTable {
             int ahead = 0;
             long least = Long.MAX_VALUE;
             for (int group = node.topology().groupBound() - 1; group >= 0; group--) {
-                if (words[group].high() > middleHigh) {
+                if (attestations[group].high() > middleHigh) {
                     ahead++;
-                    least = Math.min(least, words[group].high());
+                    least = Math.min(least, attestations[group].high());
                 }
             }
             middlePassed = 2 * ahead >= node.topology().groupCount();
@@ -92,13 +92,13 @@ final class SealTable {
         }
     }
 
-    /** A word below this trails most others by so long that other groups' news no longer waits for it. */
-    long promptBar() {
-        return promptBar;
+    /** An attestation below this trails most others by so long that other groups' news no longer waits for it. */
+    long promptThreshold() {
+        return promptThreshold;
     }
 
-    long lateBar() {
-        return lateBar;
+    long lateThreshold() {
+        return lateThreshold;
     }
 
     /** Takes a seal from a feed. It shows who is late when no hub does, and is no news to pass on. */
@@ -119,15 +119,15 @@ final class SealTable {
     }
 
     boolean isLate(int group) {
-        return sealed[group] < lateBar;
+        return sealed[group] < lateThreshold;
     }
 
-    /** The frame that the words of all these groups cover, but for stragglers, or 0 if all are. */
+    /** The frame that the attestations of all these groups cover, but for stragglers, or 0 if all are. */
     long coveredBy(List<Integer> groups) {
         long least = Long.MAX_VALUE;
         for (int group : groups) {
-            long high = words[group].high();
-            least = high < promptBar ? least : Math.min(least, high);
+            long high = attestations[group].high();
+            least = high < promptThreshold ? least : Math.min(least, high);
         }
         return least == Long.MAX_VALUE ? 0 : least;
     }
@@ -140,12 +140,12 @@ final class SealTable {
         return named[group];
     }
 
-    OrderReport word(int group) {
-        return words[group];
+    Attestation attestation(int group) {
+        return attestations[group];
     }
 
-    OrderReport[] copyOfWords() {
-        return Arrays.copyOf(words, node.topology().groupBound());
+    Attestation[] copyOfAttestations() {
+        return Arrays.copyOf(attestations, node.topology().groupBound());
     }
 
     /** The latest seal of any group. */
@@ -224,11 +224,11 @@ final class SealTable {
         }
     }
 
-    void add(int group, OrderReport word) {
-        if (word.isAfter(words[group])) {
-            words[group] = word.following(words[group]);
-            middlePassed |= word.high() > middleHigh;
-            seal(group, word.high());
+    void add(int group, Attestation attestation) {
+        if (attestation.isAfter(attestations[group])) {
+            attestations[group] = attestation.following(attestations[group]);
+            middlePassed |= attestation.high() > middleHigh;
+            seal(group, attestation.high());
             otherChanges++;
         }
     }
@@ -269,7 +269,7 @@ final class SealTable {
                     .varint(newest - sealed[group])
                     .i64(named[group].name())
                     .varint(sealed[group] - named[group].stamp());
-            words[group].write(out, sealed[group], eras.inUse().id());
+            attestations[group].write(out, sealed[group], eras.inUse().id());
         }
         former.write(out);
         return new Bulletin(out.toBytes());
@@ -293,14 +293,14 @@ final class SealTable {
             if (lastNamed.stamp() > stamp) {
                 throw new MalformedException("a named seal lies beyond its group's newest");
             }
-            OrderReport word = OrderReport.read(in, stamp, era.id());
+            Attestation attestation = Attestation.read(in, stamp, era.id());
             if (topology.hasGroup(group)) {
                 if (term >= leaders.term(group)) {
                     leaders.learn(topology.node(group, leader), term);
                 }
                 seal(group, stamp);
                 name(group, lastNamed);
-                add(group, word);
+                add(group, attestation);
             }
         }
         former.read(in);

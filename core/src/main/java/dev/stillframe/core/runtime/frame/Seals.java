@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * A leader's part in the order of all groups' updates, for one term. Its {@link OrderGate} says when work may begin and replies may
- * go, which needs only the timekeepers. Its {@link OrderReport words} go by way of the {@link Sections hubs} to the nodes that serve
+ * go, which needs only the timekeepers. Its {@link Attestation attestations} go by way of the {@link Sections hubs} to the nodes that serve
  * reads. So do its wishes that other groups seal its stamps, which only reads wait for.
  */
 public final class Seals {
@@ -201,13 +201,13 @@ public final class Seals {
             deferred.remove().action().run();
         }
         if (gate.isIn()) {
-            // No earlier frame is in order by this spell's words.
+            // No earlier frame is in order by this spell's attestations.
             want(gate.low());
         }
         wish();
 
-        boolean worded = drafts.turn(ownSeal, wanted());
-        int hub = exchange.turn(worded, wished);
+        boolean attested = drafts.turn(ownSeal, wanted());
+        int hub = exchange.turn(attested, wished);
         stores.turn(needed, held, hub == node.self());
         dating.turn(ownSeal);
         audience.turn(ownSeal, table.coveredByAll());
@@ -215,7 +215,7 @@ public final class Seals {
     }
 
     /**
-     * A wish that goes out once its stamp is stored lets each group's block confirm its word too. A crowd asks for the next
+     * A wish that goes out once its stamp is stored lets each group's block confirm its attestation too. A crowd asks for the next
      * few stamps at once instead, so that all groups cut their blocks together.
      */
     private void wish() {

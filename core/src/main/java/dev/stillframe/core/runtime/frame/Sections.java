@@ -4,7 +4,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 
 /**
- * Divides the groups into sections, each with a <em>hub</em>: the leader that gathers its section's seals and words,
+ * Divides the groups into sections, each with a <em>hub</em>: the leader that gathers its section's seals and attestations,
  * trades them with the other hubs, and hands back everybody's. Each node works this out from its own table, and a
  * disagreement costs only time.
  */

@@ -36,8 +36,8 @@ public final class TokenCheck {
     /** Tokens often outrun this node's clock by a little. */
     private static final long AHEAD_MICROS = 1_000_000;
 
-    /** One group's word mostly settles it, so the rest are asked only if that does not, or takes this long. */
-    private static final long FIRST_WORD_MICROS = 50_000;
+    /** One group's attestation mostly settles it, so the rest are asked only if that does not, or takes this long. */
+    private static final long FIRST_ATTESTATION_MICROS = 50_000;
 
     /** A token that is ahead by less than a leap shows a wrong clock in any case. So silent groups hold it up no longer than this. */
     private static final long AHEAD_PATIENCE_MICROS = 200_000;
@@ -160,7 +160,8 @@ public final class TokenCheck {
         } else {
             waiting.add(call);
             int first = groups.contains(node.group()) ? node.group() : groups.get(node.self() % groups.size());
-            boolean all = !unheard.contains(first) || node.timers().isDue(call.sinceMicros() + FIRST_WORD_MICROS);
+            boolean all =
+                    !unheard.contains(first) || node.timers().isDue(call.sinceMicros() + FIRST_ATTESTATION_MICROS);
             (all ? unheard : List.of(first)).forEach(this::ask);
         }
     }
@@ -174,10 +175,10 @@ public final class TokenCheck {
 
     /** That a group has not reached a frame counts only if it said so after the token had come. */
     private boolean hasSpokenTo(Waiting call, int group) {
-        Heard word = heard.get(group);
-        return word != null
-                && word.testimony().epoch() == node.topology().epoch()
-                && (call.frame() <= word.testimony().stamp() || word.askedAt() >= call.sinceMicros());
+        Heard attestation = heard.get(group);
+        return attestation != null
+                && attestation.testimony().epoch() == node.topology().epoch()
+                && (call.frame() <= attestation.testimony().stamp() || attestation.askedAt() >= call.sinceMicros());
     }
 
     private void ask(int group) {

@@ -22,13 +22,15 @@ record Vantage(long frame, Heights groups, int gapless, long vouchedAt, long tok
             return new Vantage(frame, all, 0, anchors.dateInGroup(frame, all.onlyGroup()), tokensUpTo);
         }
 
-        Heights groups = new Heights(cover.words().length);
+        Heights groups = new Heights(cover.attestations().length);
         long era = Era.ALONE;
         int gapless = 0;
         for (int group = all.next(0); group >= 0; group = all.next(group + 1)) {
-            OrderReport word = cover.words()[group].at(frame);
-            if (word.high() >= frame && word.era() != Era.ALONE && (era == Era.ALONE || word.era() == era)) {
-                era = word.era();
+            Attestation attestation = cover.attestations()[group].at(frame);
+            if (attestation.high() >= frame
+                    && attestation.era() != Era.ALONE
+                    && (era == Era.ALONE || attestation.era() == era)) {
+                era = attestation.era();
                 groups.add(group, 0);
                 gapless += group == gapless ? 1 : 0;
             }
@@ -43,8 +45,10 @@ record Vantage(long frame, Heights groups, int gapless, long vouchedAt, long tok
     private static long pledged(long frame, long era, Cover cover) {
         long least = frame;
         for (int group = cover.all().next(0); group >= 0; group = cover.all().next(group + 1)) {
-            OrderReport word = cover.words()[group].at(frame);
-            least = word.era() == era && word.groups() == cover.words().length ? Math.min(least, word.pledged()) : 0;
+            Attestation attestation = cover.attestations()[group].at(frame);
+            least = attestation.era() == era && attestation.groups() == cover.attestations().length
+                    ? Math.min(least, attestation.pledged())
+                    : 0;
         }
         return least;
     }

@@ -3,7 +3,7 @@ package dev.stillframe.core.runtime.frame;
 /**
  * All that a node knew of frames at one moment. Nothing in it ever changes, so any thread may use it.
  *
- * @param stable the newest frame that all words cover and this node's feeds have reached, leaving out silent groups
+ * @param stable the newest frame that all attestations cover and this node's feeds have reached, leaving out silent groups
  * @param prompt the same, leaving out also the groups that are a few rounds late
  * @param wallLeadMicros how far the wall clock was ahead of the monotonic one
  * @param leastWallLeadMicros the least that it has been ahead within the staleness limit, since it last jumped

@@ -65,7 +65,7 @@ final class GroupReplay implements Closeable {
             throw ofAnotherHistory(moment);
         }
         AppliedBlock block = settle();
-        if (HistoryLoss.keepsApart(block)) {
+        if (HistoryLoss.keepsQuarantined(block)) {
             throw new ArchiveRefusal("at " + moment + ", " + Topology.groupName(group)
                     + " had lost updates, and had yet to rejoin the other groups. Choose another time");
         }

@@ -32,12 +32,12 @@ public final class KeyInheritance {
                     .<Item>map(heir -> new Item.Adopt(heir, bundle))
                     .toList();
         }
-        if (Bar.isInEveryShard(bundle)) {
+        if (Tombstone.isInEveryShard(bundle)) {
             // The heir of a merge has its own.
             int source = numberOf(ShardRows.shardOfReceipt(row.key()));
             return heirs.stream()
                     .filter(heir -> numberOf(heir) > source)
-                    .<Item>map(heir -> Bar.copyTo(heir, bundle))
+                    .<Item>map(heir -> Tombstone.copyTo(heir, bundle))
                     .toList();
         }
         Map<String, byte[]> parts = ReceiptBatch.divide(
@@ -59,7 +59,7 @@ public final class KeyInheritance {
         List<Entry> page = state.scan(from, end, Integer.MAX_VALUE, PAGE_BYTES, false);
         while (!page.isEmpty()) {
             for (Entry row : page) {
-                bytes += ReceiptBatch.isSalted(row.value()) && !Bar.isInEveryShard(row.value())
+                bytes += ReceiptBatch.isSalted(row.value()) && !Tombstone.isInEveryShard(row.value())
                         ? 0
                         : ReceiptBatch.heapBytes(row.key(), row.value());
             }
@@ -75,7 +75,7 @@ public final class KeyInheritance {
 
     /** Takes the keys out of a bundle's row that have shard keys which its shard does not own, if there are any. */
     public static Optional<Item> thin(Entry row, LongPredicate owned, boolean shardExists) {
-        if (!shardExists && Bar.isInEveryShard(row.value())) {
+        if (!shardExists && Tombstone.isInEveryShard(row.value())) {
             return Optional.of(new Item.Disown(row.key()));
         }
         Map<Boolean, byte[]> parts = ReceiptBatch.divide(

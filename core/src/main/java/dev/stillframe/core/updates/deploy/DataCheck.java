@@ -45,31 +45,31 @@ final class DataCheck {
 
     /** Null until it is known. */
     @Nullable
-    List<String> obstacles(BlockBuilder cut, Placement next) {
+    List<String> obstacles(BlockBuilder builder, Placement next) {
         Release release = next.release();
-        Placement deployed = cut.run().catalog().placementOf(release.application());
-        if (Reread.isNeeded(cut.run().state(), deployed, next, consent)) {
-            return behindFence(cut, deployed, next);
+        Placement deployed = builder.run().catalog().placementOf(release.application());
+        if (Reread.isNeeded(builder.run().state(), deployed, next, consent)) {
+            return behindFence(builder, deployed, next);
         }
         if (!activating) {
-            Candidates.put(cut.writes(), Candidate.unfenced(release));
+            Candidates.put(builder.writes(), Candidate.unfenced(release));
         }
         return List.of();
     }
 
-    private @Nullable List<String> behindFence(BlockBuilder cut, @Nullable Placement deployed, Placement next) {
+    private @Nullable List<String> behindFence(BlockBuilder builder, @Nullable Placement deployed, Placement next) {
         Release release = next.release();
-        long epoch = cut.run().regime().epoch();
-        Candidate known = Candidates.find(cut.run().state(), release, consent);
-        if (known == null || !known.isFencedAt(cut.stamp()) || known.epoch() != epoch) {
+        long epoch = builder.run().regime().epoch();
+        Candidate known = Candidates.find(builder.run().state(), release, consent);
+        if (known == null || !known.isFencedAt(builder.stamp()) || known.epoch() != epoch) {
             // What is written under an earlier loan would pass neither the fence nor the reading.
-            if (loans.callIn(cut.run().state(), cut.run().catalog(), release.application())) {
-                raise(cut, release, cut.stamp(), false);
+            if (loans.callIn(builder.run().state(), builder.run().catalog(), release.application())) {
+                raise(builder, release, builder.stamp(), false);
             }
             return null;
         }
-        if (known.untilStamp() < cut.stamp() + FENCE_MICROS - RENEWAL_MICROS) {
-            raise(cut, release, known.fromStamp(), known.checked());
+        if (known.untilStamp() < builder.stamp() + FENCE_MICROS - RENEWAL_MICROS) {
+            raise(builder, release, known.fromStamp(), known.checked());
         }
         if (known.checked()) {
             return List.of();
@@ -77,26 +77,27 @@ final class DataCheck {
         Rows logged = ledger.tip().state();
         Reread.Verdict verdict =
                 ledger.tip().stamp() < known.fromStamp() ? null : rereads.verdict(logged, deployed, next, known);
-        if (verdict == null || (verdict.mayPass() && cut.stamp() < known.fromStamp() + DRAIN_MICROS)) {
+        if (verdict == null || (verdict.mayPass() && builder.stamp() < known.fromStamp() + DRAIN_MICROS)) {
             return null;
         }
         if (verdict.obstacles().isEmpty()) {
-            // Other groups have gone ahead of one that activates or is apart.
-            String cramped = activating || cut.run().catalog().isApart()
+            // Other groups have gone ahead of one that activates or is quarantined.
+            String cramped = activating || builder.run().catalog().isQuarantined()
                     ? null
-                    : quota.whyNoRoomForKeys(cut, verdict.newKeyBytes());
+                    : quota.whyNoRoomForKeys(builder, verdict.newKeyBytes());
             if (cramped != null) {
                 return List.of(cramped);
             }
-            raise(cut, release, known.fromStamp(), true);
+            raise(builder, release, known.fromStamp(), true);
         }
         return verdict.obstacles();
     }
 
-    private void raise(BlockBuilder cut, Release release, long fromStamp, boolean checked) {
-        long epoch = cut.run().regime().epoch();
+    private void raise(BlockBuilder builder, Release release, long fromStamp, boolean checked) {
+        long epoch = builder.run().regime().epoch();
         Candidates.put(
-                cut.writes(), new Candidate(release, fromStamp, cut.stamp() + FENCE_MICROS, epoch, checked, consent));
-        cut.want();
+                builder.writes(),
+                new Candidate(release, fromStamp, builder.stamp() + FENCE_MICROS, epoch, checked, consent));
+        builder.want();
     }
 }

@@ -85,64 +85,66 @@ public final class DeployJob implements Job {
     }
 
     @Override
-    public boolean attempt(BlockBuilder cut) {
+    public boolean attempt(BlockBuilder builder) {
         try {
-            if (activating && reservation(cut) == null) {
-                requireActive(cut);
+            if (activating && reservation(builder) == null) {
+                requireActive(builder);
                 // Another try of the jar may have activated it, and erased less.
-                Placement running = cut.run().catalog().placementOf(release.application());
+                Placement running = builder.run().catalog().placementOf(release.application());
                 if (running != null) {
                     Erasing.activate(
-                            cut.writes(),
+                            builder.writes(),
                             running,
                             running,
                             consent.erased(),
                             ticket.forward().after());
                 }
-                cut.reply(ticket, new Answer(new byte[0]));
+                builder.reply(ticket, new Answer(new byte[0]));
                 return true;
             }
-            return (activating || turn.isOver(cut)) && proceed(cut);
+            return (activating || turn.isOver(builder)) && proceed(builder);
         } catch (Refusal e) {
-            cut.refuse(ticket, e.failure());
+            builder.refuse(ticket, e.failure());
             return true;
         }
     }
 
-    private @Nullable Reservation reservation(BlockBuilder cut) {
-        return Reservation.heldBy(cut.run().state(), Reservation.holderOf(release));
+    private @Nullable Reservation reservation(BlockBuilder builder) {
+        return Reservation.heldBy(builder.run().state(), Reservation.holderOf(release));
     }
 
     /** With no reservation, this is either a repeat, or so late that it would undo another deployment in this group alone. */
-    private void requireActive(BlockBuilder cut) throws Refusal {
-        if (!Deployment.of(cut.run().state().get(Deployment.key())).releases().contains(release)) {
+    private void requireActive(BlockBuilder builder) throws Refusal {
+        if (!Deployment.of(builder.run().state().get(Deployment.key()))
+                .releases()
+                .contains(release)) {
             throw new Refusal(
                     Code.UNAVAILABLE, Topology.groupName(leading.node().group()) + " has stopped waiting for it");
         }
     }
 
-    private boolean proceed(BlockBuilder cut) {
+    private boolean proceed(BlockBuilder builder) {
         if (jar != null) {
             byte[] installed = jar;
-            broughtJar = Jars.find(cut.run().state(), release) == null;
+            broughtJar = Jars.find(builder.run().state(), release) == null;
             try {
-                leading.quota().checkJar(cut, release, installed);
+                leading.quota().checkJar(builder, release, installed);
             } catch (Refusal e) {
-                cut.refuse(ticket, e.failure());
+                builder.refuse(ticket, e.failure());
                 return true;
             }
-            cut.add(new Item.Install(release, installed));
-            cut.whenDiscarded(() -> jar = installed);
-            cut.want();
+            builder.add(new Item.Install(release, installed));
+            builder.whenDiscarded(() -> jar = installed);
+            builder.want();
             jar = null;
             return false;
         }
-        cut.whenDiscarded(recovery::restart);
-        boolean recovered = activating || recovery.advance(cut.writes(), release, cut::want);
+        builder.whenDiscarded(recovery::restart);
+        boolean recovered = activating || recovery.advance(builder.writes(), release, builder::want);
         Placement placement = recovered ? leading.catalogs().placement(release) : null;
         long givingUpAt = ticket.deadlineAt() - (rereads.isReading(release) ? REPLY_MICROS : 0);
-        if (givingUpAt <= leading.node().now() || Jars.find(cut.run().state(), release) == null) {
-            cut.refuse(
+        if (givingUpAt <= leading.node().now() || Jars.find(builder.run().state(), release) == null) {
+            builder.refuse(
                     ticket,
                     new Failure(
                             Code.UNAVAILABLE,
@@ -153,49 +155,49 @@ public final class DeployJob implements Job {
                                             : " could not load " + release.application())));
             return true;
         }
-        if (placement == null || cut.stamp() <= ticket.forward().after()) {
+        if (placement == null || builder.stamp() <= ticket.forward().after()) {
             return false;
         }
-        placement = rehomed(placement.with(Homes.of(cut.run().state())));
-        List<String> obstacles = obstacles(cut, placement);
+        placement = rehomed(placement.with(Homes.of(builder.run().state())));
+        List<String> obstacles = obstacles(builder, placement);
         if (obstacles == null) {
             return false;
         }
         if (!obstacles.isEmpty()) {
-            if (broughtJar && reservation(cut) == null) {
-                Jars.remove(cut.writes(), release);
+            if (broughtJar && reservation(builder) == null) {
+                Jars.remove(builder.writes(), release);
             }
             if (activating) {
-                takeDown(cut, release);
+                takeDown(builder, release);
             } else {
-                withdraw(cut, release);
+                withdraw(builder, release);
             }
-            cut.refuse(
+            builder.refuse(
                     ticket,
                     new Failure(
                             Code.BAD_REQUEST,
                             release.application() + " cannot be deployed:\n" + String.join("\n", obstacles)
-                                    + wayBack(cut)));
+                                    + wayBack(builder)));
             return true;
         }
         if (activating) {
-            if (!leading.loans().callIn(cut.run().state(), cut.run().catalog(), release.application())) {
+            if (!leading.loans().callIn(builder.run().state(), builder.run().catalog(), release.application())) {
                 return false;
             }
-            activate(cut, placement);
-            cut.reply(ticket, new Answer(new byte[0]));
+            activate(builder, placement);
+            builder.reply(ticket, new Answer(new byte[0]));
         } else {
-            cut.reply(ticket, reserve(cut, placement));
+            builder.reply(ticket, reserve(builder, placement));
         }
         return true;
     }
 
-    /** A group that is apart takes no update that could make way for a jar, so the others must come back to its own. */
-    private String wayBack(BlockBuilder cut) {
-        Placement running = cut.run().catalog().placementOf(release.application());
+    /** A group that is quarantined takes no update that could make way for a jar, so the others must come back to its own. */
+    private String wayBack(BlockBuilder builder) {
+        Placement running = builder.run().catalog().placementOf(release.application());
         return running == null
-                        || !cut.run().catalog().isApart()
-                        || !LostReleases.includes(cut.run().state(), release)
+                        || !builder.run().catalog().isQuarantined()
+                        || !LostReleases.includes(builder.run().state(), release)
                 ? ""
                 : "\nIf " + Topology.groupName(leading.node().group())
                         + " has lost the steps that made way for this jar, roll back to the one that it runs, whose SHA-256 begins with "
@@ -203,29 +205,29 @@ public final class DeployJob implements Job {
     }
 
     /** Answers with its erasures, the number by which this try can be abandoned, whether the group runs any application, which erased fields it knows, and what would break callers. */
-    private Answer reserve(BlockBuilder cut, Placement placement) {
+    private Answer reserve(BlockBuilder builder, Placement placement) {
         long attempt = ticket.forward().attempt().number();
         placement
                 .shards()
-                .filter(shard -> !cut.run().catalog().isShard(shard.name()))
-                .forEach(shard -> PossibleHome.of(shard, attempt).note(cut.writes()));
-        Placement deployed = cut.run().catalog().placementOf(release.application());
+                .filter(shard -> !builder.run().catalog().isShard(shard.name()))
+                .forEach(shard -> PossibleHome.of(shard, attempt).note(builder.writes()));
+        Placement deployed = builder.run().catalog().placementOf(release.application());
         if (deployed != null) {
-            Offers.note(cut.writes(), placement);
-            RivalReleases.offered(cut.writes(), placement, cut.run().moment());
+            Offers.note(builder.writes(), placement);
+            RivalReleases.offered(builder.writes(), placement, builder.run().moment());
         }
-        boolean first = broughtJar && reservation(cut) == null;
-        List<Long> tries = Stream.concat(triesOf(cut, release).stream(), Stream.of(attempt))
+        boolean first = broughtJar && reservation(builder) == null;
+        List<Long> tries = Stream.concat(triesOf(builder, release).stream(), Stream.of(attempt))
                 .toList();
-        new Reservation(Reservation.holderOf(release), cut.stamp() + Reservation.LEASE_MICROS, first, tries)
-                .store(cut.writes());
-        return new Answer(Erasures.of(cut.run().state(), release.application())
+        new Reservation(Reservation.holderOf(release), builder.stamp() + Reservation.LEASE_MICROS, first, tries)
+                .store(builder.writes());
+        return new Answer(Erasures.of(builder.run().state(), release.application())
                 .reportOn(leading.node().group(), placement.program())
                 .write(new Encoder())
                 .i64(attempt)
-                .bool(Deployment.runsAny(cut.run().state()))
+                .bool(Deployment.runsAny(builder.run().state()))
                 .list(
-                        Erasing.knownAmong(consent.erased(), cut.run().state(), deployed, placement),
+                        Erasing.knownAmong(consent.erased(), builder.run().state(), deployed, placement),
                         (name, out) -> out.string(name))
                 .list(
                         deployed == null
@@ -237,56 +239,57 @@ public final class DeployJob implements Job {
 
     /** Takes back what the latest try alone has brought, since it will have no second round. */
     public static Answer abandon(
-            BlockBuilder cut, Release release, boolean refused, List<Long> attempts, Limits limits) {
-        PossibleHome.abandon(cut.writes(), attempts);
-        Reservation held = Reservation.heldBy(cut.run().state(), Reservation.holderOf(release));
+            BlockBuilder builder, Release release, boolean refused, List<Long> attempts, Limits limits) {
+        PossibleHome.abandon(builder.writes(), attempts);
+        Reservation held = Reservation.heldBy(builder.run().state(), Reservation.holderOf(release));
         if (held != null) {
-            held.without(attempts).store(cut.writes());
-            if (Offers.takeBack(cut.writes(), release)) {
-                RivalReleases.takenBack(cut.writes(), release, cut.run().moment(), limits);
+            held.without(attempts).store(builder.writes());
+            if (Offers.takeBack(builder.writes(), release)) {
+                RivalReleases.takenBack(builder.writes(), release, builder.run().moment(), limits);
             }
             if (refused && held.broughtJar()) {
-                Jars.remove(cut.writes(), release);
+                Jars.remove(builder.writes(), release);
             }
         }
-        return refused ? withdraw(cut, release) : new Answer(new byte[0]);
+        return refused ? withdraw(builder, release) : new Answer(new byte[0]);
     }
 
     /** For a try that was refused. Another of the same jar may have passed its first round meanwhile. */
-    public static Answer withdraw(BlockBuilder cut, Release release) {
-        if (triesOf(cut, release).isEmpty()) {
-            takeDown(cut, release);
+    public static Answer withdraw(BlockBuilder builder, Release release) {
+        if (triesOf(builder, release).isEmpty()) {
+            takeDown(builder, release);
         }
         return new Answer(new byte[0]);
     }
 
-    private static List<Long> triesOf(BlockBuilder cut, Release release) {
-        return Reservation.triesOf(cut.run().state(), Reservation.holderOf(release), cut.stamp());
+    private static List<Long> triesOf(BlockBuilder builder, Release release) {
+        return Reservation.triesOf(builder.run().state(), Reservation.holderOf(release), builder.stamp());
     }
 
     /** Ends the fence and the reservation of a release that will not be activated here. Other groups may run its jar. */
-    private static void takeDown(BlockBuilder cut, Release release) {
-        Reservation.end(cut.writes(), Reservation.holderOf(release));
-        Candidates.withdraw(cut.writes(), release);
-        cut.want();
+    private static void takeDown(BlockBuilder builder, Release release) {
+        Reservation.end(builder.writes(), Reservation.holderOf(release));
+        Candidates.withdraw(builder.writes(), release);
+        builder.want();
     }
 
     /** Null while the stored rows and messages are being read. All else is judged before that, and again after it. */
-    private @Nullable List<String> obstacles(BlockBuilder cut, Placement placement) {
+    private @Nullable List<String> obstacles(BlockBuilder builder, Placement placement) {
         boolean waited = reviewed;
         reviewed = true;
-        List<String> obstacles = waited ? List.of() : review(cut, placement);
+        List<String> obstacles = waited ? List.of() : review(builder, placement);
         if (obstacles.isEmpty()) {
-            obstacles = data.obstacles(cut, placement);
+            obstacles = data.obstacles(builder, placement);
         }
-        return waited && obstacles != null && obstacles.isEmpty() ? review(cut, placement) : obstacles;
+        return waited && obstacles != null && obstacles.isEmpty() ? review(builder, placement) : obstacles;
     }
 
-    private List<String> review(BlockBuilder cut, Placement placement) {
-        List<String> lost = Rescue.obstacles(cut.run().state(), cut.run().catalog(), leading.catalogs(), placement);
+    private List<String> review(BlockBuilder builder, Placement placement) {
+        List<String> lost =
+                Rescue.obstacles(builder.run().state(), builder.run().catalog(), leading.catalogs(), placement);
         return lost.isEmpty()
                 ? Review.obstacles(
-                        cut.run(), placement, activating, leading.node().settings())
+                        builder.run(), placement, activating, leading.node().settings())
                 : lost;
     }
 
@@ -307,65 +310,65 @@ public final class DeployJob implements Job {
         return placement.with(homes);
     }
 
-    private void activate(BlockBuilder cut, Placement placement) {
-        Rows state = cut.run().state();
+    private void activate(BlockBuilder builder, Placement placement) {
+        Rows state = builder.run().state();
         Leftovers before = Leftovers.of(state);
-        Placement deployed = cut.run().catalog().placementOf(release.application());
-        if (deployed != null && cut.run().catalog().isApart() && LostReleases.includes(state, release)) {
-            ReturnedRows.note(cut.writes(), ReturnedRows.uncheckedBy(state, deployed, placement), cut.stamp());
+        Placement deployed = builder.run().catalog().placementOf(release.application());
+        if (deployed != null && builder.run().catalog().isQuarantined() && LostReleases.includes(state, release)) {
+            ReturnedRows.note(builder.writes(), ReturnedRows.uncheckedBy(state, deployed, placement), builder.stamp());
         }
         Erasing.activate(
-                cut.writes(),
+                builder.writes(),
                 deployed,
                 placement,
                 consent.erased(),
                 ticket.forward().after());
         Leftovers after = before.after(deployed, placement, state);
-        LeftKeys.forget(cut.writes(), placement, before.tablesFoundBy(placement));
+        LeftKeys.forget(builder.writes(), placement, before.tablesFoundBy(placement));
         before.tablesFoundBy(placement).forEach(table -> {
-            LeftExpiries.forget(cut.writes(), table);
-            LeftVersions.forget(cut.writes(), table);
+            LeftExpiries.forget(builder.writes(), table);
+            LeftVersions.forget(builder.writes(), table);
         });
         before.services().stream()
                 .filter(removed -> removed.dropped() && placement.program().service(removed.name()) != null)
                 .forEach(returning -> {
-                    PastTypes.forgetShardKeys(cut.writes(), returning.name());
+                    PastTypes.forgetShardKeys(builder.writes(), returning.name());
                     // A drop under cluster version 4 left them.
-                    Backfills.forget(cut.writes(), returning);
+                    Backfills.forget(builder.writes(), returning);
                 });
         if (deployed != null) {
-            LeftKeys.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
-            LeftExpiries.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
-            LeftVersions.note(cut.writes(), deployed, after.tablesFoundBy(deployed));
-            Backfills.keepShardKeys(cut.writes(), deployed, placement);
-            PastTypes.note(cut.writes(), deployed.program());
+            LeftKeys.note(builder.writes(), deployed, after.tablesFoundBy(deployed));
+            LeftExpiries.note(builder.writes(), deployed, after.tablesFoundBy(deployed));
+            LeftVersions.note(builder.writes(), deployed, after.tablesFoundBy(deployed));
+            Backfills.keepShardKeys(builder.writes(), deployed, placement);
+            PastTypes.note(builder.writes(), deployed.program());
         }
         if (!after.equals(before)) {
-            cut.add(new Item.Leave(after));
+            builder.add(new Item.Leave(after));
         }
         IndexFills.beginAdded(
-                cut.writes(),
+                builder.writes(),
                 deployed,
                 placement,
                 leading.node().group(),
                 leading.node().settings().foundingSecret());
-        Candidates.activated(cut.writes(), release);
+        Candidates.activated(builder.writes(), release);
         if (deployed != null) {
             RivalReleases.replaced(
-                    cut.writes(),
+                    builder.writes(),
                     deployed,
                     release,
-                    cut.run().moment(),
+                    builder.run().moment(),
                     leading.node().limits());
-            Offers.close(cut.writes(), release);
+            Offers.close(builder.writes(), release);
         }
-        Reservation.end(cut.writes(), Reservation.holderOf(release));
-        PossibleHome.settle(cut.writes(), placement);
-        Jars.trim(cut.writes(), release);
+        Reservation.end(builder.writes(), Reservation.holderOf(release));
+        PossibleHome.settle(builder.writes(), placement);
+        Jars.trim(builder.writes(), release);
         if (!placement.homes().equals(Homes.of(state))) {
-            cut.add(new Item.Place(placement.homes()));
+            builder.add(new Item.Place(placement.homes()));
         }
-        cut.add(new Item.Retire(release));
-        cut.add(new Item.Activate(release));
+        builder.add(new Item.Retire(release));
+        builder.add(new Item.Activate(release));
     }
 }

@@ -41,32 +41,33 @@ public final class DropJob implements Job {
     }
 
     /** Marks what is to be dropped. No group deletes anything until all have, so that no part of it can return. */
-    public static Answer condemn(BlockBuilder cut, String name, Leftovers elsewhere) throws Refusal {
-        if (!isReserved(cut, name)) {
+    public static Answer condemn(BlockBuilder builder, String name, Leftovers elsewhere) throws Refusal {
+        if (!isReserved(builder, name)) {
             throw new Refusal(LAPSED);
         }
-        Leftovers marked = Leftovers.of(cut.run().state()).knowing(elsewhere.services());
+        Leftovers marked = Leftovers.of(builder.run().state()).knowing(elsewhere.services());
         // A service that counts as dropped loses its messages at once, so that waits for the next round.
-        cut.add(new Item.Leave(new Leftovers(marked.drop(name).tables(), marked.services())));
-        elsewhere.services().forEach(service -> Condemned.add(cut.writes(), service.name()));
-        if (Backfills.remember(cut.run().state(), cut.run().catalog(), name)) {
+        builder.add(new Item.Leave(new Leftovers(marked.drop(name).tables(), marked.services())));
+        elsewhere.services().forEach(service -> Condemned.add(builder.writes(), service.name()));
+        if (Backfills.remember(builder.run().state(), builder.run().catalog(), name)) {
             // It may have no rows to mark, and the table must not return while other groups remember its backfills.
-            Condemned.add(cut.writes(), name);
+            Condemned.add(builder.writes(), name);
         }
         // A group with none of the rows may never hear of this drop again, so it does all of its part now.
         for (ShardState kind : ShardState.values()) {
-            fateOf(kind, cut, name).run();
+            fateOf(kind, builder, name).run();
         }
         if (Leftovers.namesTable(name) && !marked.has(name)) {
             // Its page files may have rows that it once held or borrowed.
-            Discards.add(cut.writes());
+            Discards.add(builder.writes());
         }
         return new Answer(new byte[0]);
     }
 
-    private static Runnable fateOf(ShardState kind, BlockBuilder cut, String name) {
+    private static Runnable fateOf(ShardState kind, BlockBuilder builder, String name) {
         return switch (kind) {
-            case BACKFILL_PLACES -> () -> Backfills.drop(cut.writes(), cut.run().catalog(), name);
+            case BACKFILL_PLACES ->
+                () -> Backfills.drop(builder.writes(), builder.run().catalog(), name);
             // A table has none of these. A service's are for DroppedMail, in the next round.
             case QUEUES, FAILED_MESSAGES, TIMERS -> () -> {};
             // A retry still gets its first reply, until the key expires.
@@ -75,29 +76,29 @@ public final class DropJob implements Job {
     }
 
     /** A deployment may have brought the name back since the first round. */
-    private static boolean isReserved(BlockBuilder cut, String name) {
-        return Reservation.heldBy(cut.run().state(), Reservation.holderOfDrop(name)) != null;
+    private static boolean isReserved(BlockBuilder builder, String name) {
+        return Reservation.heldBy(builder.run().state(), Reservation.holderOfDrop(name)) != null;
     }
 
     @Override
-    public boolean attempt(BlockBuilder cut) {
-        Rows state = cut.run().state();
+    public boolean attempt(BlockBuilder builder) {
+        Rows state = builder.run().state();
         if (!begun) {
-            if (!isReserved(cut, name)) {
-                cut.refuse(ticket, LAPSED);
+            if (!isReserved(builder, name)) {
+                builder.refuse(ticket, LAPSED);
                 return true;
             }
-            cut.add(new Item.Leave(Leftovers.of(state).drop(name)));
+            builder.add(new Item.Leave(Leftovers.of(state).drop(name)));
             begun = true;
-            cut.whenDiscarded(() -> begun = false);
+            builder.whenDiscarded(() -> begun = false);
         }
-        cut.want();
-        return !purgeSome(cut, name) && dropMail(cut);
+        builder.want();
+        return !purgeSome(builder, name) && dropMail(builder);
     }
 
     /** Deletes a few rows of the dropped tables with a name, or returns false if there are none. */
-    static boolean purgeSome(BlockBuilder cut, String name) {
-        Rows state = cut.run().state();
+    static boolean purgeSome(BlockBuilder builder, String name) {
+        Rows state = builder.run().state();
         Leftovers leftovers = Leftovers.of(state);
         Leftovers.Table table = leftovers.tablesNamed(name).stream()
                 .filter(Leftovers.Table::dropped)
@@ -106,10 +107,10 @@ public final class DropJob implements Job {
         if (table == null) {
             return false;
         }
-        cut.add(new Item.Purge(table.prefix(), ROWS_PER_BLOCK));
+        builder.add(new Item.Purge(table.prefix(), ROWS_PER_BLOCK));
         if (!table.hasRows(state)) {
-            cut.add(new Item.Leave(leftovers.without(table)));
-            Discards.add(cut.writes());
+            builder.add(new Item.Leave(leftovers.without(table)));
+            Discards.add(builder.writes());
         }
         return true;
     }
@@ -120,26 +121,26 @@ public final class DropJob implements Job {
                 .findAny();
     }
 
-    private boolean dropMail(BlockBuilder cut) {
-        Leftovers.Service service = droppedService(cut.run().state(), name).orElse(null);
+    private boolean dropMail(BlockBuilder builder) {
+        Leftovers.Service service = droppedService(builder.run().state(), name).orElse(null);
         if (service != null) {
             // One can have begun only if the reservation has lapsed.
-            if (!Rearrangements.of(cut.run().state()).isEmpty()) {
-                cut.refuse(ticket, LAPSED);
+            if (!Rearrangements.of(builder.run().state()).isEmpty()) {
+                builder.refuse(ticket, LAPSED);
                 return true;
             }
             mail = mail != null ? mail : new DroppedMail(node, courier, service);
-            if (!mail.advance(cut)) {
+            if (!mail.advance(builder)) {
                 boolean late = ticket.deadlineAt() <= node.now();
                 if (late) {
-                    cut.refuse(ticket, new Failure(Code.UNAVAILABLE, "messages to " + name + " still wait"));
+                    builder.refuse(ticket, new Failure(Code.UNAVAILABLE, "messages to " + name + " still wait"));
                 }
                 return late;
             }
-            Discards.add(cut.writes());
+            Discards.add(builder.writes());
         }
-        Condemned.remove(cut.writes(), name);
-        cut.reply(ticket, new Answer(new byte[0]));
+        Condemned.remove(builder.writes(), name);
+        builder.reply(ticket, new Answer(new byte[0]));
         return true;
     }
 }

@@ -47,11 +47,11 @@ public final class Erasing {
 
     /** Answers once the group has no sweep under way. */
     public static Job awaitSweep(Ticket ticket, LongSupplier now) {
-        return cut -> {
-            if (!Sweep.isUnderWay(cut.run().state())) {
-                cut.reply(ticket, new Answer(new byte[0]));
+        return builder -> {
+            if (!Sweep.isUnderWay(builder.run().state())) {
+                builder.reply(ticket, new Answer(new byte[0]));
             } else if (ticket.deadlineAt() <= now.getAsLong()) {
-                cut.refuse(ticket, new Failure(Code.UNAVAILABLE, "the group is still erasing"));
+                builder.refuse(ticket, new Failure(Code.UNAVAILABLE, "the group is still erasing"));
             } else {
                 return false;
             }

@@ -69,24 +69,24 @@ final class FillJob implements Job {
     }
 
     @Override
-    public boolean attempt(BlockBuilder cut) {
+    public boolean attempt(BlockBuilder builder) {
         try {
-            return advance(cut);
+            return advance(builder);
         } catch (Refusal e) {
             update.letGo();
-            cut.whenLogged(() -> listener.failed(e.failure()));
+            builder.whenLogged(() -> listener.failed(e.failure()));
             return true;
         }
     }
 
-    private boolean advance(BlockBuilder cut) throws Refusal {
-        if (!cut.run().catalog().runs(shard) || !cut.gate().admits(Writer.NEW_WORK, shard.name())) {
+    private boolean advance(BlockBuilder builder) throws Refusal {
+        if (!builder.run().catalog().runs(shard) || !builder.gate().admits(Writer.NEW_WORK, shard.name())) {
             throw new Refusal(Code.UNAVAILABLE, "the shard is paused");
         }
         if (deadlineAt <= leading.node().now()) {
             throw new Refusal(Code.DEADLINE, "a step could not be committed by its deadline" + update.awaitedLoan());
         }
-        UpdateAttempt.Ready ready = update.attempt(cut, Task.makerOf(step, CALLER));
+        UpdateAttempt.Ready ready = update.attempt(builder, Task.makerOf(step, CALLER));
         if (ready == null) {
             return false;
         }
@@ -94,19 +94,19 @@ final class FillJob implements Job {
             throw new Refusal(thrown);
         }
         if (index.isUnique()) {
-            leading.quota().checkKeys(cut, shard.name(), ready);
+            leading.quota().checkKeys(builder, shard.name(), ready);
         } else {
-            leading.quota().checkCall(cut, shard.name(), ready);
+            leading.quota().checkCall(builder, shard.name(), ready);
         }
         long addedBytes = index.isUnique() ? ready.execution().transaction().growth() : 0;
         IndexFill fill =
                 index.readFill(ready.execution().transaction().peek(IndexType.fillKey(shard.prefixOf(index.fills()))));
         // Nobody asks for its receipt, since the fill's own row says what has been done.
-        var identity = new Identity.Attempt(cut.stamp() + Identity.Attempt.SLACK_MICROS, cut.stamp());
-        var _ = cut.add(
+        var identity = new Identity.Attempt(builder.stamp() + Identity.Attempt.SLACK_MICROS, builder.stamp());
+        var _ = builder.add(
                 new Item.Call(step.shard(), step.method(), step.argument(), CALLER, identity, ready.inputs()),
                 ready.execution());
-        cut.whenLogged(() -> listener.stepped(fill, addedBytes));
+        builder.whenLogged(() -> listener.stepped(fill, addedBytes));
         return true;
     }
 }

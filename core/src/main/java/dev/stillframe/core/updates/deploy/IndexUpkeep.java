@@ -200,18 +200,18 @@ public final class IndexUpkeep {
     }
 
     /** For the indexes of cluster version 5. It needs no room, so a full group's indexes can be paged through too. */
-    private boolean giveCiphers(BlockBuilder cut) {
-        for (var lacking : lackingCiphers(cut.run().state(), cut.run().catalog())) {
-            if (cut.gate().admits(Writer.NEW_WORK, lacking.getKey().name())) {
-                cut.want();
+    private boolean giveCiphers(BlockBuilder builder) {
+        for (var lacking : lackingCiphers(builder.run().state(), builder.run().catalog())) {
+            if (builder.gate().admits(Writer.NEW_WORK, lacking.getKey().name())) {
+                builder.want();
                 IndexFills.giveCipher(
-                        cut.writes(),
+                        builder.writes(),
                         lacking.getKey(),
                         lacking.getValue(),
                         node.settings().foundingSecret());
             }
         }
-        cut.whenLogged(() -> {
+        builder.whenLogged(() -> {
             // A paused shard is found again.
             enciphering = false;
             catalog = null;
@@ -225,18 +225,18 @@ public final class IndexUpkeep {
                 .findFirst();
     }
 
-    private boolean purge(BlockBuilder cut) {
-        Optional<Leftovers.Table> removed = removedIndex(cut.run().state());
+    private boolean purge(BlockBuilder builder) {
+        Optional<Leftovers.Table> removed = removedIndex(builder.run().state());
         if (removed.isEmpty()) {
-            cut.whenLogged(() -> {
+            builder.whenLogged(() -> {
                 // A later job of the same block may have removed another.
                 purging = false;
                 catalog = null;
             });
             return true;
         }
-        cut.want();
-        var _ = DropJob.purgeSome(cut, removed.get().toString());
+        builder.want();
+        var _ = DropJob.purgeSome(builder, removed.get().toString());
         return false;
     }
 

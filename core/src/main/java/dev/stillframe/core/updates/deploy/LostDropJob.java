@@ -13,7 +13,7 @@ import dev.stillframe.core.updates.mail.DroppedMail;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finishes the drop of a service in a group that is apart, and has lost the end of that drop. The service's {@link Condemned} mark
+ * Finishes the drop of a service in a group that is quarantined, and has lost the end of that drop. The service's {@link Condemned} mark
  * has barred its return here, so all that the group holds of it is old. The mark goes last, so a new leader begins again.
  */
 public final class LostDropJob implements Job {
@@ -29,28 +29,28 @@ public final class LostDropJob implements Job {
     }
 
     @Override
-    public boolean attempt(BlockBuilder cut) {
-        Rows state = cut.run().state();
+    public boolean attempt(BlockBuilder builder) {
+        Rows state = builder.run().state();
         if (!Condemned.has(state, name)) {
             return true;
         }
-        cut.want();
+        builder.want();
         Leftovers dropped = Leftovers.of(state).drop(name);
         if (!dropped.equals(Leftovers.of(state))) {
-            cut.add(new Item.Leave(dropped));
+            builder.add(new Item.Leave(dropped));
         }
-        if (DropJob.purgeSome(cut, name)) {
+        if (DropJob.purgeSome(builder, name)) {
             return false;
         }
         mail = mail != null
                 ? mail
                 : new DroppedMail(
                         node, courier, DropJob.droppedService(state, name).orElseThrow());
-        if (!mail.advanceAlone(cut)) {
+        if (!mail.advanceAlone(builder)) {
             return false;
         }
-        Discards.add(cut.writes());
-        Condemned.remove(cut.writes(), name);
+        Discards.add(builder.writes());
+        Condemned.remove(builder.writes(), name);
         return true;
     }
 }

@@ -11,15 +11,15 @@ import dev.stillframe.core.updates.lead.Ticket;
 /** Prolongs a reservation once a quarter of its lease has passed. It answers only then, which paces the node that asks. */
 public record RenewalJob(Ticket ticket, String holder) implements Job {
     @Override
-    public boolean attempt(BlockBuilder cut) {
-        Reservation held = Reservation.heldBy(cut.run().state(), holder);
+    public boolean attempt(BlockBuilder builder) {
+        Reservation held = Reservation.heldBy(builder.run().state(), holder);
         if (held == null) {
-            cut.refuse(ticket, new Failure(Code.UNAVAILABLE, "the reservation has ended"));
-        } else if (held.untilStamp() - cut.stamp() > Reservation.LEASE_MICROS / 4 * 3) {
+            builder.refuse(ticket, new Failure(Code.UNAVAILABLE, "the reservation has ended"));
+        } else if (held.untilStamp() - builder.stamp() > Reservation.LEASE_MICROS / 4 * 3) {
             return false;
         } else {
-            held.renewedAt(cut.stamp()).store(cut.writes());
-            cut.reply(ticket, new Answer(new byte[0]));
+            held.renewedAt(builder.stamp()).store(builder.writes());
+            builder.reply(ticket, new Answer(new byte[0]));
         }
         return true;
     }

@@ -12,9 +12,9 @@ public final class RepeatedDeployment {
     private RepeatedDeployment() {}
 
     /** Whether the group runs the release, and has erased each of these fields that it has ever known. */
-    public static boolean changesNothing(BlockBuilder cut, Release release, List<String> erased) {
-        Rows state = cut.run().state();
-        Placement running = cut.run().catalog().placementOf(release.application());
+    public static boolean changesNothing(BlockBuilder builder, Release release, List<String> erased) {
+        Rows state = builder.run().state();
+        Placement running = builder.run().catalog().placementOf(release.application());
         return running != null
                 && running.release().equals(release)
                 && Erasures.of(state, release.application())

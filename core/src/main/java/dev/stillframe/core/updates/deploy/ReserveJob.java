@@ -15,29 +15,31 @@ import java.util.List;
 /** The first round of a drop. It answers with a {@link Holdings}. */
 public record ReserveJob(Ticket ticket, String holder, TurnWait turn) implements Job {
     @Override
-    public boolean attempt(BlockBuilder cut) {
+    public boolean attempt(BlockBuilder builder) {
         try {
-            if (!turn.isOver(cut)) {
+            if (!turn.isOver(builder)) {
                 return false;
             }
-            List<String> underWay = Rearrangements.of(cut.run().state());
+            List<String> underWay = Rearrangements.of(builder.run().state());
             if (!underWay.isEmpty()) {
                 throw new Refusal(Code.UNAVAILABLE, underWay.getFirst() + "; drop when that is done");
             }
-            new Reservation(holder, cut.stamp() + Reservation.LEASE_MICROS, false, List.of()).store(cut.writes());
-            Holdings held = Holdings.of(cut.run().state());
+            new Reservation(holder, builder.stamp() + Reservation.LEASE_MICROS, false, List.of())
+                    .store(builder.writes());
+            Holdings held = Holdings.of(builder.run().state());
             String name = Reservation.nameDroppedBy(holder);
-            boolean remembered = Backfills.remember(cut.run().state(), cut.run().catalog(), name)
-                    || Condemned.tables(cut.run().state()).contains(name);
-            cut.reply(ticket, new Answer((remembered ? held.withTable(name) : held).toBytes()));
+            boolean remembered =
+                    Backfills.remember(builder.run().state(), builder.run().catalog(), name)
+                            || Condemned.tables(builder.run().state()).contains(name);
+            builder.reply(ticket, new Answer((remembered ? held.withTable(name) : held).toBytes()));
         } catch (Refusal e) {
-            cut.refuse(ticket, e.failure());
+            builder.refuse(ticket, e.failure());
         }
         return true;
     }
 
-    public static Answer end(BlockBuilder cut, String holder) {
-        Reservation.end(cut.writes(), holder);
+    public static Answer end(BlockBuilder builder, String holder) {
+        Reservation.end(builder.writes(), holder);
         return new Answer(new byte[0]);
     }
 }

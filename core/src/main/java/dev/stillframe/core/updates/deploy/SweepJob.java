@@ -62,32 +62,33 @@ public final class SweepJob implements Job {
     }
 
     @Override
-    public boolean attempt(BlockBuilder cut) {
-        WritableRows state = cut.writes();
+    public boolean attempt(BlockBuilder builder) {
+        WritableRows state = builder.writes();
         byte[] next = Sweep.nextKey(state);
         if (next == null) {
             return true;
         }
-        // Those hold the fields too. A group that is apart may delete them only as it rejoins, which may wait for the
+        // Those hold the fields too. A group that is quarantined may delete them only as it rejoins, which may wait for
+        // the
         // sweep.
-        if (!cut.run().catalog().isApart() && Rearrangements.haveLeftCopies(state)) {
+        if (!builder.run().catalog().isQuarantined() && Rearrangements.haveLeftCopies(state)) {
             return false;
         }
-        if (putOff.stream().anyMatch(cut.gate()::isLent)) {
-            waiter.awaitReturnOf(putOff, cut.stamp());
+        if (putOff.stream().anyMatch(builder.gate()::isLent)) {
+            waiter.awaitReturnOf(putOff, builder.stamp());
             return false;
         }
         putOff.clear();
         waiter.leave();
-        cut.want();
-        for (Map.Entry<byte[], Consumer<Entry>> part : parts(cut).entrySet()) {
+        builder.want();
+        for (Map.Entry<byte[], Consumer<Entry>> part : parts(builder).entrySet()) {
             byte[] from = Arrays.compareUnsigned(next, part.getKey()) > 0 ? next : part.getKey();
             List<Entry> page =
                     new Range(from, StateKeys.after(part.getKey()), ROWS_PER_BLOCK, false).scan(state, BYTES_PER_BLOCK);
             page.forEach(part.getValue());
             if (!putOff.isEmpty()) {
                 Sweep.advance(state, putOff.getFirst());
-                waiter.awaitReturnOf(putOff, cut.stamp());
+                waiter.awaitReturnOf(putOff, builder.stamp());
                 return false;
             }
             if (!page.isEmpty()) {
@@ -101,9 +102,9 @@ public final class SweepJob implements Job {
     }
 
     /** What to do with each row under a prefix, in the order of the keys. */
-    private NavigableMap<byte[], Consumer<Entry>> parts(BlockBuilder cut) {
-        WritableRows state = cut.writes();
-        Catalog catalog = cut.run().catalog();
+    private NavigableMap<byte[], Consumer<Entry>> parts(BlockBuilder builder) {
+        WritableRows state = builder.writes();
+        Catalog catalog = builder.run().catalog();
         NavigableMap<byte[], Consumer<Entry>> parts = new TreeMap<>(Arrays::compareUnsigned);
         var letters = new ErasedLetters(state, catalog);
         parts.put(PlatformRow.FAILED.key().toBytes(), row -> strip(FailedMessage.read(row.value()), letters, state));
@@ -120,7 +121,7 @@ public final class SweepJob implements Job {
                                 row -> shorten(
                                         row,
                                         erasures.strip(type, row.value()),
-                                        (key, value) -> rewrite(cut, shard, key, value)));
+                                        (key, value) -> rewrite(builder, shard, key, value)));
                     }
                 }
             }
@@ -140,9 +141,10 @@ public final class SweepJob implements Job {
     }
 
     /** What is stored of a lent row may be older than its borrower's value, and followers would take it for a later one. */
-    private void rewrite(BlockBuilder cut, Shard shard, byte[] row, byte[] value) {
-        if (cut.gate().admits(Writer.BOOKKEEPING, shard.name()) && !cut.gate().isLent(row)) {
-            cut.rewrite(Writer.BOOKKEEPING, shard, row, value);
+    private void rewrite(BlockBuilder builder, Shard shard, byte[] row, byte[] value) {
+        if (builder.gate().admits(Writer.BOOKKEEPING, shard.name())
+                && !builder.gate().isLent(row)) {
+            builder.rewrite(Writer.BOOKKEEPING, shard, row, value);
         } else {
             putOff.add(row);
         }

@@ -28,9 +28,9 @@ public final class TurnWait {
     }
 
     /** Whether the group is free for it. */
-    boolean isOver(BlockBuilder cut) throws Refusal {
-        Rows state = cut.run().state();
-        Reservation other = Reservation.inForce(state, cut.stamp());
+    boolean isOver(BlockBuilder builder) throws Refusal {
+        Rows state = builder.run().state();
+        Reservation other = Reservation.inForce(state, builder.stamp());
         boolean unequipped = Deployment.isUnconfirmed(state);
         if (!unequipped && (other == null || other.holder().equals(holder))) {
             sinceAt = Long.MAX_VALUE;

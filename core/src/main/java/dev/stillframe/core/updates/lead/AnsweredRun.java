@@ -18,18 +18,18 @@ final class AnsweredRun implements Answers {
     final Set<Question> missing = new LinkedHashSet<>();
     private final @Nullable Try attempt;
     private final UpdateAttempt update;
-    private final BlockBuilder cut;
+    private final BlockBuilder builder;
 
     /** An update has no try until it first calls a read. */
-    AnsweredRun(@Nullable Try attempt, UpdateAttempt update, BlockBuilder cut) {
+    AnsweredRun(@Nullable Try attempt, UpdateAttempt update, BlockBuilder builder) {
         this.attempt = attempt;
         this.update = update;
-        this.cut = cut;
+        this.builder = builder;
     }
 
     @Override
     public Borrowed borrowed(ServiceMethod method) {
-        return update.loanWait().borrow(cut, method);
+        return update.loanWait().borrow(builder, method);
     }
 
     @Override

@@ -3,8 +3,8 @@ package dev.stillframe.core.updates.lead;
 import dev.stillframe.core.across.backup.FinalStop;
 import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
-import dev.stillframe.core.across.rejoin.Lineage;
 import dev.stillframe.core.across.rejoin.StampGaps;
+import dev.stillframe.core.across.rejoin.TimelineHistory;
 import dev.stillframe.core.across.reshard.Reshard;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Version;
@@ -69,10 +69,10 @@ public final class BlockBuilder {
      * What the try of an update that keeps losing rests on. Younger updates that would spoil it wait.
      *
      * @param awaited the groups that its reads may be waiting for
-     * @param carried it comes from the cut before, so older updates see it too. It binds those that have begun to wait for
+     * @param carried it comes from the open block before, so older updates see it too. It binds those that have begun to wait for
      *     its frame. If they went between two tries of one frame, a hot key would get through only one try each time
      */
-    record Claim(Premises premises, long frame, BitSet awaited, boolean carried) {}
+    record Claim(ReadSet readSet, long frame, BitSet awaited, boolean carried) {}
 
     /** A finished block. {@code proposal} is null if there is nothing to reproduce, or nobody to do it. */
     public record Product(
@@ -145,7 +145,7 @@ public final class BlockBuilder {
             add(new Item.Enter(new Regime(Version.CURRENT, run.regime().epoch())));
         }
         this.time = BlockTime.correct(previous.stamp(), run, node);
-        Lineage.note(run.state(), leading.courier().run(), previous.stamp());
+        TimelineHistory.note(run.state(), leading.courier().run(), previous.stamp());
         if (FinalStop.isIn(run.state())) {
             FinalStop.announce(run.state());
         }
@@ -202,7 +202,7 @@ public final class BlockBuilder {
         return previousStamp;
     }
 
-    /** The newest stamp that a group was known to have sealed when this cut began. */
+    /** The newest stamp that a group was known to have sealed when this open block began. */
     long sealOf(int group) {
         return group < seals.length ? seals[group] : 0;
     }
@@ -240,7 +240,7 @@ public final class BlockBuilder {
         return run.findInherited(leading.receipts(), receipts, shard, new Identity.Key(key), wanted);
     }
 
-    /** Those that held receipts when this cut began. */
+    /** Those that held receipts when this open block began. */
     public List<ReceiptTable> shelves() {
         if (shelves == null) {
             shelves = ReceiptTable.all(receipts.rows());
@@ -248,7 +248,7 @@ public final class BlockBuilder {
         return shelves;
     }
 
-    /** Counts memory that a job has taken in this cut, and for which room is sought only after it. */
+    /** Counts memory that a job has taken in this open block, and for which room is sought only after it. */
     void keep(long bytes) {
         keptBytes += bytes;
     }
@@ -434,7 +434,7 @@ public final class BlockBuilder {
         whenLogged(() -> leading.replies().passBarrier(ticket, stamp(), new Answer(answer)));
     }
 
-    /** A final refusal is an answer from this cut's state, so it waits until that is certified. */
+    /** A final refusal is an answer from this open block's state, so it waits until that is certified. */
     public void refuse(Ticket ticket, Failure failure) {
         if (failure.code().isPassing()) {
             whenLogged(() -> leading.replies().refuse(ticket, failure));
@@ -449,12 +449,12 @@ public final class BlockBuilder {
         afterRun.add(action);
     }
 
-    /** Does something on the replica's thread once all that this cut saw and did is in the log. It must not use the jobs. */
+    /** Does something on the replica's thread once all that this open block saw and did is in the log. It must not use the jobs. */
     public void whenLogged(Runnable action) {
         whenLogged.add(action);
     }
 
-    /** Does something if this cut comes to nothing, in the reverse of the order given. It may use the jobs. */
+    /** Does something if this open block comes to nothing, in the reverse of the order given. It may use the jobs. */
     public void whenDiscarded(Runnable action) {
         whenDiscarded.add(action);
     }
@@ -477,10 +477,10 @@ public final class BlockBuilder {
     Claim claimAgainst(Transaction transaction, long frame, Predicate<Claim> binds) {
         return claims.first(
                 transaction.writtenKeys(),
-                claim -> claim.premises().areSpoiltBy(transaction, claim.frame() == frame) && binds.test(claim));
+                claim -> claim.readSet().areSpoiltBy(transaction, claim.frame() == frame) && binds.test(claim));
     }
 
-    /** Ends the running of a cut that is to make a block. One that nobody wants is left without. */
+    /** Ends the running of an open block that is to make a block. One that nobody wants is left without. */
     public void end() {
         ended = true;
         var _ = run.close();
@@ -490,7 +490,7 @@ public final class BlockBuilder {
         return ended;
     }
 
-    /** Hashes and encodes the block, on any thread and with no change to this cut. {@code before} is the block that it follows. */
+    /** Hashes and encodes the block, on any thread and with no change to this open block. {@code before} is the block that it follows. */
     public Product hash(AppliedBlock before) {
         BlockRun.Finished finished = run.finish(before);
         byte[] payload = finished.block().toPayload();

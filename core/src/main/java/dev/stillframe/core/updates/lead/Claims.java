@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** What one update claims once it has lost a try, so that a hot key cannot starve it. Younger updates that would spoil that wait. */
 final class Claims {
     /** What its lost tries rested on. A new try may come to those rows only after its calls. */
-    private Premises lost = Premises.NONE;
+    private ReadSet lost = ReadSet.NONE;
 
     private boolean laid;
 
@@ -24,7 +24,7 @@ final class Claims {
         return laid;
     }
 
-    Premises lost() {
+    ReadSet lost() {
         return lost;
     }
 
@@ -73,15 +73,15 @@ final class Claims {
     }
 
     /** One that is no longer {@code waiting} claims only so that the others of its frame get in behind it. */
-    void lay(BlockBuilder cut, Try attempt, List<Range> reads, boolean waiting, boolean carried) {
+    void lay(BlockBuilder builder, Try attempt, List<Range> reads, boolean waiting, boolean carried) {
         if (!laid) {
             throw new IllegalStateException("an update claims only once it has lost a try");
         }
         if (!awaitsSilentGroup) {
-            var read = new Premises(reads, attempt.calledReads(), false, null);
-            for (Premises premises : List.of(read, lost.rows(), lost.turn())) {
-                Premises claimed = waiting ? premises : premises.shared();
-                cut.claim(new BlockBuilder.Claim(claimed, attempt.frame, awaited, carried));
+            var read = new ReadSet(reads, attempt.calledReads(), false, null);
+            for (ReadSet readSet : List.of(read, lost.rows(), lost.turn())) {
+                ReadSet claimed = waiting ? readSet : readSet.shared();
+                builder.claim(new BlockBuilder.Claim(claimed, attempt.frame, awaited, carried));
             }
         }
     }

@@ -58,11 +58,11 @@ public final class ColdRows {
 
     /** Scans a block's state, or returns null and calls back once the rows have been loaded. */
     @Nullable
-    List<Entry> scan(BlockBuilder cut, Range range, long maxBytes, Runnable loaded) {
+    List<Entry> scan(BlockBuilder builder, Range range, long maxBytes, Runnable loaded) {
         try {
-            return DiskWaits.refused(() -> range.scan(cut.run().state(), maxBytes));
+            return DiskWaits.refused(() -> range.scan(builder.run().state(), maxBytes));
         } catch (PageMiss miss) {
-            cut.afterRun(() -> loads.load(List.of(miss), loaded));
+            builder.afterRun(() -> loads.load(List.of(miss), loaded));
             return null;
         }
     }
@@ -78,18 +78,18 @@ public final class ColdRows {
 
         /** Runs the update on a view of the block's state. Returns null if that run counts for nothing. */
         @Nullable
-        Execution run(BlockBuilder cut, Subject subject, Running running) throws Refusal {
+        Execution run(BlockBuilder builder, Subject subject, Running running) throws Refusal {
             int waits = runsPutOff < PATIENT_RUNS ? 0 : 4 << Math.min(runsPutOff - PATIENT_RUNS, 24);
-            var view = new RowsAtHand(cut.run().state(), waits);
+            var view = new RowsAtHand(builder.run().state(), waits);
             Execution execution =
-                    cut.guarded(subject, () -> DiskWaits.refused(() -> seekWritten(running.on(view), view)));
-            cut.count(execution);
+                    builder.guarded(subject, () -> DiskWaits.refused(() -> seekWritten(running.on(view), view)));
+            builder.count(execution);
             if (view.misses.isEmpty()) {
                 return execution;
             }
             loading = true;
             runsPutOff++;
-            cut.afterRun(() -> {
+            builder.afterRun(() -> {
                 missed.addAll(view.ranges);
                 loads.load(view.misses, () -> loading = false);
             });
@@ -97,17 +97,17 @@ public final class ColdRows {
         }
 
         /** Starts to load what an update would need, without running it for good. */
-        public void scout(BlockBuilder cut, Task.Maker maker, Limits limits) {
+        public void scout(BlockBuilder builder, Task.Maker maker, Limits limits) {
             try {
-                if (cut.admits(maker.subject())) {
+                if (builder.admits(maker.subject())) {
                     var _ = run(
-                            cut,
+                            builder,
                             maker.subject(),
-                            view -> cut.run()
+                            view -> builder.run()
                                     .execute(
                                             view,
-                                            maker.make(cut.run().catalog(), limits),
-                                            cut.timeAt(cut.stamp()),
+                                            maker.make(builder.run().catalog(), limits),
+                                            builder.timeAt(builder.stamp()),
                                             _ -> null,
                                             limits));
                 }

@@ -46,7 +46,7 @@ public final class Fences {
         this.limits = limits;
     }
 
-    /** On the replica's thread, after a cut's chores. A fence binds the updates and the loans of the very block that stores it. */
+    /** On the replica's thread, after an open block's chores. A fence binds the updates and the loans of the very block that stores it. */
     public void renew(Rows state, long stamp) {
         fences.clear();
         readers.clear();
@@ -63,25 +63,25 @@ public final class Fences {
      *
      * @throws Refusal if it stores something unreadable
      */
-    boolean admit(BlockBuilder cut, Task.Maker maker, Task task, Execution execution) throws Refusal {
+    boolean admit(BlockBuilder builder, Task.Maker maker, Task task, Execution execution) throws Refusal {
         Shard shard = task.invocation().shard();
-        return admit(cut, maker.subject(), shard, next -> tryEffects(next, shard, maker.message(), execution));
+        return admit(builder, maker.subject(), shard, next -> tryEffects(next, shard, maker.message(), execution));
     }
 
     /**
      * The same of a message's failure, which takes it out of a queue that its sender's group may have yet to check, and keeps
      * it or its callback's context in this one.
      */
-    public boolean admitFailure(BlockBuilder cut, Message message) throws Refusal {
-        Catalog catalog = cut.run().catalog();
+    public boolean admitFailure(BlockBuilder builder, Message message) throws Refusal {
+        Catalog catalog = builder.run().catalog();
         if (fences.isEmpty() || !catalog.isShard(message.channel().to())) {
             return true;
         }
         Subject subject = Task.makerOf(message).subject();
-        if (isInQuarantine(cut, subject)) {
+        if (isInQuarantine(builder, subject)) {
             return true;
         }
-        return admit(cut, subject, catalog.shard(message.channel().to()), next -> {
+        return admit(builder, subject, catalog.shard(message.channel().to()), next -> {
             if (message.letter().callback() == null || message.letter().wasTimer()) {
                 next.tryKept(message.channel(), message.letter());
             } else {
@@ -101,15 +101,16 @@ public final class Fences {
     }
 
     /** Such a message may have stalled in a constructor, which must not run again. */
-    private static boolean isInQuarantine(BlockBuilder cut, Subject subject) {
+    private static boolean isInQuarantine(BlockBuilder builder, Subject subject) {
         try {
-            return !cut.admits(subject);
+            return !builder.admits(subject);
         } catch (Refusal _) {
             return true;
         }
     }
 
-    private boolean admit(BlockBuilder cut, Subject subject, Shard shard, Function<StoredDataCheck, List<String>> trial)
+    private boolean admit(
+            BlockBuilder builder, Subject subject, Shard shard, Function<StoredDataCheck, List<String>> trial)
             throws Refusal {
         for (Fence fence : fences) {
             Release release = fence.release();
@@ -123,13 +124,13 @@ public final class Fences {
             StoredDataCheck next = readers.computeIfAbsent(
                             fence,
                             _ -> new StoredDataCheck(
-                                    cut.run().state(),
+                                    builder.run().state(),
                                     shard.placement(),
-                                    code.with(cut.run().catalog().homes()),
+                                    code.with(builder.run().catalog().homes()),
                                     fence.consent(),
                                     limits))
                     .anewForCaller();
-            List<String> obstacles = cut.guarded(subject, () -> trial.apply(next));
+            List<String> obstacles = builder.guarded(subject, () -> trial.apply(next));
             if (!obstacles.isEmpty()) {
                 throw new Refusal(
                         Code.UNAVAILABLE,

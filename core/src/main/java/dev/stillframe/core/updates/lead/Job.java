@@ -3,24 +3,24 @@ package dev.stillframe.core.updates.lead;
 /**
  * Work that waits for a block. Each cut offers itself to the jobs, oldest first.
  *
- * <p>A cut may yet be discarded, so a job tells nobody what it did except through {@link BlockBuilder#whenLogged}. A job that was over
+ * <p>An open block may yet be discarded, so a job tells nobody what it did except through {@link BlockBuilder#whenLogged}. A job that was over
  * is then offered another cut, and one that has noted its progress takes that back in {@link BlockBuilder#whenDiscarded}.
  */
 public interface Job {
     /** Does what can be done in this block, and returns whether the job is over. */
-    boolean attempt(BlockBuilder cut);
+    boolean attempt(BlockBuilder builder);
 
     /**
-     * Whether it makes {@link UpdateAttempt}s. It is then attempted on the service worker, where it may use only itself, the cut, and
-     * the node's settings, time and counters. It may be attempted twice in one cut. Other jobs come first, on the replica's
+     * Whether it makes {@link UpdateAttempt}s. It is then attempted on the service worker, where it may use only itself, the open block, and
+     * the node's settings, time and counters. It may be attempted twice in one open block. Other jobs come first, on the replica's
      * thread, so no service can keep them waiting for more than a run.
      */
     default boolean runsServiceCode() {
         return false;
     }
 
-    /** Whether it has finished some work in this cut and gone on to more, which is younger than the other jobs. */
-    default boolean hasMovedOnIn(BlockBuilder cut) {
+    /** Whether it has finished some work in this open block and gone on to more, which is younger than the other jobs. */
+    default boolean hasMovedOnIn(BlockBuilder builder) {
         return false;
     }
 

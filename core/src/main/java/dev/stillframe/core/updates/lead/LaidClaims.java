@@ -13,8 +13,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The claims in one cut, in the order in which they were laid. Most are on a few single rows, and are found by key. A backlog has
- * many claims and many runs, and to compare each with each would fill the cut and so prolong the backlog.
+ * The claims in one open block, in the order in which they were laid. Most are on a few single rows, and are found by key. A backlog has
+ * many claims and many runs, and to compare each with each would fill the open block and so prolong the backlog.
  */
 final class LaidClaims {
     private static final int MOST_INDEXED_ROWS = 16;
@@ -26,14 +26,14 @@ final class LaidClaims {
     private final BitSet wide = new BitSet();
 
     void add(BlockBuilder.Claim claim) {
-        Premises premises = claim.premises();
+        ReadSet readSet = claim.readSet();
         int place = claims.size();
         claims.add(claim);
-        if (premises.needTurn() || !areFewRows(premises.reads()) || !areFewRows(premises.calledReads())) {
+        if (readSet.needTurn() || !areFewRows(readSet.reads()) || !areFewRows(readSet.calledReads())) {
             wide.set(place);
             return;
         }
-        for (List<Range> rows : List.of(premises.reads(), premises.calledReads())) {
+        for (List<Range> rows : List.of(readSet.reads(), readSet.calledReads())) {
             rows.forEach(row -> byKey.computeIfAbsent(ByteBuffer.wrap(row.from()), _ -> new BitSet())
                     .set(place));
         }

@@ -17,7 +17,7 @@ import dev.stillframe.core.updates.block.ReceiptIndex;
 import dev.stillframe.core.updates.loan.RowLoans;
 import java.util.Set;
 
-/** What the parts of one term's leader share. {@code claimants} are the trials that claimed rows in the last cut. */
+/** What the parts of one term's leader share. {@code claimants} are the trials that claimed rows in the last open block. */
 public record LeaderContext(
         Node node,
         long term,

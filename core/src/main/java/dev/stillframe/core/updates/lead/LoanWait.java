@@ -54,8 +54,8 @@ final class LoanWait {
         return waiter;
     }
 
-    Borrowed borrow(BlockBuilder cut, ServiceMethod method) {
-        run = waiter.begin(method, cut.stamp());
+    Borrowed borrow(BlockBuilder builder, ServiceMethod method) {
+        run = waiter.begin(method, builder.stamp());
         return run;
     }
 
@@ -69,30 +69,30 @@ final class LoanWait {
         return lastMicros;
     }
 
-    long microsSinceLastRun(BlockBuilder cut) {
-        return cut.timeAt(cut.stamp()) - judgedMicros;
+    long microsSinceLastRun(BlockBuilder builder) {
+        return builder.timeAt(builder.stamp()) - judgedMicros;
     }
 
     /** Makes an atomic update's run ready for the block, or returns null if it must wait. */
-    UpdateAttempt.@Nullable Ready judge(BlockBuilder cut, Execution execution, AtomicRows rows, long time)
+    UpdateAttempt.@Nullable Ready judge(BlockBuilder builder, Execution execution, AtomicRows rows, long time)
             throws Refusal {
         LoanRun last = Objects.requireNonNull(run);
         lastMicros = time;
-        judgedMicros = cut.timeAt(cut.stamp());
+        judgedMicros = builder.timeAt(builder.stamp());
         Transaction transaction = execution.transaction();
         Failure thrown = execution.result() instanceof Failure failure && !last.hasMissed() ? failure : null;
         boolean spoilsClaims = thrown == null
                 && (!last.hasMissed() || transaction.hasMadeIds())
                 && !waiter.hasStrayed()
-                && yielding.mustWait(cut, execution, null);
-        if (spoilsClaims || !cut.admitsCallees(rows)) {
+                && yielding.mustWait(builder, execution, null);
+        if (spoilsClaims || !builder.admitsCallees(rows)) {
             waiter.leave();
             return null;
         }
-        boolean lostTimerIds = !transaction.timers().isEmpty() && cut.run().ids() != lastIds && strays();
-        if (!waiter.admit(cut.stamp(), transaction, List.of(), thrown == null, last)) {
-            setIdsAside(cut, rows.idCounts());
-            lastIds = cut.run().ids();
+        boolean lostTimerIds = !transaction.timers().isEmpty() && builder.run().ids() != lastIds && strays();
+        if (!waiter.admit(builder.stamp(), transaction, List.of(), thrown == null, last)) {
+            setIdsAside(builder, rows.idCounts());
+            lastIds = builder.run().ids();
             claimsIds |= lostTimerIds;
             if (last.hasMissed() && rows.callsBeforeMiss() > callsReached) {
                 callsReached = rows.callsBeforeMiss();
@@ -101,7 +101,7 @@ final class LoanWait {
             return null;
         }
         if (thrown != null && !thrown.wasThrown()) {
-            cut.show(execution.logged());
+            builder.show(execution.logged());
             throw new Refusal(thrown);
         }
         return new UpdateAttempt.Ready(execution, new Inputs(time, null, rows.answers(), thrown), last);
@@ -111,9 +111,9 @@ final class LoanWait {
      * For each block in which it waits. A timer's id cannot be set aside, so if that may decide which rows it needs, younger updates that
      * would draw ids let it go first for a while.
      */
-    void claimIds(BlockBuilder cut) {
+    void claimIds(BlockBuilder builder) {
         if (claimsIds && !waiter.isStuck()) {
-            cut.claim(new BlockBuilder.Claim(Premises.NONE.withIds(), cut.stamp(), new BitSet(), false));
+            builder.claim(new BlockBuilder.Claim(ReadSet.NONE.withIds(), builder.stamp(), new BitSet(), false));
         }
     }
 
@@ -127,11 +127,11 @@ final class LoanWait {
         run = null;
     }
 
-    private void setIdsAside(BlockBuilder cut, List<Long> counts) {
+    private void setIdsAside(BlockBuilder builder, List<Long> counts) {
         if (waiter.keepIds(counts)) {
-            cut.add(new Item.RaiseIds(counts.getLast()));
-            cut.want();
-            cut.whenDiscarded(waiter::forgetIds);
+            builder.add(new Item.RaiseIds(counts.getLast()));
+            builder.want();
+            builder.whenDiscarded(waiter::forgetIds);
         }
     }
 }

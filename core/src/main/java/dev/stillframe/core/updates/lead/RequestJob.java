@@ -8,15 +8,15 @@ public record RequestJob(Ticket ticket, Work work) implements Job {
     /** Changes nothing if it refuses. */
     @FunctionalInterface
     public interface Work {
-        Answer in(BlockBuilder cut) throws Refusal;
+        Answer in(BlockBuilder builder) throws Refusal;
     }
 
     @Override
-    public boolean attempt(BlockBuilder cut) {
+    public boolean attempt(BlockBuilder builder) {
         try {
-            cut.reply(ticket, work.in(cut));
+            builder.reply(ticket, work.in(builder));
         } catch (Refusal e) {
-            cut.refuse(ticket, e.failure());
+            builder.refuse(ticket, e.failure());
         }
         return true;
     }

@@ -68,7 +68,7 @@ public final class Rerouting {
         this.submissions = submissions;
     }
 
-    /** On the replica's thread, before each cut. */
+    /** On the replica's thread, before each open block. */
     public void renew(Rows state, RivalReleases.Moment now) {
         rivals.clear();
         RivalReleases.at(state, now)
@@ -109,8 +109,8 @@ public final class Rerouting {
 
     /** Begins one for a call that has found its shard. It is over at once if all releases agree. Null if the call must wait. */
     @Nullable
-    public Search search(BlockBuilder cut, Ticket ticket, Request request, long mostBytes) throws Refusal {
-        Shard shard = cut.run().catalog().shard(request.service());
+    public Search search(BlockBuilder builder, Ticket ticket, Request request, long mostBytes) throws Refusal {
+        Shard shard = builder.run().catalog().shard(request.service());
         List<Rival> differing = rivalsOn(shard, request);
         if (differing.isEmpty()) {
             return NEEDLESS;
@@ -119,10 +119,10 @@ public final class Rerouting {
         SortedSet<Integer> groups = new TreeSet<>();
         for (Rival rival : differing) {
             Subject subject = Parsed.subjectOf(request);
-            if (!cut.admits(subject)) {
+            if (!builder.admits(subject)) {
                 return null;
             }
-            cut.guarded(subject, () -> otherShards(rival, byKey, shard, mostBytes))
+            builder.guarded(subject, () -> otherShards(rival, byKey, shard, mostBytes))
                     .forEach(other -> groups.add(other.group()));
         }
         if (groups.isEmpty()) {
@@ -130,8 +130,9 @@ public final class Rerouting {
         }
         var search = new Search(null);
         var command = new Command.Recall(
-                byKey.asTryOf(byKey.callId()), Recall.layoutOf(node, cut.run().catalog(), byKey.service()));
-        cut.afterRun(() -> new Recall(
+                byKey.asTryOf(byKey.callId()),
+                Recall.layoutOf(node, builder.run().catalog(), byKey.service()));
+        builder.afterRun(() -> new Recall(
                         submissions,
                         command,
                         KeyRights.NO_MARK,

@@ -99,8 +99,8 @@ public final class StateQuota {
     }
 
     /** Why a release may not add unique indexes of that size, or null. */
-    public @Nullable String whyNoRoomForKeys(BlockBuilder cut, long bytes) {
-        return bytes == 0 || rowsFit(cut, bytes, room.rowBytes())
+    public @Nullable String whyNoRoomForKeys(BlockBuilder builder, long bytes) {
+        return bytes == 0 || rowsFit(builder, bytes, room.rowBytes())
                 ? null
                 : "its new unique indexes need about " + Math.ceilDiv(bytes, 1 << 20) + " MiB, and " + group
                         + " has no room for that (" + room.describe()
@@ -108,15 +108,16 @@ public final class StateQuota {
     }
 
     /** For a step that makes such entries. It has the margin too, since their size is only estimated. */
-    public void checkKeys(BlockBuilder cut, String shard, UpdateAttempt.Ready ready) throws Refusal {
-        checkCall(cut, shard, ready, withMargin(room.rowBytes()) + reservedBytes);
+    public void checkKeys(BlockBuilder builder, String shard, UpdateAttempt.Ready ready) throws Refusal {
+        checkCall(builder, shard, ready, withMargin(room.rowBytes()) + reservedBytes);
     }
 
-    public void checkCall(BlockBuilder cut, String shard, UpdateAttempt.Ready ready) throws Refusal {
-        checkCall(cut, shard, ready, room.rowBytes());
+    public void checkCall(BlockBuilder builder, String shard, UpdateAttempt.Ready ready) throws Refusal {
+        checkCall(builder, shard, ready, room.rowBytes());
     }
 
-    private void checkCall(BlockBuilder cut, String shard, UpdateAttempt.Ready ready, long rowBytes) throws Refusal {
+    private void checkCall(BlockBuilder builder, String shard, UpdateAttempt.Ready ready, long rowBytes)
+            throws Refusal {
         int replyBytes = Objects.requireNonNull(ready.execution().result()).size();
         if (!node.memory().mayCarry(replyBytes)) {
             throw Overload.MEMORY.refusal("the leader has no memory for so long a reply now");
@@ -124,21 +125,22 @@ public final class StateQuota {
         long moreBytes = ENTRY_BYTES + (long) replyBytes;
         Collection<Sending> sendings = sendingsOf(ready);
         for (Sending sending : sendings) {
-            checkQueue(cut, sending);
+            checkQueue(builder, sending);
             moreBytes += sending.storedBytes();
         }
-        boolean fits = sendings.isEmpty() ? replyFits(cut, moreBytes) : queuesFit(cut, moreBytes, messageBytes());
+        boolean fits =
+                sendings.isEmpty() ? replyFits(builder, moreBytes) : queuesFit(builder, moreBytes, messageBytes());
         if (!fits && !pays(ready, moreBytes)) {
             throw noted(Overload.DISK.failure(noRoomInQueues()));
         }
-        checkRows(cut, shard, ready, false, rowBytes);
+        checkRows(builder, shard, ready, false, rowBytes);
         repairs.check(ready.execution());
         newlyQueuedBytes += moreBytes;
     }
 
     /** A message may be {@code inTheWay} of one that would make room. */
     public void checkHandler(
-            BlockBuilder cut, UpdateAttempt.Ready ready, Message message, boolean inTheWay, Overdraft.Claim claim)
+            BlockBuilder builder, UpdateAttempt.Ready ready, Message message, boolean inTheWay, Overdraft.Claim claim)
             throws Refusal {
         Collection<Sending> sendings = sendingsOf(ready);
         long moreBytes = sendings.stream().mapToLong(Sending::storedBytes).sum();
@@ -150,19 +152,23 @@ public final class StateQuota {
                 message.fromGroup() == node.group() ? message.letter().bytes() : 0);
         if (moreBytes > freedBytes) {
             try {
-                checkRoomForHandler(cut, sendings, moreBytes);
+                checkRoomForHandler(builder, sendings, moreBytes);
             } catch (Refusal e) {
-                if (!mayOverdraw(cut, message, sendings, moreBytes)) {
+                if (!mayOverdraw(builder, message, sendings, moreBytes)) {
                     claim.waitWithoutLoan();
                     throw e;
                 }
-                if (!claim.draw(message.stamp(), moreBytes, cut.stamp())) {
+                if (!claim.draw(message.stamp(), moreBytes, builder.stamp())) {
                     throw e;
                 }
             }
         }
         checkRows(
-                cut, message.channel().to(), ready, inTheWay, inTheWay ? withMargin(room.rowBytes()) : room.rowBytes());
+                builder,
+                message.channel().to(),
+                ready,
+                inTheWay,
+                inTheWay ? withMargin(room.rowBytes()) : room.rowBytes());
         repairs.check(ready.execution());
         newlyQueuedBytes += moreBytes;
     }
@@ -173,42 +179,43 @@ public final class StateQuota {
     }
 
     /** A small jar always has room, so that a full group can be given the code that empties it. */
-    public void checkJar(BlockBuilder cut, Release release, byte[] jar) throws Refusal {
+    public void checkJar(BlockBuilder builder, Release release, byte[] jar) throws Refusal {
         if (!node.memory().mayCarry(jar.length)) {
             throw new Refusal(Deployer.noMemoryFor(jar, "the leader of " + group));
         }
         if (!Memory.isSmall(jar.length)
-                && Jars.find(cut.run().state(), release) == null
-                && !rowsFit(cut, jar.length, withMargin(room.rowBytes()))) {
+                && Jars.find(builder.run().state(), release) == null
+                && !rowsFit(builder, jar.length, withMargin(room.rowBytes()))) {
             throw Overload.DISK.refusal(full() + ", and cannot keep so large a jar");
         }
     }
 
     /** Whether failed messages may outgrow their share, as they do when an operator frees a queue. */
-    public boolean admitsSkipped(BlockBuilder cut) {
-        return rowsFit(cut, 0, withMargin(withMargin(room.rowBytes())));
+    public boolean admitsSkipped(BlockBuilder builder) {
+        return rowsFit(builder, 0, withMargin(withMargin(room.rowBytes())));
     }
 
-    private void checkRoomForHandler(BlockBuilder cut, Collection<Sending> sendings, long moreBytes) throws Refusal {
+    private void checkRoomForHandler(BlockBuilder builder, Collection<Sending> sendings, long moreBytes)
+            throws Refusal {
         for (Sending sending : sendings) {
-            checkLongQueue(cut, sending.channel(), forLongQueues(room.queueBytes()));
+            checkLongQueue(builder, sending.channel(), forLongQueues(room.queueBytes()));
         }
-        if (!queuesFit(cut, moreBytes, messageBytes())) {
+        if (!queuesFit(builder, moreBytes, messageBytes())) {
             throw noted(Overload.DISK.failure(noRoomInQueues()));
         }
     }
 
     /** A handler that adds several messages to long queues may be multiplying them round a ring, which no room would satisfy. */
-    private boolean mayOverdraw(BlockBuilder cut, Message message, Collection<Sending> sendings, long moreBytes) {
+    private boolean mayOverdraw(BlockBuilder builder, Message message, Collection<Sending> sendings, long moreBytes) {
         long toLongQueues = sendings.stream()
-                .filter(sending -> isLong(cut, sending.channel()))
+                .filter(sending -> isLong(builder, sending.channel()))
                 .mapToLong(Sending::count)
                 .sum();
         boolean lengthens = toLongQueues > 0
                 || (message.letter().callback() != null
-                        && isLong(cut, message.channel().reversed()));
+                        && isLong(builder, message.channel().reversed()));
         long mostBytes = room.jammedQueueBytes();
-        return toLongQueues <= 1 && queuesFit(cut, moreBytes, lengthens ? forLongQueues(mostBytes) : mostBytes);
+        return toLongQueues <= 1 && queuesFit(builder, moreBytes, lengthens ? forLongQueues(mostBytes) : mostBytes);
     }
 
     /** The last quarter of a room is for the queues that still move. */
@@ -222,16 +229,16 @@ public final class StateQuota {
     }
 
     /** An overdraft takes nothing from the clients that send no messages. */
-    private boolean replyFits(BlockBuilder cut, long moreBytes) {
-        if (queuesFit(cut, moreBytes, room.queueBytes())) {
+    private boolean replyFits(BlockBuilder builder, long moreBytes) {
+        if (queuesFit(builder, moreBytes, room.queueBytes())) {
             return true;
         }
-        long overdrawnBytes = cut.run().bytesBefore(PlatformRow.OUTGOING) - messageBytes();
-        return queuesFit(cut, moreBytes, room.queueBytes() + overdrawnBytes);
+        long overdrawnBytes = builder.run().bytesBefore(PlatformRow.OUTGOING) - messageBytes();
+        return queuesFit(builder, moreBytes, room.queueBytes() + overdrawnBytes);
     }
 
     private void checkRows(
-            BlockBuilder cut, String shardName, UpdateAttempt.Ready ready, boolean inTheWay, long mostBytes)
+            BlockBuilder builder, String shardName, UpdateAttempt.Ready ready, boolean inTheWay, long mostBytes)
             throws Refusal {
         if (ready.inputs().failure() != null) {
             return;
@@ -240,34 +247,34 @@ public final class StateQuota {
         if (ready.borrowed() != null) {
             ready.borrowed().requireRoom(transaction, inTheWay);
         }
-        if (!rowsFit(cut, transaction.addedBytes(), mostBytes)) {
+        if (!rowsFit(builder, transaction.addedBytes(), mostBytes)) {
             long growth = transaction.growth();
-            if (growth > 0 && !rowsFit(cut, growth, mostBytes)) {
+            if (growth > 0 && !rowsFit(builder, growth, mostBytes)) {
                 throw noted(groupIsFull());
             }
         }
         AtomicRows atomic = transaction.atomicRows();
         if (atomic == null) {
-            checkTables(cut, cut.run().catalog().shard(shardName), transaction, inTheWay);
+            checkTables(builder, builder.run().catalog().shard(shardName), transaction, inTheWay);
             return;
         }
         for (Shard shard : atomic.shards()) {
             if (shard.group() == node.group()) {
-                checkTables(cut, shard, transaction, inTheWay);
+                checkTables(builder, shard, transaction, inTheWay);
             }
         }
     }
 
     /** Why another group's updates may add nothing to a table, or null. What they add to rows that are already lent may pass the limit. */
-    LoanNote.@Nullable Full whyFull(BlockBuilder cut, Shard shard, TableType table) {
+    LoanNote.@Nullable Full whyFull(BlockBuilder builder, Shard shard, TableType table) {
         long bytes = table.limitBytes() < Long.MAX_VALUE ? tables.bytesOf(shard.prefixOf(table)) : 0;
-        boolean groupHasRoom = rowsFit(cut, 0, room.rowBytes());
+        boolean groupHasRoom = rowsFit(builder, 0, room.rowBytes());
         if (groupHasRoom && bytes < table.limitBytes()) {
             return null;
         }
         return new LoanNote.Full(
                 groupHasRoom ? tableIsFull(shard, table) : groupIsFull(),
-                rowsFit(cut, 0, withMargin(room.rowBytes())) && bytes < withMargin(table.limitBytes()));
+                rowsFit(builder, 0, withMargin(room.rowBytes())) && bytes < withMargin(table.limitBytes()));
     }
 
     /** Hears that the block with a stamp has taken back a lent row of a table. */
@@ -285,12 +292,16 @@ public final class StateQuota {
                 + " bytes in " + shard.name() + ": delete rows, or deploy a version with a higher limitedTo");
     }
 
-    private void checkTables(BlockBuilder cut, Shard shard, Transaction transaction, boolean inTheWay) throws Refusal {
+    private void checkTables(BlockBuilder builder, Shard shard, Transaction transaction, boolean inTheWay)
+            throws Refusal {
         for (TableType table : shard.service().tables()) {
             long limit = table.limitBytes();
             if (limit < Long.MAX_VALUE
                     && !tables.admit(
-                            shard.prefixOf(table), transaction, cut.stamp(), inTheWay ? withMargin(limit) : limit)) {
+                            shard.prefixOf(table),
+                            transaction,
+                            builder.stamp(),
+                            inTheWay ? withMargin(limit) : limit)) {
                 throw noted(tableIsFull(shard, table));
             }
         }
@@ -308,19 +319,19 @@ public final class StateQuota {
         return limitBytes + Math.min(limitBytes / MARGIN_PART, Long.MAX_VALUE - limitBytes);
     }
 
-    private boolean rowsFit(BlockBuilder cut, long moreBytes, long mostBytes) {
-        long allBytes = cut.run().stateBytes() + reservedBytes + moreBytes;
-        return allBytes <= mostBytes || allBytes - queuedBytes(cut) <= mostBytes;
+    private boolean rowsFit(BlockBuilder builder, long moreBytes, long mostBytes) {
+        long allBytes = builder.run().stateBytes() + reservedBytes + moreBytes;
+        return allBytes <= mostBytes || allBytes - queuedBytes(builder) <= mostBytes;
     }
 
-    private boolean queuesFit(BlockBuilder cut, long moreBytes, long mostBytes) {
-        return cut.run().stateBytes() + moreBytes <= mostBytes
-                || queuedBytes(cut) + newlyQueuedBytes + moreBytes <= mostBytes;
+    private boolean queuesFit(BlockBuilder builder, long moreBytes, long mostBytes) {
+        return builder.run().stateBytes() + moreBytes <= mostBytes
+                || queuedBytes(builder) + newlyQueuedBytes + moreBytes <= mostBytes;
     }
 
-    private long queuedBytes(BlockBuilder cut) {
+    private long queuedBytes(BlockBuilder builder) {
         if (queuedBytes < 0) {
-            queuedBytes = DiskRoom.queuedIn(cut.run()::bytesBefore);
+            queuedBytes = DiskRoom.queuedIn(builder.run()::bytesBefore);
         }
         return queuedBytes;
     }
@@ -361,26 +372,26 @@ public final class StateQuota {
     }
 
     /** Clients fill only half of the room with long queues, so that the handlers of what they have sent have the rest. */
-    private void checkQueue(BlockBuilder cut, Sending sending) throws Refusal {
-        Channel.Backlog queued = sending.channel().backlog(cut.run().state());
+    private void checkQueue(BlockBuilder builder, Sending sending) throws Refusal {
+        Channel.Backlog queued = sending.channel().backlog(builder.run().state());
         Limit passed = passedBy(queued.count() + sending.count(), queued.bytes() + sending.bytes());
         if (passed != null) {
             throw Overload.MESSAGE_QUEUE.refusal(nameOf(sending.channel()) + " is full ("
                     + node.limits().describe(passed) + "): its receiver is down or slow");
         }
-        checkLongQueue(cut, sending.channel(), room.queueBytes() / 2);
+        checkLongQueue(builder, sending.channel(), room.queueBytes() / 2);
     }
 
     /** Once all queues together take so much, only short ones may grow. */
-    private void checkLongQueue(BlockBuilder cut, Channel channel, long mostBytes) throws Refusal {
-        if (!queuesFit(cut, 0, mostBytes) && isLong(cut, channel)) {
+    private void checkLongQueue(BlockBuilder builder, Channel channel, long mostBytes) throws Refusal {
+        if (!queuesFit(builder, 0, mostBytes) && isLong(builder, channel)) {
             throw Overload.MESSAGE_QUEUE.refusal("the queues of " + group + " are full, and " + nameOf(channel)
                     + " is long: its receiver is down or slow");
         }
     }
 
-    private static boolean isLong(BlockBuilder cut, Channel channel) {
-        return channel.backlog(cut.run().state()).bytes() > SHORT_QUEUE_BYTES;
+    private static boolean isLong(BlockBuilder builder, Channel channel) {
+        return channel.backlog(builder.run().state()).bytes() > SHORT_QUEUE_BYTES;
     }
 
     private @Nullable Limit passedBy(long messages, long bytes) {

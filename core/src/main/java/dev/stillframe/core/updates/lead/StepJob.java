@@ -14,50 +14,50 @@ import java.util.function.LongPredicate;
 /** One step of a move, in the first block that is stamped after what it follows from. */
 public record StepJob(long after, Consumer<Steps.Edit> step, Runnable logged) implements Job {
     @Override
-    public boolean attempt(BlockBuilder cut) {
-        if (cut.stamp() <= after) {
+    public boolean attempt(BlockBuilder builder) {
+        if (builder.stamp() <= after) {
             return false;
         }
-        step.accept(new CutEdit(cut));
-        cut.want();
-        cut.whenLogged(logged);
+        step.accept(new CutEdit(builder));
+        builder.want();
+        builder.whenLogged(logged);
         return true;
     }
 
-    private record CutEdit(BlockBuilder cut) implements Steps.Edit {
+    private record CutEdit(BlockBuilder builder) implements Steps.Edit {
         @Override
         public WritableRows state() {
-            return cut.writes();
+            return builder.writes();
         }
 
         @Override
         public void place(Homes homes) {
-            cut.add(new Item.Place(homes));
+            builder.add(new Item.Place(homes));
         }
 
         @Override
         public void raiseIds(long ids) {
-            cut.add(new Item.RaiseIds(ids));
+            builder.add(new Item.RaiseIds(ids));
         }
 
         @Override
         public void adoptReceipts(String shard, Entry row) {
-            cut.add(new Item.Adopt(shard, row.value()));
+            builder.add(new Item.Adopt(shard, row.value()));
         }
 
         @Override
         public void bequeathReceipts(Entry row, List<String> heirs, LongFunction<String> ownerOf) {
-            KeyInheritance.bequeath(row, heirs, ownerOf).forEach(cut::add);
+            KeyInheritance.bequeath(row, heirs, ownerOf).forEach(builder::add);
         }
 
         @Override
         public void thinReceipts(Entry row, LongPredicate owned, boolean shardExists) {
-            KeyInheritance.thin(row, owned, shardExists).ifPresent(cut::add);
+            KeyInheritance.thin(row, owned, shardExists).ifPresent(builder::add);
         }
 
         @Override
         public void disownReceipts(byte[] key) {
-            cut.add(new Item.Disown(key));
+            builder.add(new Item.Disown(key));
         }
     }
 }

@@ -100,8 +100,8 @@ public final class StoredDataCheck {
         this.shards = next.shards().collect(Collectors.toMap(Shard::name, shard -> shard));
         this.limits = limits;
         this.rollback = PastReleases.isRollback(state, next.release());
-        this.repeated =
-                Deployment.of(state.get(Deployment.key())).apart() && LostReleases.includes(state, next.release());
+        this.repeated = Deployment.of(state.get(Deployment.key())).quarantined()
+                && LostReleases.includes(state, next.release());
         this.unrecorded = new HashMap<>();
         for (Leftovers.Service removed : leftovers.services()) {
             String step = removed.dropped() ? null : TypeRecovery.missingStep(state, next.release(), removed.name());

@@ -184,28 +184,28 @@ final class Try {
         return guess;
     }
 
-    /** Starts the reads that a run has found missing, once the cut has run. That run has itself read so many ranges. */
-    void ask(BlockBuilder cut, Task task, Set<Question> missing, int reads) {
-        ids = cut.run().ids();
+    /** Starts the reads that a run has found missing, once the open block has run. That run has itself read so many ranges. */
+    void ask(BlockBuilder builder, Task task, Set<Question> missing, int reads) {
+        ids = builder.run().ids();
         Collection<Question> guesses = rounds.guesses();
         rounds.start(missing);
-        seekRoom(cut, task, memory.count(missing, reads));
-        missing.forEach(question -> start(cut, task, question, budget));
+        seekRoom(builder, task, memory.count(missing, reads));
+        missing.forEach(question -> start(builder, task, question, budget));
         if (!guesses.isEmpty()) {
             Budget ofGuesses = Budget.of(node.limits());
             guesses.stream()
                     .filter(question -> !missing.contains(question))
-                    .forEach(question -> start(cut, task, question, ofGuesses));
+                    .forEach(question -> start(builder, task, question, ofGuesses));
         }
         move(State.RUNNABLE, State.AWAITING_ANSWERS);
     }
 
-    private void seekRoom(BlockBuilder cut, Task task, long bytes) {
+    private void seekRoom(BlockBuilder builder, Task task, long bytes) {
         if (bytes == 0) {
             return;
         }
-        cut.keep(bytes);
-        cut.afterRun(() -> {
+        builder.keep(bytes);
+        builder.afterRun(() -> {
             if (memory.hasRoom(bytes)) {
                 memory.hold(bytes);
             } else {
@@ -216,7 +216,7 @@ final class Try {
     }
 
     /** A question that is paid from any budget but the try's own is a guess. */
-    private void start(BlockBuilder cut, Task task, Question question, Budget paying) {
+    private void start(BlockBuilder builder, Task task, Question question, Budget paying) {
         Shard shard = task.invocation().shard();
         ServiceMethod method = task.invocation().method();
         Trail trail = new Trail(
@@ -226,14 +226,14 @@ final class Try {
                 true);
         outstanding.add(question);
         Consumer<Conclusion> done = conclusion -> arrived(task, question, conclusion, paying != budget);
-        cut.afterRun(() -> {
+        builder.afterRun(() -> {
             if (state != State.REFUSED) {
                 started.put(question, asker.ask(question, trail, frame, paying, done));
             }
         });
     }
 
-    /** On the replica's thread. A cut may keep the jobs for long, and the lanes go on answering meanwhile. */
+    /** On the replica's thread. An open block may keep the jobs for long, and the lanes go on answering meanwhile. */
     private void arrived(Task task, Question question, Conclusion conclusion, boolean guess) {
         long bytes = HeapBytes.of(conclusion.result().size());
         if (conclusion.refusal() == null && !memory.mayArrive(bytes)) {

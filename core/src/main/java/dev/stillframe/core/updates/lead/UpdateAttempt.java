@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tries of one update. A {@link Try} runs the update, starts the reads that it asks for at one frame, and runs it again as
- * their answers come. It succeeds if its code, its shard and its {@link Premises} are unchanged since that frame.
+ * their answers come. It succeeds if its code, its shard and its {@link ReadSet} are unchanged since that frame.
  */
 public final class UpdateAttempt {
 
@@ -176,45 +176,46 @@ public final class UpdateAttempt {
 
     /** Makes the update ready for this block, or returns null if it must wait for a later one. */
     @Nullable
-    public Ready attempt(BlockBuilder cut, Task.Maker maker) throws Refusal {
-        if (cut.stamp() <= after) {
+    public Ready attempt(BlockBuilder builder, Task.Maker maker) throws Refusal {
+        if (builder.stamp() <= after) {
             return null;
         }
-        if (isNearlyDue(cut) || !cut.admits(maker.subject())) {
+        if (isNearlyDue(builder) || !builder.admits(maker.subject())) {
             return null;
         }
         if (current != null
-                && !current.holdsUnder(cut.run().catalog(), maker.subject().shard())) {
+                && !current.holdsUnder(builder.run().catalog(), maker.subject().shard())) {
             reads = List.of();
-            begin(cut, cut.stamp());
+            begin(builder, builder.stamp());
         }
         if (current != null && hasConflict(current)) {
-            restart(cut, cut.stamp());
+            restart(builder, builder.stamp());
         }
-        if (current != null && wasOutrunByTheClock(current, cut)) {
+        if (current != null && wasOutrunByTheClock(current, builder)) {
             earlier = current.rounds.path();
-            begin(cut, cut.stamp());
+            begin(builder, builder.stamp());
         }
-        boolean awaitsLoan = loans != null && loans.waiter().mustWait(cut.stamp());
-        Ready ready =
-                !awaitsLoan && !awaitsRows() && (current == null || isRunnable(current, cut)) ? run(cut, maker) : null;
+        boolean awaitsLoan = loans != null && loans.waiter().mustWait(builder.stamp());
+        Ready ready = !awaitsLoan && !awaitsRows() && (current == null || isRunnable(current, builder))
+                ? run(builder, maker)
+                : null;
         waiting = ready == null;
         if (waiting && loans != null) {
-            loans.claimIds(cut);
+            loans.claimIds(builder);
         }
         if (claims.areLaid() && current != null && !isStuckOnLoan()) {
             leading.claimants().add(this);
-            claims.lay(cut, current, reads, waiting, false);
+            claims.lay(builder, current, reads, waiting, false);
             if (!readLentRow && waiting && leading.loans().isSought()) {
-                loanWait().waiter().reserve(cut.stamp(), claims.rows(current, reads));
+                loanWait().waiter().reserve(builder.stamp(), claims.rows(current, reads));
             }
         }
         return ready;
     }
 
     /** Once it is ready: refuses a token's frame if this group, or one that it read, may have lost what that frame showed. */
-    public void requireKept(BlockBuilder cut, long token, long mark) throws Refusal {
-        LostTime.requireKept(cut.run().catalog().lost(), token, mark);
+    public void requireKept(BlockBuilder builder, long token, long mark) throws Refusal {
+        LostTime.requireKept(builder.run().catalog().lost(), token, mark);
         for (Conclusion answer : used) {
             LostTime.requireKept(answer.lost(), token, mark);
         }
@@ -223,12 +224,12 @@ public final class UpdateAttempt {
         }
     }
 
-    private boolean isRunnable(Try attempt, BlockBuilder cut) throws Refusal {
+    private boolean isRunnable(Try attempt, BlockBuilder builder) throws Refusal {
         return switch (attempt.state()) {
             case RUNNABLE -> true;
             case AWAITING_ANSWERS -> false;
             case AWAITING_ORDER -> {
-                boolean inOrder = isInOrder(attempt.unordered(), cut);
+                boolean inOrder = isInOrder(attempt.unordered(), builder);
                 if (inOrder) {
                     attempt.foundInOrder();
                 }
@@ -239,20 +240,20 @@ public final class UpdateAttempt {
     }
 
     /**
-     * Carries its claim into the next cut, on the replica's thread, and notes what its reads wait for. A group that is down
+     * Carries its claim into the next open block, on the replica's thread, and notes what its reads wait for. A group that is down
      * must not stop this one's updates. A slow one may delay those that conflict.
      */
-    public void carryClaim(BlockBuilder cut) {
+    public void carryClaim(BlockBuilder builder) {
         Try attempt = Objects.requireNonNull(current);
         claims.watch(attempt, leading.seals()::isSilent);
         if (waiting) {
-            claims.lay(cut, attempt, reads, true, true);
+            claims.lay(builder, attempt, reads, true, true);
         }
     }
 
     /** A timer from a group whose time is a little ahead waits, or this shard's next update would be told an earlier time. */
-    private boolean isNearlyDue(BlockBuilder cut) {
-        long aheadMicros = earliestMicros - cut.timeAt(cut.stamp());
+    private boolean isNearlyDue(BlockBuilder builder) {
+        long aheadMicros = earliestMicros - builder.timeAt(builder.stamp());
         return aheadMicros > 0 && aheadMicros <= NEAR_MICROS;
     }
 
@@ -267,10 +268,10 @@ public final class UpdateAttempt {
     }
 
     /** A jump of the cluster clock takes a frame out of every group's window, though a new one can be served. */
-    private boolean wasOutrunByTheClock(Try attempt, BlockBuilder cut) {
+    private boolean wasOutrunByTheClock(Try attempt, BlockBuilder builder) {
         return attempt.state() == Try.State.REFUSED
                 && attempt.refusal().code() == Code.UNAVAILABLE
-                && cut.stamp() - attempt.frame > node.limits().micros(Limit.SNAPSHOT_WINDOW_MS);
+                && builder.stamp() - attempt.frame > node.limits().micros(Limit.SNAPSHOT_WINDOW_MS);
     }
 
     /** Sets the least that {@code cx.now()} gives. */
@@ -280,15 +281,15 @@ public final class UpdateAttempt {
     }
 
     /** Null if it must wait for rows. */
-    private @Nullable Ran execute(BlockBuilder cut, Task.Maker maker, long time) throws Refusal {
+    private @Nullable Ran execute(BlockBuilder builder, Task.Maker maker, long time) throws Refusal {
         if (loans != null) {
             loans.forgetRun();
         }
-        var answers = new AnsweredRun(current, this, cut);
+        var answers = new AnsweredRun(current, this, builder);
         var task = new Task[1];
-        Execution execution = rows.run(cut, maker.subject(), view -> {
-            task[0] = maker.make(cut.run().catalog(), node.limits());
-            return cut.run().execute(view, task[0], time, answers, node.limits());
+        Execution execution = rows.run(builder, maker.subject(), view -> {
+            task[0] = maker.make(builder.run().catalog(), node.limits());
+            return builder.run().execute(view, task[0], time, answers, node.limits());
         });
         if (execution == null) {
             return null;
@@ -297,7 +298,7 @@ public final class UpdateAttempt {
         return new Ran(task[0], execution, used, answers.missing);
     }
 
-    private @Nullable Ready run(BlockBuilder cut, Task.Maker maker) throws Refusal {
+    private @Nullable Ready run(BlockBuilder builder, Task.Maker maker) throws Refusal {
         // Tries of one frame may commit in any order, so they share its time, until their shard has seen a later one.
         boolean overtaken =
                 current != null && isOvertaken(current, maker.subject().shard());
@@ -305,18 +306,19 @@ public final class UpdateAttempt {
             earlier = earlier.untimed();
         }
         long time = Math.max(
-                earliestMicros, current == null || overtaken ? cut.timeAt(cut.stamp()) : current.rounds.timeMicros());
-        Ran ran = execute(cut, maker, time);
+                earliestMicros,
+                current == null || overtaken ? builder.timeAt(builder.stamp()) : current.rounds.timeMicros());
+        Ran ran = execute(builder, maker, time);
         if (ran != null
                 && loans != null
                 && ran.execution().transaction().timedShard() != null
                 && loans.strays()
-                && loans.microsSinceLastRun(cut) <= node.limits().micros(Limit.MAX_DEADLINE_MS)) {
+                && loans.microsSinceLastRun(builder) <= node.limits().micros(Limit.MAX_DEADLINE_MS)) {
             // It keeps its last time only if that is what leads to the rows which it has waited for,
             // and not through an outage.
-            ran = execute(cut, maker, loans.lastMicros());
+            ran = execute(builder, maker, loans.lastMicros());
             if (ran != null && loans.strays()) {
-                ran = execute(cut, maker, time);
+                ran = execute(builder, maker, time);
             } else {
                 time = loans.lastMicros();
             }
@@ -328,47 +330,47 @@ public final class UpdateAttempt {
         Execution execution = ran.execution();
         AtomicRows atomic = execution.transaction().atomicRows();
         if (atomic != null) {
-            Ready ready = loanWait().judge(cut, execution, atomic, time);
-            return ready != null && leading.fences().admit(cut, maker, task, execution) ? ready : null;
+            Ready ready = loanWait().judge(builder, execution, atomic, time);
+            return ready != null && leading.fences().admit(builder, maker, task, execution) ? ready : null;
         }
         Failure refusal = execution.result() instanceof Failure failure && !failure.wasThrown() ? failure : null;
         readLentRow = mayMeetLoans()
-                && loanWait().waiter().awaitsWhatItRead(cut.stamp(), execution.transaction(), refusal != null);
+                && loanWait().waiter().awaitsWhatItRead(builder.stamp(), execution.transaction(), refusal != null);
         if (readLentRow) {
             return null;
         }
         if (refusal != null) {
-            cut.show(execution.logged());
+            builder.show(execution.logged());
             throw new Refusal(refusal);
         }
-        if (!leading.fences().admit(cut, maker, task, execution)) {
+        if (!leading.fences().admit(builder, maker, task, execution)) {
             return null;
         }
         if (used.isEmpty() && ran.missing().isEmpty()) {
-            return unlessClaimed(cut, execution, time, null);
+            return unlessClaimed(builder, execution, time, null);
         }
         reads = execution.transaction().reads();
         // Order at the stamp of a block that may hold the update means that its reads are fresh.
-        Try attempt = current != null ? current : begin(cut, cut.stamp());
+        Try attempt = current != null ? current : begin(builder, builder.stamp());
         boolean changed = hasChanged(reads, attempt);
-        if (changed || hasLostIdsOrTime(cut, attempt, ran, overtaken)) {
+        if (changed || hasLostIdsOrTime(builder, attempt, ran, overtaken)) {
             // Other ids need no other frame, for which it would wait for a slow group again.
-            restart(cut, changed || claims.lost().timedShard() != null ? cut.stamp() : attempt.frame);
-            return run(cut, maker);
+            restart(builder, changed || claims.lost().timedShard() != null ? builder.stamp() : attempt.frame);
+            return run(builder, maker);
         }
         if (!ran.missing().isEmpty()) {
-            attempt.ask(cut, task, ran.missing(), reads.size());
+            attempt.ask(builder, task, ran.missing(), reads.size());
             return null;
         }
-        if (cut.stamp() <= attempt.frame) {
+        if (builder.stamp() <= attempt.frame) {
             return null;
         }
         ReadFrame at = attempt.readFrame(task, execution, used);
-        if (!isInOrder(at, cut)) {
+        if (!isInOrder(at, builder)) {
             attempt.awaitOrderOf(at);
             return null;
         }
-        return unlessClaimed(cut, execution, time, at);
+        return unlessClaimed(builder, execution, time, at);
     }
 
     private boolean mayMeetLoans() {
@@ -390,9 +392,9 @@ public final class UpdateAttempt {
      * Whether a run asks other questions than the last, having been given other ids or a later time. It would do so again
      * and again, so from now on it claims those.
      */
-    private boolean hasLostIdsOrTime(BlockBuilder cut, Try attempt, Ran ran, boolean overtaken) {
+    private boolean hasLostIdsOrTime(BlockBuilder builder, Try attempt, Ran ran, boolean overtaken) {
         Transaction transaction = ran.execution().transaction();
-        boolean otherIds = transaction.hasMadeIds() && cut.run().ids() != attempt.ids();
+        boolean otherIds = transaction.hasMadeIds() && builder.run().ids() != attempt.ids();
         String timed = overtaken ? transaction.timedShard() : null;
         if (ran.missing().isEmpty() || !(otherIds || timed != null) || attempt.hasNoAnswerBut(used)) {
             return false;
@@ -404,24 +406,25 @@ public final class UpdateAttempt {
     }
 
     /** If it is not and never will be, this begins another try. */
-    private boolean isInOrder(ReadFrame at, BlockBuilder cut) {
+    private boolean isInOrder(ReadFrame at, BlockBuilder builder) {
         Heights groups = new Heights(node.topology().groupBound());
         groups.addAll(at.heights());
         groups.add(node.group(), 0);
         Verdict verdict = leading.frames().orders(at.frame(), groups);
         if (verdict == Verdict.RUN) {
-            begin(cut, cut.stamp());
+            begin(builder, builder.stamp());
         } else if (verdict == Verdict.WAIT) {
-            cut.afterRun(() -> leading.frames().seek(at.frame(), groups));
+            builder.afterRun(() -> leading.frames().seek(at.frame(), groups));
         }
         return verdict == Verdict.STAND;
     }
 
-    private @Nullable Ready unlessClaimed(BlockBuilder cut, Execution execution, long time, @Nullable ReadFrame at) {
+    private @Nullable Ready unlessClaimed(
+            BlockBuilder builder, Execution execution, long time, @Nullable ReadFrame at) {
         if (mayMeetLoans()) {
             List<Range> called = current == null ? List.of() : current.calledReads();
             boolean writes = execution.result() instanceof Result.Value;
-            if (!loanWait().waiter().admit(cut.stamp(), execution.transaction(), called, writes, null)) {
+            if (!loanWait().waiter().admit(builder.stamp(), execution.transaction(), called, writes, null)) {
                 return null;
             }
         }
@@ -431,28 +434,28 @@ public final class UpdateAttempt {
         if (execution.result() instanceof Failure thrown) {
             return new Ready(execution, new Inputs(time, at, answers, thrown), null);
         }
-        return yielding.mustWait(cut, execution, at)
+        return yielding.mustWait(builder, execution, at)
                 ? null
                 : new Ready(execution, new Inputs(time, at, answers, null), null);
     }
 
     /** Begins a try in the place of one that another update has spoilt. */
-    private void restart(BlockBuilder cut, long frame) {
+    private void restart(BlockBuilder builder, long frame) {
         claims.lose(reads, Objects.requireNonNull(current).calledReads());
         node.counters().increment(Counter.CONFLICTS);
-        current = tryAt(cut, frame);
+        current = tryAt(builder, frame);
     }
 
-    private Try begin(BlockBuilder cut, long frame) {
+    private Try begin(BlockBuilder builder, long frame) {
         claims.beginAnew();
-        current = tryAt(cut, frame);
+        current = tryAt(builder, frame);
         return current;
     }
 
-    private Try tryAt(BlockBuilder cut, long frame) {
-        Catalog catalog = cut.run().catalog();
-        var rounds = new Rounds(catalog, earlier, cut.timeAt(frame));
-        cut.wantSeal(frame);
+    private Try tryAt(BlockBuilder builder, long frame) {
+        Catalog catalog = builder.run().catalog();
+        var rounds = new Rounds(catalog, earlier, builder.timeAt(frame));
+        builder.wantSeal(frame);
         return new Try(node, leading.turnstile(), leading.backlog(), this::ask, frame, catalog, rounds);
     }
 

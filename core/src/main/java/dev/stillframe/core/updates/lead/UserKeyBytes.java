@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * What each end user's idempotency keys, or their bars, take in a group. To bound its size it forgets those who hold the least, so
+ * What each end user's idempotency keys, or their tombstones, take in a group. To bound its size it forgets those who hold the least, so
  * nobody is charged with another's. A key counts for up to a quarter longer than it lasts. It belongs to whoever has the jobs.
  */
 public final class UserKeyBytes {

@@ -4,7 +4,7 @@ import dev.stillframe.core.base.thread.Owner;
 import java.util.ArrayDeque;
 
 /**
- * A leader's jobs, and all that they keep, belong to the service worker while a cut runs there. Whatever would touch them
+ * A leader's jobs, and all that they keep, belong to the service worker while an open block runs there. Whatever would touch them
  * meanwhile waits here. That is only what has arrived during one run, which has a limit of time.
  */
 public final class WorkerHandoff {

@@ -23,7 +23,7 @@ public final class WriteGate {
         NEW_WORK,
         /** Handlers, callees and loans, which a resharding needs in order to empty its queues. */
         WORK_UNDER_WAY,
-        /** Bars and erasures. They change no value that service code sees, so they go on after the final stop. */
+        /** Tombstones and erasures. They change no value that service code sees, so they go on after the final stop. */
         BOOKKEEPING
     }
 
@@ -67,7 +67,7 @@ public final class WriteGate {
             throw new IllegalStateException("a chore has run among the updates, where loans come and go");
         }
         lent = lent != null ? lent : new LentKeys(run.state());
-        return !run.catalog().isApart() && lent.has(row);
+        return !run.catalog().isQuarantined() && lent.has(row);
     }
 
     /** Whether the group has stopped for a final backup. */

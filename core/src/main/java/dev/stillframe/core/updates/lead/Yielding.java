@@ -28,34 +28,35 @@ final class Yielding {
     }
 
     /** Whether a run must wait, since it would spoil a claim. {@code at} is where its reads ran, if it called any. */
-    boolean mustWait(BlockBuilder cut, Execution execution, @Nullable ReadFrame at) {
+    boolean mustWait(BlockBuilder builder, Execution execution, @Nullable ReadFrame at) {
         long frame = at == null ? RecentWrites.NO_FRAME : at.frame();
         // Updates that share no row need ids and the time too, and any number of claimants may wait for a slow group.
-        boolean outOfTurn = cut.areTurnsWaived() || (yieldsTurnUntil != Long.MAX_VALUE && hasYieldedEnough(cut));
-        BlockBuilder.Claim spoilt = cut.claimAgainst(
+        boolean outOfTurn =
+                builder.areTurnsWaived() || (yieldsTurnUntil != Long.MAX_VALUE && hasYieldedEnough(builder));
+        BlockBuilder.Claim spoilt = builder.claimAgainst(
                 execution.transaction(),
                 frame,
-                claim -> !(outOfTurn && claim.premises().needTurn()) && yieldsTo(claim, at));
+                claim -> !(outOfTurn && claim.readSet().needTurn()) && yieldsTo(claim, at));
         if (spoilt != null) {
             yieldedFrame = spoilt.frame();
-            if (spoilt.premises().needTurn()) {
+            if (spoilt.readSet().needTurn()) {
                 yieldsTurnUntil =
                         Math.min(yieldsTurnUntil, node.now() + node.limits().micros(Limit.HOLD_MS) / 2);
             }
             return true;
         }
         if (outOfTurn) {
-            cut.waiveTurns();
+            builder.waiveTurns();
         }
         return false;
     }
 
     /** Its reply will wait for a late group too, though not for one that has long been silent. */
-    private boolean hasYieldedEnough(BlockBuilder cut) {
+    private boolean hasYieldedEnough(BlockBuilder builder) {
         long hold = node.limits().micros(Limit.HOLD_MS);
         return node.now() >= yieldsTurnUntil
                 || node.topology().groupNumbers().stream()
-                        .mapToLong(group -> cut.stamp() - cut.sealOf(group))
+                        .mapToLong(group -> builder.stamp() - builder.sealOf(group))
                         .anyMatch(late -> late > hold / 2 && late <= 2 * hold);
     }
 

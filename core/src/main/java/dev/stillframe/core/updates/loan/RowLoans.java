@@ -48,8 +48,8 @@ public final class RowLoans {
 
     private final Node node;
 
-    /** A term that is apart lends nothing, since it does not know yet which shards are its own. */
-    private final boolean apart;
+    /** A term that is quarantined lends nothing, since it does not know yet which shards are its own. */
+    private final boolean quarantined;
 
     private final MemoryPool pool;
     private final Correspondence notes;
@@ -79,7 +79,7 @@ public final class RowLoans {
     // The replica's thread may read these at any time.
     private volatile boolean busy;
 
-    /** A term that is apart takes its rows back only for a deployment. */
+    /** A term that is quarantined takes its rows back only for a deployment. */
     private volatile boolean takesBack;
 
     private volatile int lentCount;
@@ -87,9 +87,9 @@ public final class RowLoans {
     private volatile Set<Integer> silentBorrowers = Set.of();
 
     /** {@code state} is what earlier terms have left, and {@code random} is this term's own. */
-    public RowLoans(Node node, Rows state, long random, boolean apart) {
-        this.apart = apart;
-        this.takesBack = !apart;
+    public RowLoans(Node node, Rows state, long random, boolean quarantined) {
+        this.quarantined = quarantined;
+        this.takesBack = !quarantined;
         this.node = node;
         this.pool = node.memory().pool(Memory.Holder.LOANS);
         this.notes = new Correspondence(node);
@@ -131,8 +131,8 @@ public final class RowLoans {
     }
 
     public void receive(int group, LoanNote note) {
-        LoanNote wanted = apart ? note.aboutDebts(takesBack) : note;
-        if (apart && wanted.parts().isEmpty()) {
+        LoanNote wanted = quarantined ? note.aboutDebts(takesBack) : note;
+        if (quarantined && wanted.parts().isEmpty()) {
             // To those that would borrow from it, it is a silent group.
             return;
         }
@@ -323,7 +323,7 @@ public final class RowLoans {
                 case LoanNote.Recall recall -> borrower.receive(group, recall);
                 case LoanNote.Taken taken -> debts.receive(block, group, taken);
                 // A lost resharding or merge is repeated without waiting for loans, so this must come again after that.
-                case LoanNote.Return _ when apart && tables.anyIsFrozen(block) -> {}
+                case LoanNote.Return _ when quarantined && tables.anyIsFrozen(block) -> {}
                 case LoanNote.Return back -> {
                     bytes += lendings.receive(block, group, back);
                 }

@@ -29,16 +29,16 @@ import org.jspecify.annotations.Nullable;
 record Addressee(String shard, int group, boolean guessed) {
     /** Null if it cannot be told yet. This may run service code. */
     static @Nullable Addressee of(
-            BlockBuilder cut, Limits limits, String addressed, int addressedGroup, Letter letter) {
-        Catalog catalog = cut.run().catalog();
-        String name = MergedQueues.heirOf(catalog, cut.run().state(), addressed);
+            BlockBuilder builder, Limits limits, String addressed, int addressedGroup, Letter letter) {
+        Catalog catalog = builder.run().catalog();
+        String name = MergedQueues.heirOf(catalog, builder.run().state(), addressed);
         if (catalog.reshardedAs(name) != null && letter.callback() == null && letter.reply() == null) {
             Subject subject = new Subject(name, letter.method(), letter.argument());
             try {
-                if (!cut.admits(subject)) {
+                if (!builder.admits(subject)) {
                     return null;
                 }
-                name = ownerOf(cut, limits, subject).name();
+                name = ownerOf(builder, limits, subject).name();
             } catch (Refusal _) {
                 return new Addressee(name, catalog.groupOf(name, addressedGroup), true);
             }
@@ -46,8 +46,8 @@ record Addressee(String shard, int group, boolean guessed) {
         return new Addressee(name, catalog.groupOf(name, addressedGroup), false);
     }
 
-    static @Nullable Addressee of(BlockBuilder cut, Limits limits, Timer timer) {
-        Catalog catalog = cut.run().catalog();
+    static @Nullable Addressee of(BlockBuilder builder, Limits limits, Timer timer) {
+        Catalog catalog = builder.run().catalog();
         Shard first = catalog.reshardedAs(timer.channel().to());
         // The hash serves while the code lacks the handler or cannot read the argument, and the receiver's group may.
         String addressed = first == null || timer.keyHash().isEmpty()
@@ -55,7 +55,7 @@ record Addressee(String shard, int group, boolean guessed) {
                 : Shard.nameOf(
                         first.service().name(),
                         first.service().shardOf(timer.keyHash().getAsLong(), first.count()));
-        return of(cut, limits, addressed, timer.toGroup(), timer.letter());
+        return of(builder, limits, addressed, timer.toGroup(), timer.letter());
     }
 
     /**
@@ -89,8 +89,8 @@ record Addressee(String shard, int group, boolean guessed) {
     }
 
     /** A timer names no shard. One with no shard key blocks a split, unless the code then lacked its handler or release 0.4.0 ran. */
-    static void requireAllRowsFor(BlockBuilder cut, Limits limits, Message message) throws Refusal {
-        Catalog catalog = cut.run().catalog();
+    static void requireAllRowsFor(BlockBuilder builder, Limits limits, Message message) throws Refusal {
+        Catalog catalog = builder.run().catalog();
         Shard first = message.letter().wasTimer()
                 ? catalog.reshardedAs(message.channel().to())
                 : null;
@@ -101,7 +101,7 @@ record Addressee(String shard, int group, boolean guessed) {
         if (first != null
                 && handler != null
                 && first.count() > 1
-                && !hasShardKey(cut, limits, first, handler, message.letter())) {
+                && !hasShardKey(builder, limits, first, handler, message.letter())) {
             throw new Refusal(
                     Code.SERVICE_ERROR,
                     "this timer was set while " + first.service() + " had one shard, and its call of " + handler
@@ -110,17 +110,17 @@ record Addressee(String shard, int group, boolean guessed) {
     }
 
     private static boolean hasShardKey(
-            BlockBuilder cut, Limits limits, Shard first, ServiceMethod handler, Letter letter) throws Refusal {
+            BlockBuilder builder, Limits limits, Shard first, ServiceMethod handler, Letter letter) throws Refusal {
         return handler.hasShardKey()
-                && cut.guarded(
+                && builder.guarded(
                         new Subject(first.name(), letter.method(), letter.argument()),
                         () -> Arguments.ownerOf(first, handler, letter.argument(), limits) != null);
     }
 
-    private static Shard ownerOf(BlockBuilder cut, Limits limits, Subject subject) throws Refusal {
-        Shard addressed = cut.run().catalog().shard(subject.shard());
+    private static Shard ownerOf(BlockBuilder builder, Limits limits, Subject subject) throws Refusal {
+        Shard addressed = builder.run().catalog().shard(subject.shard());
         ServiceMethod handler = addressed.method(subject.method(), ServiceMethod.Kind.UPDATE);
-        return cut.guarded(
+        return builder.guarded(
                 subject,
                 () -> Objects.requireNonNullElse(
                         Arguments.ownerOf(addressed, handler, subject.argument(), limits), addressed));

@@ -47,34 +47,35 @@ public final class DroppedMail {
     }
 
     /** Does some more, and returns whether nothing is left. */
-    public boolean advance(BlockBuilder cut) {
-        return clearRows(cut) && drainQueues(cut);
+    public boolean advance(BlockBuilder builder) {
+        return clearRows(builder) && drainQueues(builder);
     }
 
-    /** The same for a group that is apart, and so sends nothing. The other groups have finished the drop. */
-    public boolean advanceAlone(BlockBuilder cut) {
-        return clearRows(cut) && Channel.all(cut.run().state()).stream().allMatch(channel -> settle(cut, channel));
+    /** The same for a group that is quarantined, and so sends nothing. The other groups have finished the drop. */
+    public boolean advanceAlone(BlockBuilder builder) {
+        return clearRows(builder)
+                && Channel.all(builder.run().state()).stream().allMatch(channel -> settle(builder, channel));
     }
 
     /** Returns whether a queue holds nothing more that could reach a new service of this name. */
-    private boolean settle(BlockBuilder cut, Channel channel) {
-        Rows state = cut.run().state();
+    private boolean settle(BlockBuilder builder, Channel channel) {
+        Rows state = builder.run().state();
         Channel.Backlog backlog = channel.backlog(state);
-        if (isOwn(cut, channel.to())) {
+        if (isOwn(builder, channel.to())) {
             List<Message> page = channel.page(state, backlog.pruned(), backlog.sent());
             if (page.isEmpty()) {
                 return true;
             }
             // A receiver in another group has failed them already.
-            boolean here = cut.run().catalog().groupOf(channel.to(), backlog.group()) == node.group();
+            boolean here = builder.run().catalog().groupOf(channel.to(), backlog.group()) == node.group();
             page.stream()
                     .filter(message -> here && !channel.received(state).has(message.name()))
-                    .forEach(message -> cut.add(
-                            new Item.Delivery(message, new Inputs(cut.stamp(), null, List.of(), dropped())), null));
-            cut.add(new Item.Prune(channel, page.getLast().sequence()));
+                    .forEach(message -> builder.add(
+                            new Item.Delivery(message, new Inputs(builder.stamp(), null, List.of(), dropped())), null));
+            builder.add(new Item.Prune(channel, page.getLast().sequence()));
             return false;
         }
-        if (!isOwn(cut, channel.from())) {
+        if (!isOwn(builder, channel.from())) {
             return true;
         }
         // What it has sent still runs, but its callbacks are gone.
@@ -85,9 +86,9 @@ public final class DroppedMail {
         }
         page.stream()
                 .filter(message -> message.letter().callback() != null)
-                .forEach(message -> channel.dropCallback(cut.writes(), message));
+                .forEach(message -> channel.dropCallback(builder.writes(), message));
         unhooked.put(channel, page.getLast().sequence());
-        cut.whenDiscarded(unhooked::clear);
+        builder.whenDiscarded(unhooked::clear);
         return false;
     }
 
@@ -96,58 +97,59 @@ public final class DroppedMail {
     }
 
     /** Does some more for the timers and the failed messages, and returns whether none was left. */
-    private boolean clearRows(BlockBuilder cut) {
+    private boolean clearRows(BlockBuilder builder) {
         Timer.Place timer = nextTimer;
         FailedMessage failed = lastFailed;
         boolean gone = failedAreGone;
-        cut.whenDiscarded(() -> {
+        builder.whenDiscarded(() -> {
             nextTimer = timer;
             lastFailed = failed;
             failedAreGone = gone;
         });
         if (timer != null) {
-            nextTimer = cancelTimers(cut, timer);
+            nextTimer = cancelTimers(builder, timer);
         } else if (!gone) {
-            failedAreGone = removeFailed(cut);
+            failedAreGone = removeFailed(builder);
         }
         return timer == null && gone;
     }
 
     /** Returns where to go on, or null at the end. */
-    private Timer.@Nullable Place cancelTimers(BlockBuilder cut, Timer.Place from) {
-        Rows state = cut.run().state();
+    private Timer.@Nullable Place cancelTimers(BlockBuilder builder, Timer.Place from) {
+        Rows state = builder.run().state();
         List<Timer> timers = Timer.first(state, Timer.activeShards(state), from, ROWS_PER_BLOCK);
         for (Timer timer : timers) {
-            if (isOwn(cut, timer.channel().from()) || isOwn(cut, timer.channel().to())) {
-                Timer.cancel(cut.writes(), timer.channel().from(), timer.id());
+            if (isOwn(builder, timer.channel().from())
+                    || isOwn(builder, timer.channel().to())) {
+                Timer.cancel(builder.writes(), timer.channel().from(), timer.id());
             }
         }
         return timers.isEmpty() ? null : timers.getLast().place().next();
     }
 
-    private boolean removeFailed(BlockBuilder cut) {
-        List<FailedMessage> page = FailedMessages.after(cut.run().state(), lastFailed, ROWS_PER_BLOCK);
+    private boolean removeFailed(BlockBuilder builder) {
+        List<FailedMessage> page = FailedMessages.after(builder.run().state(), lastFailed, ROWS_PER_BLOCK);
         for (FailedMessage failed : page) {
-            if (isOwn(cut, failed.message().channel().to())) {
-                FailedMessages.remove(cut.writes(), failed);
+            if (isOwn(builder, failed.message().channel().to())) {
+                FailedMessages.remove(builder.writes(), failed);
             }
             lastFailed = failed;
         }
         return page.isEmpty();
     }
 
-    private boolean drainQueues(BlockBuilder cut) {
-        Rows state = cut.run().state();
+    private boolean drainQueues(BlockBuilder builder) {
+        Rows state = builder.run().state();
         boolean empty = true;
         for (Channel channel : Channel.all(state)) {
             Channel.Backlog backlog = channel.backlog(state);
-            if (backlog.count() > 0 && isOwn(cut, channel.to())) {
+            if (backlog.count() > 0 && isOwn(builder, channel.to())) {
                 empty = false;
-                int group = cut.run().catalog().groupOf(channel.to(), backlog.group());
+                int group = builder.run().catalog().groupOf(channel.to(), backlog.group());
                 // A group that this one has yet to hear of lies beyond the bound.
                 boolean removed = node.topology().hasRemoved(group);
-                if (removed && !cut.isFull() && !Move.isPaused(state, channel.from())) {
-                    failUnsent(cut, channel, backlog);
+                if (removed && !builder.isFull() && !Move.isPaused(state, channel.from())) {
+                    failUnsent(builder, channel, backlog);
                 }
             }
         }
@@ -155,20 +157,21 @@ public final class DroppedMail {
     }
 
     /** A group can be removed only if it has received nothing, so none of these has been handled. */
-    private void failUnsent(BlockBuilder cut, Channel channel, Channel.Backlog backlog) {
+    private void failUnsent(BlockBuilder builder, Channel channel, Channel.Backlog backlog) {
 
-        for (Message message : channel.page(cut.run().state(), backlog.pruned(), backlog.sent())) {
-            channel.takeBack(cut.writes(), message.sequence());
+        for (Message message : channel.page(builder.run().state(), backlog.pruned(), backlog.sent())) {
+            channel.takeBack(builder.writes(), message.sequence());
             Letter answer = message.letter().answer(service.name(), dropped());
             if (answer != null) {
-                cut.post(new Channel(channel.from(), channel.from()), node.group(), answer);
+                builder.post(new Channel(channel.from(), channel.from()), node.group(), answer);
             }
         }
-        cut.whenLogged(() -> courier.rearranged());
+        builder.whenLogged(() -> courier.rearranged());
     }
 
-    private boolean isOwn(BlockBuilder cut, String shard) {
+    private boolean isOwn(BlockBuilder builder, String shard) {
         return service.shards()
-                .contains(MergedQueues.heirOf(cut.run().catalog(), cut.run().state(), shard));
+                .contains(MergedQueues.heirOf(
+                        builder.run().catalog(), builder.run().state(), shard));
     }
 }

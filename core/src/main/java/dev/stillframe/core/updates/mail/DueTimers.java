@@ -55,87 +55,87 @@ final class DueTimers {
     }
 
     /** Sends some of the timers before a place, and returns whether it has anything to remember. */
-    boolean send(BlockBuilder cut, Timer.Place until) {
-        if (held.isEmpty() || until.isBefore(frontier) || !noteOverdue(cut)) {
+    boolean send(BlockBuilder builder, Timer.Place until) {
+        if (held.isEmpty() || until.isBefore(frontier) || !noteOverdue(builder)) {
             held.clear();
             frontier = Timer.Place.FIRST;
         }
-        newestId = Timer.newestId(cut.run().state(), shard);
-        advanceFrontier(cut, until);
+        newestId = Timer.newestId(builder.run().state(), shard);
+        advanceFrontier(builder, until);
         Map<String, Channel.Backlog> ready = new HashMap<>();
         held.forEach((to, waiting) -> {
-            Channel.Backlog backlog = backlogTo(cut, to);
+            Channel.Backlog backlog = backlogTo(builder, to);
             Channel.Backlog others = backlog.pruned() >= waiting.turnAfter() ? backlog : Channel.Backlog.NONE;
-            if (hasRoom(cut, to, others)) {
+            if (hasRoom(builder, to, others)) {
                 ready.put(to, others);
             }
         });
-        while (!ready.isEmpty() && !cut.isFull()) {
-            catchUp(cut, ready);
+        while (!ready.isEmpty() && !builder.isFull()) {
+            catchUp(builder, ready);
         }
         return !held.isEmpty();
     }
 
     /** Finds the timers that have been set for a time behind the frontier, or returns false. */
-    private boolean noteOverdue(BlockBuilder cut) {
-        Rows state = cut.run().state();
+    private boolean noteOverdue(BlockBuilder builder) {
+        Rows state = builder.run().state();
         List<Timer.Place> places = Timer.setSince(state, shard, newestId, MOST_NEW_PER_BLOCK);
         for (Timer.Place place : places) {
             if (place.isBefore(frontier)) {
-                Addressee to = Addressee.of(cut, limits, Timer.at(state, shard, place));
+                Addressee to = Addressee.of(builder, limits, Timer.at(state, shard, place));
                 if (to == null) {
                     return false;
                 }
                 held.merge(
                         to.shard(),
-                        new Held(place, backlogTo(cut, to.shard()).sent()),
+                        new Held(place, backlogTo(builder, to.shard()).sent()),
                         (old, _) -> new Held(place.orEarlier(old.from()), old.turnAfter()));
             }
         }
         return places.size() < MOST_NEW_PER_BLOCK;
     }
 
-    private void advanceFrontier(BlockBuilder cut, Timer.Place until) {
+    private void advanceFrontier(BlockBuilder builder, Timer.Place until) {
         Iterator<Timer> timers =
-                Timer.between(cut.run().state(), shard, frontier, until).iterator();
-        for (int rows = 0; rows < ROWS_PER_PASS && timers.hasNext() && !cut.isFull(); rows++) {
+                Timer.between(builder.run().state(), shard, frontier, until).iterator();
+        for (int rows = 0; rows < ROWS_PER_PASS && timers.hasNext() && !builder.isFull(); rows++) {
             Timer timer = timers.next();
-            Addressee to = Addressee.of(cut, limits, timer);
+            Addressee to = Addressee.of(builder, limits, timer);
             if (to == null) {
                 return;
             }
-            if (!held.containsKey(to.shard()) && !offer(cut, timer, to, Channel.Backlog.NONE)) {
+            if (!held.containsKey(to.shard()) && !offer(builder, timer, to, Channel.Backlog.NONE)) {
                 held.put(
                         to.shard(),
-                        new Held(timer.place(), backlogTo(cut, to.shard()).sent()));
+                        new Held(timer.place(), backlogTo(builder, to.shard()).sent()));
             }
             frontier = timer.place().next();
         }
     }
 
     /** Reads on from the earliest of the addressees that have room, and takes out those that it has come by. */
-    private void catchUp(BlockBuilder cut, Map<String, Channel.Backlog> ready) {
+    private void catchUp(BlockBuilder builder, Map<String, Channel.Backlog> ready) {
         Timer.Place at = earliestOf(ready);
         Iterator<Timer> timers =
-                Timer.between(cut.run().state(), shard, at, frontier).iterator();
-        for (int rows = 0; rows < ROWS_PER_PASS && !cut.isFull(); rows++) {
+                Timer.between(builder.run().state(), shard, at, frontier).iterator();
+        for (int rows = 0; rows < ROWS_PER_PASS && !builder.isFull(); rows++) {
             if (!timers.hasNext()) {
                 held.keySet().removeAll(ready.keySet());
                 ready.clear();
                 return;
             }
             Timer timer = timers.next();
-            Addressee to = Addressee.of(cut, limits, timer);
+            Addressee to = Addressee.of(builder, limits, timer);
             if (to == null) {
                 break;
             }
             at = timer.place().next();
             Channel.Backlog others = ready.get(to.shard());
             if (others != null) {
-                boolean sent = offer(cut, timer, to, others);
+                boolean sent = offer(builder, timer, to, others);
                 held.put(
                         to.shard(),
-                        new Held(timer.place(), backlogTo(cut, to.shard()).sent()));
+                        new Held(timer.place(), backlogTo(builder, to.shard()).sent()));
                 if (!sent && ready.remove(to.shard()) != null && at.isBefore(earliestOf(ready))) {
                     return;
                 }
@@ -155,30 +155,30 @@ final class DueTimers {
                 .reduce(Timer.Place.END, Timer.Place::orEarlier);
     }
 
-    private boolean offer(BlockBuilder cut, Timer timer, Addressee to, Channel.Backlog others) {
-        if (!hasRoom(cut, to.shard(), others)) {
+    private boolean offer(BlockBuilder builder, Timer timer, Addressee to, Channel.Backlog others) {
+        if (!hasRoom(builder, to.shard(), others)) {
             return false;
         }
-        Timer.cancel(cut.writes(), shard, timer.id());
+        Timer.cancel(builder.writes(), shard, timer.id());
         Letter letter = to.guessed() && timer.keyHash().isEmpty()
                 ? timer.letter().unroutedAt(timer.dueMicros())
                 : timer.letter().dueAt(timer.dueMicros());
-        cut.post(new Channel(shard, to.shard()), to.group(), letter);
+        builder.post(new Channel(shard, to.shard()), to.group(), letter);
         node.counters().increment(Counter.TIMERS_FIRED);
         return true;
     }
 
     /** {@code others} is the part of the queue that is known to hold none of the timers that were passed over. */
-    private boolean hasRoom(BlockBuilder cut, String to, Channel.Backlog others) {
-        Reshard reshard = cut.reshard();
-        Channel.Backlog backlog = backlogTo(cut, to);
+    private boolean hasRoom(BlockBuilder builder, String to, Channel.Backlog others) {
+        Reshard reshard = builder.reshard();
+        Channel.Backlog backlog = backlogTo(builder, to);
         return (reshard == null || !reshard.holds(to))
-                && !Addressee.awaitsCode(cut.run().catalog(), cut.run().state(), to)
+                && !Addressee.awaitsCode(builder.run().catalog(), builder.run().state(), to)
                 && backlog.count() - others.count() < Math.clamp(limits.get(Limit.QUEUED_MESSAGES) / 2, 1, MOST_QUEUED)
                 && backlog.bytes() - others.bytes() <= limits.get(Limit.QUEUED_MESSAGE_BYTES) / 4;
     }
 
-    private Channel.Backlog backlogTo(BlockBuilder cut, String to) {
-        return new Channel(shard, to).backlog(cut.run().state());
+    private Channel.Backlog backlogTo(BlockBuilder builder, String to) {
+        return new Channel(shard, to).backlog(builder.run().state());
     }
 }

@@ -56,11 +56,11 @@ final class ExpiredEntries {
     }
 
     /** By row, the entries of those that are still as they were, and none of whose entries is lent. */
-    Map<byte[], List<byte[]>> deletableIn(BlockBuilder cut) {
+    Map<byte[], List<byte[]>> deletableIn(BlockBuilder builder) {
         Map<byte[], List<byte[]>> deletable = new TreeMap<>(Arrays::compareUnsigned);
         byRow.forEach((row, found) -> {
-            if (Arrays.equals(found.value(), cut.run().state().get(row))
-                    && found.entries().stream().noneMatch(cut.gate()::isLent)) {
+            if (Arrays.equals(found.value(), builder.run().state().get(row))
+                    && found.entries().stream().noneMatch(builder.gate()::isLent)) {
                 deletable.put(row, found.entries());
             }
         });

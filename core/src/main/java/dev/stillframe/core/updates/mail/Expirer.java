@@ -98,47 +98,48 @@ final class Expirer {
 
     private void start(ExpiringTable table, Snapshot state, List<byte[]> keys) {
         if (table.type.indexes().isEmpty()) {
-            starter.accept(cut -> delete(cut, table, keys, _ -> List.of()));
+            starter.accept(builder -> delete(builder, table, keys, _ -> List.of()));
             return;
         }
         node.host()
                 .bulkWorker()
                 .submit(
                         () -> new ExpiredEntries(table.shard, table.type, state, keys, node.limits()),
-                        entries -> starter.accept(cut -> delete(cut, table, keys, entries.deletableIn(cut)::get)));
+                        entries -> starter.accept(
+                                builder -> delete(builder, table, keys, entries.deletableIn(builder)::get)));
     }
 
     /** {@code entriesOf} gives what a row has in indexes, or null if that keeps it for now. */
     @SuppressWarnings("ReferenceEquality") // A table that was begun anew may have another expiry, or another group.
     private boolean delete(
-            BlockBuilder cut,
+            BlockBuilder builder,
             ExpiringTable table,
             List<byte[]> keys,
             Function<byte[], @Nullable List<byte[]>> entriesOf) {
-        Rows state = cut.run().state();
-        boolean writable = cut.run().catalog() == catalog
+        Rows state = builder.run().state();
+        boolean writable = builder.run().catalog() == catalog
                 && tables.containsValue(table)
-                && cut.gate().admits(Writer.NEW_WORK, table.shard.name());
+                && builder.gate().admits(Writer.NEW_WORK, table.shard.name());
         Set<byte[]> deleted = new TreeSet<>(Arrays::compareUnsigned);
         Set<byte[]> deletedEntries = new TreeSet<>(Arrays::compareUnsigned);
         for (byte[] key : keys) {
             byte[] value = state.get(key);
             long dueMicros = value == null ? RowExpiry.NEVER : table.expiry.dueMicros(value, 0, value.length);
             List<byte[]> entries = entriesOf.apply(key);
-            if (entries != null && !cut.gate().isLent(key) && writable && dueMicros <= cut.timerMicros()) {
-                cut.rewrite(Writer.NEW_WORK, table.shard, key, null);
+            if (entries != null && !builder.gate().isLent(key) && writable && dueMicros <= builder.timerMicros()) {
+                builder.rewrite(Writer.NEW_WORK, table.shard, key, null);
                 deleted.add(key);
                 deletedEntries.addAll(entries);
             } else {
                 // As if it were due only now, so that other tables have their turn.
-                table.note(key, Math.max(dueMicros, cut.timerMicros()));
+                table.note(key, Math.max(dueMicros, builder.timerMicros()));
             }
         }
-        deletedEntries.forEach(entry -> cut.rewrite(Writer.NEW_WORK, table.shard, entry, null));
-        leading.recentWrites().addDeleted(deletedEntries, cut.stamp());
-        leading.recentWrites().addDeleted(deleted, cut.stamp());
-        cut.want();
-        cut.whenLogged(() -> {
+        deletedEntries.forEach(entry -> builder.rewrite(Writer.NEW_WORK, table.shard, entry, null));
+        leading.recentWrites().addDeleted(deletedEntries, builder.stamp());
+        leading.recentWrites().addDeleted(deleted, builder.stamp());
+        builder.want();
+        builder.whenLogged(() -> {
             node.counters().add(Counter.ROWS_EXPIRED, deleted.size());
             rest(writable ? 0 : RETRY_MICROS);
         });

@@ -72,7 +72,7 @@ final class InboxJob implements Job {
     /** Messages up to this one fail rather than wait, at an operator's word. */
     private long skippedUpTo;
 
-    /** The stamp of the last cut in which it handled a message. */
+    /** The stamp of the last open block in which it handled a message. */
     private long handledAt;
 
     private long attemptedAt;
@@ -190,8 +190,8 @@ final class InboxJob implements Job {
     }
 
     @Override
-    public boolean hasMovedOnIn(BlockBuilder cut) {
-        return handledAt == cut.stamp();
+    public boolean hasMovedOnIn(BlockBuilder builder) {
+        return handledAt == builder.stamp();
     }
 
     @Override
@@ -212,16 +212,16 @@ final class InboxJob implements Job {
 
     /** It is over when the next message has never arrived. The sender repeats whatever came after a gap. */
     @Override
-    public boolean attempt(BlockBuilder cut) {
-        Catalog catalog = cut.run().catalog();
+    public boolean attempt(BlockBuilder builder) {
+        Catalog catalog = builder.run().catalog();
         // What comes for a shard that has been merged away is a late copy, or its sender will take it back.
         boolean elsewhere = catalog.groupOf(channel.to(), node.group()) != node.group()
-                || MergedQueues.isMergedAway(catalog, cut.run().state(), channel.to());
-        Reshard reshard = cut.reshard();
+                || MergedQueues.isMergedAway(catalog, builder.run().state(), channel.to());
+        Reshard reshard = builder.reshard();
         attemptedAt = node.now();
         paused = false;
         if (elsewhere
-                || !cut.gate().admits(Writer.WORK_UNDER_WAY, channel.to())
+                || !builder.gate().admits(Writer.WORK_UNDER_WAY, channel.to())
                 || (reshard != null && reshard.stops(channel))) {
             paused = true;
             trial = null;
@@ -229,7 +229,7 @@ final class InboxJob implements Job {
             // The sender hears where the shard has gone, and sends them there.
             return elsewhere;
         }
-        long next = nextAfter(channel.received(cut.run().state()));
+        long next = nextAfter(channel.received(builder.run().state()));
         queued.removeBefore(next);
         queued.trimAfter(Math.max(next, sought()));
         if (tried.sequence() != next) {
@@ -237,25 +237,25 @@ final class InboxJob implements Job {
             search = null;
         }
         if (search != null) {
-            makesRoom = Math.max(makesRoom, search.advance(cut, queued, next));
+            makesRoom = Math.max(makesRoom, search.advance(builder, queued, next));
             search = makesRoom > next ? null : search;
         }
         if (cause != null && node.now() < retryAt && queued.crowdsOthers()) {
             giveWay(next);
         }
         for (Message message; (message = queued.get(next)) != null; next++) {
-            NameSet received = channel.received(cut.run().state());
+            NameSet received = channel.received(builder.run().state());
             if (!isInTurn(message, received)) {
                 // The sender repeats whatever is still its own.
                 return true;
             }
-            if (cut.isFull() || (node.now() < retryAt && !claim.mayDraw()) || !handle(cut, message)) {
-                scoutBehind(cut, next);
+            if (builder.isFull() || (node.now() < retryAt && !claim.mayDraw()) || !handle(builder, message)) {
+                scoutBehind(builder, next);
                 return false;
             }
-            LostHistory.note(cut.writes(), received.last(), message, cut.stamp());
+            LostHistory.note(builder.writes(), received.last(), message, builder.stamp());
             queued.remove(next);
-            handledAt = cut.stamp();
+            handledAt = builder.stamp();
             path = null;
             trial = null;
             cause = null;
@@ -263,24 +263,24 @@ final class InboxJob implements Job {
             stuckSince = 0;
             node.counters().increment(Counter.MESSAGES_HANDLED);
             Message handled = message;
-            cut.whenLogged(() -> leading.acknowledgements().handled(handled, cut.stamp()));
-            cut.whenDiscarded(() -> takeBack(handled));
+            builder.whenLogged(() -> leading.acknowledgements().handled(handled, builder.stamp()));
+            builder.whenDiscarded(() -> takeBack(handled));
         }
         return cause == null && next > Math.max(makesRoom, skippedUpTo);
     }
 
     /** Messages run in order, so without this each that needs the disk would take a block of its own. */
-    private void scoutBehind(BlockBuilder cut, long next) {
+    private void scoutBehind(BlockBuilder builder, long next) {
         if (trial == null || !trial.awaitsRows() || scouts.stream().anyMatch(ColdRows.Wait::isLoading)) {
             return;
         }
         scouts.clear();
         for (Message later;
                 scouts.size() < MOST_SCOUTED
-                        && !cut.isFull()
+                        && !builder.isFull()
                         && (later = queued.get(next + 1 + scouts.size())) != null; ) {
             scouts.add(leading.coldRows().new Wait());
-            scouts.getLast().scout(cut, taskOf(leading, later), node.limits());
+            scouts.getLast().scout(builder, taskOf(leading, later), node.limits());
         }
     }
 
@@ -299,7 +299,7 @@ final class InboxJob implements Job {
         search = null;
     }
 
-    private boolean handle(BlockBuilder cut, Message message) {
+    private boolean handle(BlockBuilder builder, Message message) {
         if (!tried.equals(message.name())) {
             claim.withdraw();
             needsLonger = false;
@@ -316,45 +316,47 @@ final class InboxJob implements Job {
             path = null;
             tried = message.name();
         }
-        if (channel.received(cut.run().state()).has(message.name())) {
+        if (channel.received(builder.run().state()).has(message.name())) {
             // A callback would take the failure to mean that the handler has not run.
-            return fail(cut, message.with(message.letter().withoutCallback()), inDoubt());
+            return fail(builder, message.with(message.letter().withoutCallback()), inDoubt());
         }
         MessageName request = message.request();
-        if (request != null && !channel.reversed().awaitsOutcomeOf(cut.run().state(), request)) {
-            return fail(cut, message, strayOutcome());
+        if (request != null && !channel.reversed().awaitsOutcomeOf(builder.run().state(), request)) {
+            return fail(builder, message, strayOutcome());
         }
-        Failure hold =
-                leading.quarantine().holdOf(Task.subjectOf(message), cut.run().catalog());
+        Failure hold = leading.quarantine()
+                .holdOf(Task.subjectOf(message), builder.run().catalog());
         if (hold != null) {
-            return refused(cut, message, hold);
+            return refused(builder, message, hold);
         }
         try {
-            Addressee heir = Addressee.of(cut, node.limits(), channel.to(), node.group(), message.letter());
+            Addressee heir = Addressee.of(builder, node.limits(), channel.to(), node.group(), message.letter());
             if (heir == null || !heir.shard().equals(channel.to())) {
-                return heir != null && passOn(cut, message, heir);
+                return heir != null && passOn(builder, message, heir);
             }
-            Addressee.requireAllRowsFor(cut, node.limits(), message);
-            UpdateAttempt.Ready ready = trial.attempt(cut, taskOf(leading, message));
+            Addressee.requireAllRowsFor(builder, node.limits(), message);
+            UpdateAttempt.Ready ready = trial.attempt(builder, taskOf(leading, message));
             if (ready == null) {
                 trial.giveUpIfStuckOnLoan(channel.to() + "." + message.letter().method());
             }
             if (trial.rounds() > mostRounds()) {
                 trial.letGo();
-                return fail(cut, message, tooManyRounds(message));
+                return fail(builder, message, tooManyRounds(message));
             }
-            Reshard reshard = cut.reshard();
+            Reshard reshard = builder.reshard();
             boolean draining = reshard != null && reshard.drains(channel);
-            return ready != null && (draining || !cut.holdsMessagesOf(ready.execution())) && admit(cut, message, ready);
+            return ready != null
+                    && (draining || !builder.holdsMessagesOf(ready.execution()))
+                    && admit(builder, message, ready);
         } catch (Refusal e) {
             // One that has come this far may have too many rounds, which only a longer trial can show.
             needsLonger = trial.rounds() > mostRounds() / 4;
             path = trial.pathAfter(e.failure());
             wastedRounds += trial.wastedRounds();
             if (wastedRounds > mostRounds()) {
-                return fail(cut, message, everChangingCalls(message));
+                return fail(builder, message, everChangingCalls(message));
             }
-            return refused(cut, message, e.failure());
+            return refused(builder, message, e.failure());
         }
     }
 
@@ -395,26 +397,26 @@ final class InboxJob implements Job {
     }
 
     /** A leader of 0.2.0 sends a timer to the shard that had its key when it was set. */
-    private boolean passOn(BlockBuilder cut, Message message, Addressee heir) throws Refusal {
+    private boolean passOn(BlockBuilder builder, Message message, Addressee heir) throws Refusal {
         if (message.letter().isUnrouted()) {
             throw new Refusal(
                     Code.SERVICE_ERROR,
                     "this timer fell due while its sender's code could not find its shard, " + heir.shard()
                             + ", so later timers may have overtaken it. Retry it if that does no harm");
         }
-        return forward(cut, message, heir);
+        return forward(builder, message, heir);
     }
 
-    private boolean forward(BlockBuilder cut, Message message, Addressee heir) {
-        cut.add(failed(cut, message, new Failure(Code.UNAVAILABLE, "passed on to " + heir.shard())), null);
-        cut.post(new Channel(channel.to(), heir.shard()), heir.group(), message.letter());
+    private boolean forward(BlockBuilder builder, Message message, Addressee heir) {
+        builder.add(failed(builder, message, new Failure(Code.UNAVAILABLE, "passed on to " + heir.shard())), null);
+        builder.post(new Channel(channel.to(), heir.shard()), heir.group(), message.letter());
         return true;
     }
 
-    private boolean admit(BlockBuilder cut, Message message, UpdateAttempt.Ready ready) throws Refusal {
+    private boolean admit(BlockBuilder builder, Message message, UpdateAttempt.Ready ready) throws Refusal {
         boolean inTheWay = message.sequence() < makesRoom;
         try {
-            leading.quota().checkHandler(cut, ready, message, message.sequence() <= makesRoom, claim);
+            leading.quota().checkHandler(builder, ready, message, message.sequence() <= makesRoom, claim);
         } catch (Refusal e) {
             if (search == null && !inTheWay) {
                 search = new ShrinkSearch(leading);
@@ -422,32 +424,33 @@ final class InboxJob implements Job {
             throw e;
         }
 
-        return commit(cut, new Item.Delivery(message, ready.inputs()), ready.execution());
+        return commit(builder, new Item.Delivery(message, ready.inputs()), ready.execution());
     }
 
     /**
      * A passing refusal is retried, and so is a handler that a deployment has yet to bring. A lasting one is the message's
      * outcome, so that it blocks none behind it.
      */
-    private boolean refused(BlockBuilder cut, Message message, Failure failure) {
+    private boolean refused(BlockBuilder builder, Message message, Failure failure) {
         boolean undeployed = failure.code() == Code.NOT_FOUND;
-        if (undeployed && isDropped(cut, message)) {
+        if (undeployed && isDropped(builder, message)) {
             // The operator has said what becomes of these, so none is kept.
-            cut.add(failed(cut, message, failure), null);
+            builder.add(failed(builder, message, failure), null);
             return true;
         }
-        boolean foreign = undeployed || (Arguments.isOfAnotherRelease(failure) && !canRead(cut, message));
-        if ((foreign ? mayBeDeployedSoon(cut) : failure.code().isPassing()) && message.sequence() > skippedUpTo) {
+        boolean foreign = undeployed || (Arguments.isOfAnotherRelease(failure) && !canRead(builder, message));
+        if ((foreign ? mayBeDeployedSoon(builder) : failure.code().isPassing()) && message.sequence() > skippedUpTo) {
             return waitBecause(failure.message() + (foreign ? ": deploy again" : ""));
         }
-        return fail(cut, message, failure);
+        return fail(builder, message, failure);
     }
 
     /** If so, the value from another release was in one of its handler's calls. */
-    private boolean canRead(BlockBuilder cut, Message message) {
+    private boolean canRead(BlockBuilder builder, Message message) {
         Task.Maker maker = taskOf(leading, message);
         try {
-            var _ = cut.guarded(maker.subject(), () -> maker.make(cut.run().catalog(), node.limits()));
+            var _ = builder.guarded(
+                    maker.subject(), () -> maker.make(builder.run().catalog(), node.limits()));
             return true;
         } catch (Refusal e) {
             return false;
@@ -455,11 +458,12 @@ final class InboxJob implements Job {
     }
 
     /** With no deployment under way, a rollback has left the message behind, and it must not hold up its queue. */
-    private boolean mayBeDeployedSoon(BlockBuilder cut) {
-        List<Shard> service = cut.run().catalog().service(cut.run().catalog().serviceNameOf(channel.to()));
+    private boolean mayBeDeployedSoon(BlockBuilder builder) {
+        List<Shard> service =
+                builder.run().catalog().service(builder.run().catalog().serviceNameOf(channel.to()));
         return service == null
                 || Candidates.hasOneFor(
-                        cut.run().state(),
+                        builder.run().state(),
                         service.getFirst().placement().release().application());
     }
 
@@ -467,26 +471,26 @@ final class InboxJob implements Job {
      * The sender's group judges a request, since this one may never have run the service, or be about to run it again. A
      * reply may come from a group that never knew the service, but is always to a request from before it was removed.
      */
-    private boolean isDropped(BlockBuilder cut, Message message) {
-        Leftovers.Service removed = Leftovers.of(cut.run().state()).serviceOf(channel.to());
+    private boolean isDropped(BlockBuilder builder, Message message) {
+        Leftovers.Service removed = Leftovers.of(builder.run().state()).serviceOf(channel.to());
         return message.sequence() <= droppedUpTo
                 || (message.letter().reply() != null && removed != null && removed.dropped());
     }
 
-    private boolean fail(BlockBuilder cut, Message message, Failure failure) {
-        return commit(cut, failed(cut, message, failure), null);
+    private boolean fail(BlockBuilder builder, Message message, Failure failure) {
+        return commit(builder, failed(builder, message, failure), null);
     }
 
-    private static Item.Delivery failed(BlockBuilder cut, Message message, Failure failure) {
-        return new Item.Delivery(message, new Inputs(cut.stamp(), null, List.of(), failure));
+    private static Item.Delivery failed(BlockBuilder builder, Message message, Failure failure) {
+        return new Item.Delivery(message, new Inputs(builder.stamp(), null, List.of(), failure));
     }
 
     /** A failure goes to the callback, or else is kept. If neither can be, the message stays where it is. */
-    private boolean commit(BlockBuilder cut, Item.Delivery delivery, @Nullable Execution execution) {
+    private boolean commit(BlockBuilder builder, Item.Delivery delivery, @Nullable Execution execution) {
         Message message = delivery.message();
         if (message.sequence() > skippedUpTo && delivery.inputs().failure() != null) {
             try {
-                if (!leading.fences().admitFailure(cut, message)) {
+                if (!leading.fences().admitFailure(builder, message)) {
                     return waitBecause("it fails, and a deployment must judge it first");
                 }
             } catch (Refusal e) {
@@ -496,18 +500,18 @@ final class InboxJob implements Job {
         Failure failure =
                 message.letter().callback() == null ? delivery.inputs().failure() : null;
         if (failure != null) {
-            Addressee owner = Addressee.ofSalvagedCallback(cut.run().catalog(), message, failure);
+            Addressee owner = Addressee.ofSalvagedCallback(builder.run().catalog(), message, failure);
             if (owner != null) {
-                return forward(cut, message, owner);
+                return forward(builder, message, owner);
             }
             boolean skipped = message.sequence() <= skippedUpTo;
-            long roomBytes = skipped && leading.quota().admitsSkipped(cut)
+            long roomBytes = skipped && leading.quota().admitsSkipped(builder)
                     ? Long.MAX_VALUE
                     : node.settings().heapShareBytes(Limit.FAILED_MESSAGE_HEAP_PERCENT);
-            var letters = new ErasedLetters(cut.run().state(), cut.run().catalog());
+            var letters = new ErasedLetters(builder.run().state(), builder.run().catalog());
             var failed = new FailedMessage(
-                    message.with(letters.stripArrived(channel.to(), message.letter())), failure, cut.stamp());
-            if (!FailedMessages.keep(cut.writes(), failed, roomBytes)) {
+                    message.with(letters.stripArrived(channel.to(), message.letter())), failure, builder.stamp());
+            if (!FailedMessages.keep(builder.writes(), failed, roomBytes)) {
                 return waitBecause((skipped ? Stalled.SKIP_STOPPED + ": " : "") + "it fails, and "
                         + Topology.groupName(node.group())
                         + " has no room for more failed messages ("
@@ -515,11 +519,11 @@ final class InboxJob implements Job {
                         + failure.message().lines().findFirst().orElse(""));
             }
             node.counters().increment(Counter.MESSAGES_FAILED);
-            cut.whenLogged(() -> node.host()
+            builder.whenLogged(() -> node.host()
                     .serviceLog()
                     .unheard(channel.to() + "." + message.letter().method(), failure));
         }
-        cut.add(delivery, execution);
+        builder.add(delivery, execution);
         return true;
     }
 

@@ -137,20 +137,20 @@ public final class Mail {
     public Job jobFor(Ticket ticket, Triage triage) {
         return switch (triage.verb()) {
             case RETRY, DROP -> new TriageJob(node, ticket, triage);
-            case LIST_TIMERS, CANCEL_TIMERS -> new TimerPageJob(ticket, triage);
+            case LIST_TIMERS, CANCEL_TIMERS -> new TimerListJob(ticket, triage);
             case LIST ->
                 new RequestJob(
                         ticket,
-                        cut -> new Answer(MessageListing.toJson(
-                                cut.run().state(),
-                                cut.stamp(),
+                        builder -> new Answer(MessageListing.toJson(
+                                builder.run().state(),
+                                builder.stamp(),
                                 leading.courier().queues())));
-            case SKIP -> new RequestJob(ticket, cut -> skip(cut, triage.name()));
+            case SKIP -> new RequestJob(ticket, builder -> skip(builder, triage.name()));
         };
     }
 
-    private Answer skip(BlockBuilder cut, String queue) throws Refusal {
-        if (!leading.quota().admitsSkipped(cut)) {
+    private Answer skip(BlockBuilder builder, String queue) throws Refusal {
+        if (!leading.quota().admitsSkipped(builder)) {
             throw Overload.DISK.refusal(
                     Topology.groupName(node.group()) + " has no room left to keep the messages that would fail: "
                             + "first drop failed messages, or delete rows");

@@ -34,14 +34,14 @@ final class ShrinkSearch {
     }
 
     /** Goes on behind the {@code next} message, which need not be at hand, and returns the number of one that would make room, or 0. */
-    long advance(BlockBuilder cut, Inbox queued, long next) {
+    long advance(BlockBuilder builder, Inbox queued, long next) {
         long now = leading.node().now();
         if (searchedUpTo < next || now - searchedAt > REPEAT_MICROS) {
             searchedUpTo = next;
             searchedAt = now;
             trial = null;
         }
-        for (int tries = 0; tries < TRIES_PER_BLOCK && !cut.isFull(); tries++) {
+        for (int tries = 0; tries < TRIES_PER_BLOCK && !builder.isFull(); tries++) {
             Message message = queued.get(searchedUpTo + 1);
             if (message == null) {
                 break;
@@ -49,7 +49,7 @@ final class ShrinkSearch {
             searchedAt = now;
             try {
                 trial = trial != null ? trial : InboxJob.trialOf(leading, message);
-                UpdateAttempt.Ready ready = trial.attempt(cut, InboxJob.taskOf(leading, message));
+                UpdateAttempt.Ready ready = trial.attempt(builder, InboxJob.taskOf(leading, message));
                 if (ready == null) {
                     break;
                 }

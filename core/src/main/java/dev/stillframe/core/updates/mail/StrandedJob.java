@@ -29,28 +29,28 @@ record StrandedJob(Node node) implements Job {
     }
 
     @Override
-    public boolean attempt(BlockBuilder cut) {
-        Rows state = cut.run().state();
-        List<Channel> stranded = channels(state, cut.run().catalog());
+    public boolean attempt(BlockBuilder builder) {
+        Rows state = builder.run().state();
+        List<Channel> stranded = channels(state, builder.run().catalog());
         if (stranded.isEmpty()) {
             return true;
         }
         Channel channel = stranded.stream()
-                .filter(each -> cut.gate().admits(Writer.NEW_WORK, each.from()))
+                .filter(each -> builder.gate().admits(Writer.NEW_WORK, each.from()))
                 .findFirst()
                 .orElse(null);
         if (channel == null) {
             return false;
         }
         Channel.Backlog backlog = channel.backlog(state);
-        Reshard reshard = cut.reshard();
+        Reshard reshard = builder.reshard();
         for (Message message : channel.page(state, backlog.pruned(), backlog.sent())) {
-            Addressee to = Addressee.of(cut, node.limits(), channel.to(), backlog.group(), message.letter());
+            Addressee to = Addressee.of(builder, node.limits(), channel.to(), backlog.group(), message.letter());
             if (to == null || (reshard != null && reshard.holds(to.shard()))) {
                 break;
             }
-            channel.takeBack(cut.writes(), message.sequence());
-            cut.post(new Channel(channel.from(), to.shard()), to.group(), message.letter());
+            channel.takeBack(builder.writes(), message.sequence());
+            builder.post(new Channel(channel.from(), to.shard()), to.group(), message.letter());
         }
         return false;
     }

@@ -57,21 +57,21 @@ public final class TimerJob implements Job {
     }
 
     @Override
-    public boolean attempt(BlockBuilder cut) {
-        Rows state = cut.run().state();
-        cut.whenDiscarded(backlogs::clear);
-        if (!stranded.isEmpty() || !homes.equals(cut.run().catalog().homes())) {
-            stranded = StrandedJob.channels(state, cut.run().catalog()).stream()
+    public boolean attempt(BlockBuilder builder) {
+        Rows state = builder.run().state();
+        builder.whenDiscarded(backlogs::clear);
+        if (!stranded.isEmpty() || !homes.equals(builder.run().catalog().homes())) {
+            stranded = StrandedJob.channels(state, builder.run().catalog()).stream()
                     .map(Channel::from)
                     .toList();
-            cut.whenDiscarded(() -> homes = Homes.NONE);
+            builder.whenDiscarded(() -> homes = Homes.NONE);
         }
-        List<Release> running = cut.run().catalog().placements().stream()
+        List<Release> running = builder.run().catalog().placements().stream()
                 .map(Placement::release)
                 .toList();
-        if (!homes.equals(cut.run().catalog().homes()) || !code.equals(running)) {
+        if (!homes.equals(builder.run().catalog().homes()) || !code.equals(running)) {
             code = running;
-            homes = cut.run().catalog().homes();
+            homes = builder.run().catalog().homes();
             backlogs.clear();
         }
         List<String> shards = new ArrayList<>(Timer.activeShards(state));
@@ -80,50 +80,52 @@ public final class TimerJob implements Job {
         // A block may be full before the last shard has had its turn.
         Collections.rotate(shards, turns++);
         TimerSorting sorting = TimerSorting.of(state);
-        var due = new Timer.Place(cut.timerMicros(), Long.MAX_VALUE);
+        var due = new Timer.Place(builder.timerMicros(), Long.MAX_VALUE);
         for (String shard : shards) {
-            if (!cut.isFull() && !cut.run().catalog().isApart() && cut.gate().admits(Writer.NEW_WORK, shard)) {
+            if (!builder.isFull()
+                    && !builder.run().catalog().isQuarantined()
+                    && builder.gate().admits(Writer.NEW_WORK, shard)) {
                 Timer.Place until = sorting != null && sorting.covers(shard) ? due.orEarlier(sorting.next()) : due;
                 if (!backlogs.computeIfAbsent(shard, _ -> new DueTimers(node, shard))
-                        .send(cut, until)) {
+                        .send(builder, until)) {
                     backlogs.remove(shard);
                 }
             }
         }
         if (sorting != null) {
-            sort(cut, sorting);
+            sort(builder, sorting);
         }
         return true;
     }
 
-    private void sort(BlockBuilder cut, TimerSorting sorting) {
-        Rows state = cut.run().state();
+    private void sort(BlockBuilder builder, TimerSorting sorting) {
+        Rows state = builder.run().state();
         List<Timer> timers = Timer.first(state, sorting.sources(state), sorting.next(), SORTED_PER_BLOCK);
-        cut.want();
+        builder.want();
         if (timers.isEmpty()) {
-            TimerSorting.end(cut.writes());
+            TimerSorting.end(builder.writes());
             return;
         }
         for (Timer timer : timers) {
-            Channel channel = channelAfter(cut, sorting, timer);
+            Channel channel = channelAfter(builder, sorting, timer);
             if (channel == null) {
-                sorting.reached(cut.writes(), timer.place());
+                sorting.reached(builder.writes(), timer.place());
                 return;
             }
             if (!channel.equals(timer.channel())) {
-                Timer.cancel(cut.writes(), timer.channel().from(), timer.id());
-                timer.on(channel).store(cut.writes());
+                Timer.cancel(builder.writes(), timer.channel().from(), timer.id());
+                timer.on(channel).store(builder.writes());
             }
         }
-        sorting.reached(cut.writes(), timers.getLast().place().next());
+        sorting.reached(builder.writes(), timers.getLast().place().next());
     }
 
     /**
      * A timer follows the shard key of the update that set it. With none, it follows its own if the shard sent it to
      * itself, and otherwise the shard's number. Null if that cannot be told yet.
      */
-    private @Nullable Channel channelAfter(BlockBuilder cut, TimerSorting sorting, Timer timer) {
-        Catalog catalog = cut.run().catalog();
+    private @Nullable Channel channelAfter(BlockBuilder builder, TimerSorting sorting, Timer timer) {
+        Catalog catalog = builder.run().catalog();
         Channel old = timer.channel();
         if (timer.ownerHash().isPresent()) {
             List<Shard> shards = Objects.requireNonNull(catalog.service(sorting.service()));
@@ -131,7 +133,7 @@ public final class TimerJob implements Job {
             return new Channel(shards.get(owner).name(), old.to());
         }
         if (old.from().equals(old.to())) {
-            Addressee to = Addressee.of(cut, node.limits(), timer);
+            Addressee to = Addressee.of(builder, node.limits(), timer);
             return to == null ? null : new Channel(to.shard(), to.shard());
         }
         return new Channel(MergedQueues.heirOf(homes, catalog::isShard, old.from()), old.to());

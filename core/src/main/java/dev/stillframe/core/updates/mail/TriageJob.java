@@ -49,33 +49,33 @@ final class TriageJob implements Job {
     }
 
     @Override
-    public boolean attempt(BlockBuilder cut) {
-        Rows state = cut.run().state();
+    public boolean attempt(BlockBuilder builder) {
+        Rows state = builder.run().state();
         FailedMessage lastBefore = last;
         long countBefore = count;
-        cut.whenDiscarded(() -> {
+        builder.whenDiscarded(() -> {
             last = lastBefore;
             count = countBefore;
         });
-        cut.want();
+        builder.want();
         if (!triage.name().isEmpty()) {
-            Stream.ofNullable(FailedMessages.find(state, triage.name())).forEach(failed -> settle(cut, failed));
+            Stream.ofNullable(FailedMessages.find(state, triage.name())).forEach(failed -> settle(builder, failed));
         } else {
-            began = began == 0 ? cut.stamp() : began;
+            began = began == 0 ? builder.stamp() : began;
             List<FailedMessage> page = FailedMessages.after(state, last, MESSAGES_PER_BLOCK);
             page.stream()
                     .filter(failed -> failed.stamp() < began
                             && !(triage.verb() == Triage.Verb.RETRY && Salvage.isLaterTimer(failed)))
-                    .forEach(failed -> settle(cut, failed));
+                    .forEach(failed -> settle(builder, failed));
             if (!page.isEmpty()) {
                 last = page.getLast();
                 return false;
             }
             FailedMessages.shards(state).stream()
                     .filter(shard -> !Move.isPaused(state, shard))
-                    .forEach(shard -> FailedMessages.clearDiscarded(cut.writes(), shard));
+                    .forEach(shard -> FailedMessages.clearDiscarded(builder.writes(), shard));
         }
-        cut.reply(
+        builder.reply(
                 ticket,
                 passedOver
                         ? new Failure(
@@ -87,28 +87,28 @@ final class TriageJob implements Job {
     }
 
     /** A retry is a new message from its keeper, whose letter still names the first sender. */
-    private void settle(BlockBuilder cut, FailedMessage failed) {
+    private void settle(BlockBuilder builder, FailedMessage failed) {
         // A merge may have ended the shard of one that is salvaged, or that an earlier release has kept.
         String shard = MergedQueues.heirOf(
-                cut.run().catalog(),
-                cut.run().state(),
+                builder.run().catalog(),
+                builder.run().state(),
                 failed.message().channel().to());
-        Reshard reshard = cut.reshard();
-        if (!cut.gate().admits(Writer.NEW_WORK, shard)
+        Reshard reshard = builder.reshard();
+        if (!builder.gate().admits(Writer.NEW_WORK, shard)
                 || (failed.isSalvaged() && reshard != null && reshard.holds(shard))) {
-            passedOver |= !Move.isPartial(cut.run().state(), failed.keeper());
+            passedOver |= !Move.isPartial(builder.run().state(), failed.keeper());
             return;
         }
-        FailedMessages.remove(cut.writes(), failed);
+        FailedMessages.remove(builder.writes(), failed);
         if (triage.verb() == Triage.Verb.RETRY) {
             // A keeper's queue stays when the shard moves, so only a group that the others know for a keeper may have
             // one.
             boolean wasSalvaged = failed.isSalvaged()
                     || (Salvage.isKeeper(failed.message().channel().from())
-                            && PossibleKeepers.has(cut.run().state(), node.group()));
-            cut.post(
+                            && PossibleKeepers.has(builder.run().state(), node.group()));
+            builder.post(
                     new Channel(wasSalvaged ? Salvage.keeper(node.group()) : shard, shard),
-                    failed.isSalvaged() ? cut.run().catalog().groupOf(shard, failed.toGroup()) : node.group(),
+                    failed.isSalvaged() ? builder.run().catalog().groupOf(shard, failed.toGroup()) : node.group(),
                     failed.message().letter().retried());
         }
         count++;

@@ -97,7 +97,7 @@ final class Admission {
         this.settlements = new Ration(SETTLEMENTS_PER_SECOND, 1_000_000, node.now());
     }
 
-    /** Whether an update that has just arrived may wait for a turn. If not, it has been refused. A cut may be running. */
+    /** Whether an update that has just arrived may wait for a turn. If not, it has been refused. An open block may be running. */
     boolean admits(Ticket ticket, Request update) {
         Quota quota = quotas.isEmpty() ? null : quotas.get(MethodLine.Method.of(update));
         boolean overQuota = quota != null && quota.waiting + quota.coming >= sizeOf(quota);
@@ -121,7 +121,7 @@ final class Admission {
         return true;
     }
 
-    /** Between cuts, as are the methods below. */
+    /** Between open blocks, as are the methods below. */
     void add(CallJob call) {
         Quota quota = quotas.isEmpty() ? null : quotas.get(call.method());
         if (quota != null) {
@@ -136,7 +136,7 @@ final class Admission {
         room.forEach(action);
     }
 
-    /** After each cut, which had no room for so many jobs that could run. */
+    /** After each open block, which had no room for so many jobs that could run. */
     void review(boolean full, int jobsLeftOver) {
         long now = node.now();
         leftOver = jobsLeftOver;

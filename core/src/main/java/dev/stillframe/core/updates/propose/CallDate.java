@@ -6,8 +6,8 @@ import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
-import dev.stillframe.core.updates.block.Bar;
 import dev.stillframe.core.updates.block.BlockRun;
+import dev.stillframe.core.updates.block.Tombstone;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The end of a call's name, which says when and for which cluster the call was made. It need not be true. A call is barred no
- * earlier than its date, and its tries are refused from a while after its date, so they are refused before the bar is gone.
+ * earlier than its date, and its tries are refused from a while after its date, so they are refused before the tombstone is gone.
  *
  * @param cluster empty if its client has yet to be told
  */
 record CallDate(String cluster, long stamp) {
-    /** No cluster keeps a bar or a receipt for less. They age by running time, which never outruns the stamps. */
+    /** No cluster keeps a tombstone or a receipt for less. They age by running time, which never outruns the stamps. */
     private static final long LIFE_MICROS = 300_000_000;
 
     /** A receipt outlasts {@link #LIFE_MICROS} by more than this, so it is there for as long as its call can be settled. */
@@ -58,17 +58,17 @@ record CallDate(String cluster, long stamp) {
                         + run.stamp());
     }
 
-    /** Refuses a bar that could be gone while tries are still taken. */
+    /** Refuses a tombstone that could be gone while tries are still taken. */
     void requireReached(BlockRun run) throws Refusal {
         if (stamp > run.stamp()) {
             throw new Refusal(Code.UNAVAILABLE, "this call cannot be settled before the date in its Stillframe-Call");
         }
     }
 
-    /** Refuses a new bar once a try's receipt may have expired. Today's limit on keys cannot tell, since it may have been raised. */
+    /** Refuses a new tombstone once a try's receipt may have expired. Today's limit on keys cannot tell, since it may have been raised. */
     void requireRemembered(BlockRun run) throws Refusal {
         if (isOld(run)) {
-            throw new Refusal(Bar.FORGOTTEN);
+            throw new Refusal(Tombstone.FORGOTTEN);
         }
     }
 

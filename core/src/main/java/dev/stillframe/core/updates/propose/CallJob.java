@@ -16,12 +16,12 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.node.Node;
-import dev.stillframe.core.updates.block.Bar;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.block.Receipt;
 import dev.stillframe.core.updates.block.ReceiptTable;
 import dev.stillframe.core.updates.block.Task;
+import dev.stillframe.core.updates.block.Tombstone;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
@@ -41,13 +41,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client's update, from its arrival at the leader until it is in a block or refused. A request that settles a call goes the same
- * way, and so finds the same receipt or the same shard, but adds a {@link Bar} where a try would run.
+ * way, and so finds the same receipt or the same shard, but adds a {@link Tombstone} where a try would run.
  */
 final class CallJob implements Job {
     private final LeaderContext leading;
     private final Node node;
 
-    private final Bars bars;
+    private final Tombstones tombstones;
     private final UserKeyBytes userKeys;
     private final Ticket ticket;
     private final long arrivedAt;
@@ -79,11 +79,11 @@ final class CallJob implements Job {
     /** Its refusal, unless it turns out to have a receipt. */
     private @Nullable Failure shed;
 
-    CallJob(LeaderContext leading, Bars bars, UserKeyBytes userKeys, Ticket ticket, Command.Call call) {
+    CallJob(LeaderContext leading, Tombstones tombstones, UserKeyBytes userKeys, Ticket ticket, Command.Call call) {
         this.leading = leading;
         this.node = leading.node();
 
-        this.bars = bars;
+        this.tombstones = tombstones;
         this.userKeys = userKeys;
         this.ticket = ticket;
         this.arrivedAt = node.now();
@@ -160,48 +160,48 @@ final class CallJob implements Job {
     }
 
     @Override
-    public boolean attempt(BlockBuilder cut) {
+    public boolean attempt(BlockBuilder builder) {
         startedAt = startedAt == 0 ? node.now() : startedAt;
         try {
-            boolean over = advance(cut);
+            boolean over = advance(builder);
             waitedLong = !over && node.now() - startedAt >= node.limits().micros(Limit.HOLD_MS);
             return over;
         } catch (Refusal e) {
             trial.letGo();
-            cut.refuse(ticket, e.failure());
+            builder.refuse(ticket, e.failure());
             return true;
         }
     }
 
-    private boolean advance(BlockBuilder cut) throws Refusal {
+    private boolean advance(BlockBuilder builder) throws Refusal {
         // The receipt comes first. Until it is known to be missing, a refusal could deny what an earlier copy did.
         String key = request.receiptKey();
-        Receipt receipt = findReceipt(cut);
+        Receipt receipt = findReceipt(builder);
         if (receipt == null && key == null && mayHaveRun && !neverRan) {
-            receipt = findAttemptInAnyShard(cut);
+            receipt = findAttemptInAnyShard(builder);
             neverRan = receipt == null;
         }
-        if (receipt == null && isFromBeforeResharding(cut)) {
-            if (!readdress(cut)) {
+        if (receipt == null && isFromBeforeResharding(builder)) {
+            if (!readdress(builder)) {
                 return false;
             }
-            receipt = findReceipt(cut);
+            receipt = findReceipt(builder);
         }
         if (receipt != null) {
-            return replay(cut, receipt);
+            return replay(builder, receipt);
         }
-        return proceed(cut);
+        return proceed(builder);
     }
 
     /** For a call that has no receipt here. */
-    private boolean proceed(BlockBuilder cut) throws Refusal {
+    private boolean proceed(BlockBuilder builder) throws Refusal {
         String key = request.receiptKey();
-        if (key == null && ticket.attempt().expires() <= cut.run().expiredUpTo() && mayHaveRun) {
+        if (key == null && ticket.attempt().expires() <= builder.run().expiredUpTo() && mayHaveRun) {
             throw new Refusal(Replies.expired());
         }
-        int home = cut.run().catalog().groupOf(request.service(), node.group());
+        int home = builder.run().catalog().groupOf(request.service(), node.group());
         if (home != node.group()) {
-            cut.whenLogged(() -> leading.replies().sendOn(ticket, home));
+            builder.whenLogged(() -> leading.replies().sendOn(ticket, home));
             return true;
         }
         if (ticket.deadlineAt() <= node.now()) {
@@ -212,70 +212,70 @@ final class CallJob implements Job {
             throw new Refusal(shed);
         }
         // A group that has stopped still looks for its first reply in other shards, and refuses only to run it.
-        if (!cut.gate().admits(Writer.BOOKKEEPING, request.service())) {
-            refuseIfStopped(cut);
+        if (!builder.gate().admits(Writer.BOOKKEEPING, request.service())) {
+            refuseIfStopped(builder);
             return false;
         }
         if (key != null && !request.settles()) {
-            bars.requireOpen(cut, request, request.service());
-            cut.keyRoom().checkBeforeRun(request.service());
+            tombstones.requireOpen(builder, request, request.service());
+            builder.keyRoom().checkBeforeRun(request.service());
             if (request.byUser()) {
-                userKeys.recount(cut.run(), node.now());
-                cut.keyRoom().checkUser(request.service(), userKeys.heldBy(request.owner(), node.now()));
+                userKeys.recount(builder.run(), node.now());
+                builder.keyRoom().checkUser(request.service(), userKeys.heldBy(request.owner(), node.now()));
             }
         }
-        Parsed call = parse(cut);
+        Parsed call = parse(builder);
         if (call == null) {
             return false;
         }
         if (key != null) {
             if (search == null) {
-                search = leading.rerouting().search(cut, ticket, request, mostDecodedBytes());
+                search = leading.rerouting().search(builder, ticket, request, mostDecodedBytes());
             }
             if (search == null || !search.isOver()) {
                 return false;
             }
             Response first = search.found();
             if (first != null) {
-                cut.reply(ticket, first);
+                builder.reply(ticket, first);
                 return true;
             }
         }
-        requireRight(cut);
+        requireRight(builder);
         if (request.settles()) {
-            return bar(cut, makerOf(call));
+            return bar(builder, makerOf(call));
         }
-        refuseIfStopped(cut);
+        refuseIfStopped(builder);
         if (!namesShard) {
             // Its service may have had one shard when its sender chose this one.
-            Shard shard = cut.run().catalog().shard(request.service());
+            Shard shard = builder.run().catalog().shard(request.service());
             Arguments.requireRoutable(shard, shard.method(request.method(), ServiceMethod.Kind.UPDATE));
         }
-        UpdateAttempt.Ready ready = trial.attempt(cut, makerOf(call));
-        if (ready == null || cut.holdsMessagesOf(ready.execution())) {
+        UpdateAttempt.Ready ready = trial.attempt(builder, makerOf(call));
+        if (ready == null || builder.holdsMessagesOf(ready.execution())) {
             return false;
         }
-        trial.requireKept(cut, ticket.forward().after(), ticket.forward().tokenMark());
-        leading.quota().checkCall(cut, request.service(), ready);
+        trial.requireKept(builder, ticket.forward().after(), ticket.forward().tokenMark());
+        leading.quota().checkCall(builder, request.service(), ready);
         if (key != null) {
-            cut.keyRoom().checkAfterRun(request.service(), ready);
+            builder.keyRoom().checkAfterRun(request.service(), ready);
         }
-        Identity identity = key == null ? ticket.attempt() : cut.run().identityOf(key, request, call.argument());
+        Identity identity = key == null ? ticket.attempt() : builder.run().identityOf(key, request, call.argument());
         var item = new Item.Call(
                 request.service(), request.method(), call.argument(), request.caller(), identity, ready.inputs());
-        Receipt receipt = cut.run()
+        Receipt receipt = builder.run()
                 .receiptOf(
                         item,
                         ready.execution(),
-                        cut.add(item, ready.execution()).result());
+                        builder.add(item, ready.execution()).result());
         userKeys.add(receipt, node.now());
-        cut.replay(ticket, receipt);
+        builder.replay(ticket, receipt);
         return true;
     }
 
     /** A settlement is refused in other words, since a client takes an update's own refusal, given again, to hold for every try. */
-    private void requireRight(BlockBuilder cut) throws Refusal {
-        if (!hasRight(node, ticket.forward().keyMark(), request, cut)) {
+    private void requireRight(BlockBuilder builder) throws Refusal {
+        if (!hasRight(node, ticket.forward().keyMark(), request, builder)) {
             throw new Refusal(
                     Code.UNAUTHORIZED,
                     request.settles()
@@ -284,41 +284,41 @@ final class CallJob implements Job {
         }
     }
 
-    static boolean hasRight(Node node, long keyMark, Request request, BlockBuilder cut) {
+    static boolean hasRight(Node node, long keyMark, Request request, BlockBuilder builder) {
         KeyRights rights = node.host().keyRights();
         return request.admin()
                 ? rights.allow(keyMark, null)
                 : rights.allow(keyMark, request.service())
-                        || rights.allow(keyMark, cut.run().catalog().serviceNameOf(request.service()));
+                        || rights.allow(keyMark, builder.run().catalog().serviceNameOf(request.service()));
     }
 
-    private void refuseIfStopped(BlockBuilder cut) throws Refusal {
-        if (cut.gate().isStopped()) {
+    private void refuseIfStopped(BlockBuilder builder) throws Refusal {
+        if (builder.gate().isStopped()) {
             throw new Refusal(Deployment.onceStopped(node.group()));
         }
     }
 
-    private boolean bar(BlockBuilder cut, Task.Maker maker) throws Refusal {
-        if (!cut.admits(maker.subject())) {
+    private boolean bar(BlockBuilder builder, Task.Maker maker) throws Refusal {
+        if (!builder.admits(maker.subject())) {
             return false;
         }
-        OptionalLong shardKeyHash = cut.guarded(
+        OptionalLong shardKeyHash = builder.guarded(
                 maker.subject(),
-                () -> maker.make(cut.run().catalog(), node.limits()).shardKeyHash());
-        bars.add(cut, request, List.of(request.service()), shardKeyHash);
-        cut.passBarrier(ticket);
+                () -> maker.make(builder.run().catalog(), node.limits()).shardKeyHash());
+        tombstones.add(builder, request, List.of(request.service()), shardKeyHash);
+        builder.passBarrier(ticket);
         return true;
     }
 
-    private boolean isFromBeforeResharding(BlockBuilder cut) {
-        Shard first = cut.run().catalog().reshardedAs(request.service());
+    private boolean isFromBeforeResharding(BlockBuilder builder) {
+        Shard first = builder.run().catalog().reshardedAs(request.service());
         return first != null
-                && cut.run().catalog().homes().generationOf(first.service().name()) != generation;
+                && builder.run().catalog().homes().generationOf(first.service().name()) != generation;
     }
 
     /** Finds its shard by its key, since the node that sent it may have known other shards. Returns false if it must wait. */
-    private boolean readdress(BlockBuilder cut) throws Refusal {
-        Catalog catalog = cut.run().catalog();
+    private boolean readdress(BlockBuilder builder) throws Refusal {
+        Catalog catalog = builder.run().catalog();
         ServiceType service =
                 Objects.requireNonNull(catalog.reshardedAs(request.service())).service();
         ServiceMethod method = service.method(request.method());
@@ -326,10 +326,10 @@ final class CallJob implements Job {
         if (!current && method != null && method.hasShardKey()) {
             Request byKey = request.to(service.name());
             Subject subject = Parsed.subjectOf(byKey);
-            if (!cut.admits(subject)) {
+            if (!builder.admits(subject)) {
                 return false;
             }
-            parsed = parseWithinRoom(cut, byKey);
+            parsed = parseWithinRoom(builder, byKey);
             request = request.to(parsed.shard());
             search = null;
         }
@@ -339,15 +339,15 @@ final class CallJob implements Job {
         return true;
     }
 
-    private @Nullable Receipt findReceipt(BlockBuilder cut) {
+    private @Nullable Receipt findReceipt(BlockBuilder builder) {
         String key = request.receiptKey();
-        return cut.findReceipt(request.service(), key == null ? ticket.attempt() : new Identity.Key(key));
+        return builder.findReceipt(request.service(), key == null ? ticket.attempt() : new Identity.Key(key));
     }
 
     /** An attempt's receipt stays with the shard that ran it, which may have come and gone since its sender chose one. */
-    private @Nullable Receipt findAttemptInAnyShard(BlockBuilder cut) {
-        for (ReceiptTable shelf : cut.shelves()) {
-            Receipt found = shelf.keyed() ? null : cut.findReceipt(shelf.shard(), ticket.attempt());
+    private @Nullable Receipt findAttemptInAnyShard(BlockBuilder builder) {
+        for (ReceiptTable shelf : builder.shelves()) {
+            Receipt found = shelf.keyed() ? null : builder.findReceipt(shelf.shard(), ticket.attempt());
             if (found != null) {
                 return found;
             }
@@ -359,7 +359,7 @@ final class CallJob implements Job {
         return Task.makerOf(new Subject(request.service(), request.method(), call.argument()), request.caller());
     }
 
-    private boolean replay(BlockBuilder cut, Receipt receipt) throws Refusal {
+    private boolean replay(BlockBuilder builder, Receipt receipt) throws Refusal {
         if (!leading.node().memory().mayRepeat(receipt.result().size())) {
             if (ticket.deadlineAt() <= node.now()) {
                 throw new Refusal(
@@ -371,26 +371,26 @@ final class CallJob implements Job {
         // An upgrade may change how one text is understood, and a client may type one value in several ways.
         String key = request.receiptKey();
         if (key != null && !receipt.fingerprint().wasTypedAs(request)) {
-            Parsed call = parse(cut);
+            Parsed call = parse(builder);
             if (call == null) {
                 return false;
             }
             Predicate<Receipt> own = other -> other.fingerprint().wasTypedAs(request)
                     || other.fingerprint().wasUnderstoodAs(request, call.argument());
             if (!own.test(receipt)) {
-                Receipt inherited = cut.findInherited(request.service(), key, own);
+                Receipt inherited = builder.findInherited(request.service(), key, own);
                 if (inherited != null) {
-                    return replay(cut, inherited);
+                    return replay(builder, inherited);
                 }
                 if (request.settles()) {
                     // The other call's receipt keeps a try from running only until it expires.
-                    return proceed(cut);
+                    return proceed(builder);
                 }
                 throw new Refusal(
                         Code.BAD_REQUEST, "this idempotency key was used for another call of " + request.service());
             }
         }
-        cut.replay(ticket, receipt);
+        builder.replay(ticket, receipt);
         return true;
     }
 
@@ -402,14 +402,14 @@ final class CallJob implements Job {
     }
 
     /** The call as this block's code understands it, or null if it must wait. */
-    private @Nullable Parsed parse(BlockBuilder cut) throws Refusal {
-        Catalog catalog = cut.run().catalog();
+    private @Nullable Parsed parse(BlockBuilder builder) throws Refusal {
+        Catalog catalog = builder.run().catalog();
         if (parsed == null || !parsed.holdsFor(catalog)) {
             Subject subject = Parsed.subjectOf(request);
-            if (!cut.admits(subject)) {
+            if (!builder.admits(subject)) {
                 return null;
             }
-            parsed = parseWithinRoom(cut, request);
+            parsed = parseWithinRoom(builder, request);
             search = null;
         }
         return parsed;
@@ -422,10 +422,10 @@ final class CallJob implements Job {
                 : leading.node().memory().largeBytes();
     }
 
-    private Parsed parseWithinRoom(BlockBuilder cut, Request call) throws Refusal {
+    private Parsed parseWithinRoom(BlockBuilder builder, Request call) throws Refusal {
         long mostBytes = mostDecodedBytes();
-        Catalog catalog = cut.run().catalog();
-        return cut.guarded(
+        Catalog catalog = builder.run().catalog();
+        return builder.guarded(
                 Parsed.subjectOf(call), () -> leading.rerouting().parse(mostBytes, call, namesShard, catalog));
     }
 }

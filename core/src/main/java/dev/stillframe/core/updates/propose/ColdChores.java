@@ -33,13 +33,13 @@ final class ColdChores {
     /** A new block, which has been offered to some of the chores. */
     BlockBuilder attempt(Supplier<BlockBuilder> blocks, Predicate<Job> which) {
         while (true) {
-            BlockBuilder cut = blocks.get();
+            BlockBuilder builder = blocks.get();
             try {
-                chores.attempt(cut, job -> {
+                chores.attempt(builder, job -> {
                     last = job;
                     return which.test(job) && !waiting.contains(job);
                 });
-                return cut;
+                return builder;
             } catch (PageMiss miss) {
                 Job cold = Objects.requireNonNull(last);
                 waiting.add(cold);
@@ -47,8 +47,8 @@ final class ColdChores {
                     waiting.remove(cold);
                     loaded.run();
                 });
-                var _ = chores.settle(cut);
-                cut.discarded();
+                var _ = chores.settle(builder);
+                builder.discarded();
             } finally {
                 last = null;
             }

@@ -9,7 +9,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.group.catalog.Equipment;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Item;
-import dev.stillframe.core.updates.block.ShardlessBars;
+import dev.stillframe.core.updates.block.ShardlessTombstones;
 import dev.stillframe.core.updates.deploy.DeployJob;
 import dev.stillframe.core.updates.deploy.DropJob;
 import dev.stillframe.core.updates.deploy.Erasing;
@@ -30,18 +30,18 @@ final class CommandJobs {
     private final LeaderContext leading;
     private final Node node;
 
-    private final Bars bars;
+    private final Tombstones tombstones;
     private final UserKeyBytes userKeys;
     private final Mail mail;
     private final Mover mover;
     private final Resharder resharder;
     private final Rereads rereads;
 
-    CommandJobs(LeaderContext leading, Bars bars, Mail mail, Mover mover, Resharder resharder) {
+    CommandJobs(LeaderContext leading, Tombstones tombstones, Mail mail, Mover mover, Resharder resharder) {
         this.leading = leading;
         this.node = leading.node();
 
-        this.bars = bars;
+        this.tombstones = tombstones;
         this.userKeys = new UserKeyBytes(
                 leading.node().limits().micros(Limit.IDEMPOTENCY_MS),
                 leading.node().now());
@@ -53,92 +53,102 @@ final class CommandJobs {
 
     Job of(Ticket ticket) {
         return switch (ticket.forward().command()) {
-            case Command.Call call -> new CallJob(leading, bars, userKeys, ticket, call);
-            case Command.Recall recall -> new RecallJob(node, bars, ticket, recall.request(), recall.layout());
+            case Command.Call call -> new CallJob(leading, tombstones, userKeys, ticket, call);
+            case Command.Recall recall -> new RecallJob(node, tombstones, ticket, recall.request(), recall.layout());
             case Command.Install install ->
                 new DeployJob(leading, rereads, ticket, install.release(), install.consent(), install.jar());
             case Command.Activate activate ->
                 new DeployJob(leading, rereads, ticket, activate.release(), activate.consent(), null);
             case Command.AwaitSweep _ -> Erasing.awaitSweep(ticket, node::now);
             case Command.Equip equip
-            when ShardlessBars.isPage(equip.rows()) -> new RequestJob(ticket, cut -> Bars.adopt(cut, equip.rows()));
+            when ShardlessTombstones.isPage(equip.rows()) ->
+                new RequestJob(ticket, builder -> Tombstones.adopt(builder, equip.rows()));
             case Command.Equip equip ->
                 new RequestJob(
                         ticket,
-                        cut -> Equipment.take(
-                                cut.writes(),
-                                cut.run().catalog(),
+                        builder -> Equipment.take(
+                                builder.writes(),
+                                builder.run().catalog(),
                                 equip.rows(),
                                 equip.last(),
-                                homes -> cut.add(new Item.Place(homes))));
+                                homes -> builder.add(new Item.Place(homes))));
             case Command.Reserve reserve ->
                 new ReserveJob(ticket, reserve.holder(), new TurnWait(node, reserve.holder()));
             case Command.Renew renew -> new RenewalJob(ticket, renew.holder());
-            case Command.Unreserve done -> new RequestJob(ticket, cut -> ReserveJob.end(cut, done.holder()));
+            case Command.Unreserve done -> new RequestJob(ticket, builder -> ReserveJob.end(builder, done.holder()));
             case Command.Abandon abandon ->
                 new RequestJob(
                         ticket,
-                        cut -> DeployJob.abandon(
-                                cut, abandon.release(), abandon.refused(), abandon.attempts(), node.limits()));
+                        builder -> DeployJob.abandon(
+                                builder, abandon.release(), abandon.refused(), abandon.attempts(), node.limits()));
             case Command.StopReading stop -> new RequestJob(ticket, _ -> rereads.stop(stop.release(), stop.consent()));
             case Command.Withdraw withdraw ->
-                new RequestJob(ticket, cut -> DeployJob.withdraw(cut, withdraw.release()));
+                new RequestJob(ticket, builder -> DeployJob.withdraw(builder, withdraw.release()));
             case Command.Condemn condemn ->
-                new RequestJob(ticket, cut -> DropJob.condemn(cut, condemn.name(), condemn.named()));
+                new RequestJob(ticket, builder -> DropJob.condemn(builder, condemn.name(), condemn.named()));
             case Command.Drop drop -> new DropJob(node, leading.courier(), ticket, drop.name());
             case Command.Messages messages -> mail.jobFor(ticket, messages.triage());
             case Command.MoveShard move ->
                 new RequestJob(
                         ticket,
-                        cut -> mover.request(
-                                        cut.writes(),
-                                        cut.run().catalog(),
-                                        cut.stamp(),
+                        builder -> mover.request(
+                                        builder.writes(),
+                                        builder.run().catalog(),
+                                        builder.stamp(),
                                         move.shard(),
                                         move.group(),
                                         move.follows())
                                 .toAnswer());
             case Command.MakeWish make ->
-                new RequestJob(ticket, cut -> ChangeRow.wish(cut.writes(), node.topology(), node.group(), make.wish()));
+                new RequestJob(
+                        ticket,
+                        builder -> ChangeRow.wish(builder.writes(), node.topology(), node.group(), make.wish()));
             case Command.AdvanceChange advance ->
-                new RequestJob(ticket, cut -> ChangeRow.advance(cut.writes(), advance.wishId(), advance.next()));
+                new RequestJob(
+                        ticket, builder -> ChangeRow.advance(builder.writes(), advance.wishId(), advance.next()));
             case Command.InheritChange inherit ->
-                new RequestJob(ticket, cut -> ChangeRow.inherit(cut.writes(), node.topology(), inherit.change()));
+                new RequestJob(
+                        ticket, builder -> ChangeRow.inherit(builder.writes(), node.topology(), inherit.change()));
             case Command.WriteOff off ->
                 new RequestJob(
                         ticket,
-                        cut -> mover.writeOff(
-                                cut.writes(),
-                                cut.run().catalog(),
-                                cut.stamp(),
+                        builder -> mover.writeOff(
+                                builder.writes(),
+                                builder.run().catalog(),
+                                builder.stamp(),
                                 off.group(),
                                 off.epoch(),
                                 off.dropMessages()));
             case Command.RetireGroup retire ->
                 new RequestJob(
                         ticket,
-                        cut -> mover.retire(
-                                cut.writes(),
-                                cut.run().catalog(),
-                                cut.stamp(),
+                        builder -> mover.retire(
+                                builder.writes(),
+                                builder.run().catalog(),
+                                builder.stamp(),
                                 retire.epoch(),
-                                Belongings.describe(cut.writes())));
+                                Belongings.describe(builder.writes())));
             case Command.DescribeShards survey ->
                 new RequestJob(
                         ticket,
-                        cut -> Resharder.describe(cut.run().state(), cut.run().catalog(), survey.service()));
+                        builder -> Resharder.describe(
+                                builder.run().state(), builder.run().catalog(), survey.service()));
             case Command.ReshardService reshard ->
                 new RequestJob(
                         ticket,
-                        cut -> resharder.request(
-                                cut.writes(), cut.run().catalog(), cut.stamp(), reshard.service(), reshard.shards()));
-            case Command.Stop _ -> new RequestJob(ticket, cut -> FinalStop.put(cut.writes(), cut.stamp()));
+                        builder -> resharder.request(
+                                builder.writes(),
+                                builder.run().catalog(),
+                                builder.stamp(),
+                                reshard.service(),
+                                reshard.shards()));
+            case Command.Stop _ -> new RequestJob(ticket, builder -> FinalStop.put(builder.writes(), builder.stamp()));
             case Command.Barrier barrier ->
-                cut -> {
+                builder -> {
                     if (barrier.testifies()) {
-                        cut.testify(ticket);
+                        builder.testify(ticket);
                     } else {
-                        cut.passBarrier(ticket);
+                        builder.passBarrier(ticket);
                     }
                     return true;
                 };

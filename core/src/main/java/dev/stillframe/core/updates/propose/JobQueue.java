@@ -14,7 +14,7 @@ final class JobQueue {
     /** The place of a client's update that has not begun. Which update gets it is decided only when its time has come. */
     private record Turn(WaitingRoom room) implements Job {
         @Override
-        public boolean attempt(BlockBuilder cut) {
+        public boolean attempt(BlockBuilder builder) {
             throw new IllegalStateException("a turn was not given to any update");
         }
     }
@@ -26,7 +26,7 @@ final class JobQueue {
     private final List<Job> over = new ArrayList<>();
     private int size;
 
-    /** Stalled jobs may be many and costly to try, so while others are left over, they get only every second cut. */
+    /** Stalled jobs may be many and costly to try, so while others are left over, they get only every second open block. */
     private boolean skipsStalled;
 
     private boolean metStalled;
@@ -46,7 +46,7 @@ final class JobQueue {
         add(new Turn(room));
     }
 
-    /** Takes away the last ones, between cuts. */
+    /** Takes away the last ones, between open blocks. */
     void removeTurns(int count) {
         List<Job> others = new ArrayList<>();
         for (int left = count; left > 0; ) {
@@ -70,27 +70,27 @@ final class JobQueue {
         return unattempted;
     }
 
-    /** Offers a cut to the jobs until it is full. After a stall, this goes on with the job that stalled. */
-    void attempt(BlockBuilder cut) {
-        attempt(cut, job -> !skipsStalled || !job.isStalled());
+    /** Offers an open block to the jobs until it is full. After a stall, this goes on with the job that stalled. */
+    void attempt(BlockBuilder builder) {
+        attempt(builder, job -> !skipsStalled || !job.isStalled());
     }
 
     /** The other jobs wait. */
-    void attempt(BlockBuilder cut, Predicate<Job> which) {
-        while (!unattempted.isEmpty() && !cut.isFull()) {
+    void attempt(BlockBuilder builder, Predicate<Job> which) {
+        while (!unattempted.isEmpty() && !builder.isFull()) {
             WaitingRoom room = unattempted.element() instanceof Turn turn ? turn.room() : null;
             if (room != null) {
                 unattempted.remove();
-                unattempted.addFirst(room.draw(cut));
+                unattempted.addFirst(room.draw(builder));
             }
             metStalled |= unattempted.element().isStalled();
             boolean done =
-                    which.test(unattempted.element()) && unattempted.element().attempt(cut);
+                    which.test(unattempted.element()) && unattempted.element().attempt(builder);
             if (room != null) {
-                room.charge(cut);
+                room.charge(builder);
             }
             Job job = unattempted.remove();
-            (done ? over : job.hasMovedOnIn(cut) ? movedOn : waiting).add(job);
+            (done ? over : job.hasMovedOnIn(builder) ? movedOn : waiting).add(job);
         }
     }
 
@@ -98,8 +98,8 @@ final class JobQueue {
         return !unattempted.isEmpty();
     }
 
-    /** Ends a cut's attempts, and returns for how many jobs it had no room, apart from those that are stalled. */
-    int settle(BlockBuilder cut) {
+    /** Ends an open block's attempts, and returns for how many jobs it had no room, apart from those that are stalled. */
+    int settle(BlockBuilder builder) {
         int leftOver = countUnstalled(unattempted);
         if (hasUnattempted() && !skipsStalled) {
             movedOn.addAll(take(waiting, Job::isStalled));
@@ -113,11 +113,11 @@ final class JobQueue {
         waiting.clear();
         over.clear();
         gone.forEach(ended);
-        cut.whenDiscarded(() -> putFirst(gone));
+        builder.whenDiscarded(() -> putFirst(gone));
         return leftOver;
     }
 
-    /** Between cuts. */
+    /** Between open blocks. */
     void bringForward(Predicate<Job> which) {
         putFirst(take(unattempted, which));
     }
@@ -136,7 +136,7 @@ final class JobQueue {
         return taken;
     }
 
-    /** Between cuts. */
+    /** Between open blocks. */
     void putFirst(List<Job> jobs) {
         jobs.reversed().forEach(unattempted::addFirst);
         size = unattempted.size();

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * enters the log once another replica has reproduced it. If one cannot, it and all behind it are discarded, and their jobs
  * are done again.
  *
- * <p>A large block is hashed on a worker of its own, while the next one runs. Blocks are hashed one at a time and in order, and no cut
+ * <p>A large block is hashed on a worker of its own, while the next one runs. Blocks are hashed one at a time and in order, and no open block
  * begins behind more than one that is unhashed.
  */
 final class Pipeline {
@@ -41,15 +41,15 @@ final class Pipeline {
     private final Raft raft;
     private final Panel panel;
     private final Proposer.Events events;
-    private final ArrayDeque<BlockBuilder> cuts = new ArrayDeque<>();
+    private final ArrayDeque<BlockBuilder> builders = new ArrayDeque<>();
 
-    /** The oldest cut has been reproduced, and waits for the log. */
+    /** The oldest open block has been reproduced, and waits for the log. */
     private boolean reproduced;
 
-    /** No cut can enter the log any more. They are discarded as soon as the jobs are not in use. */
+    /** No open block can enter the log any more. They are discarded as soon as the jobs are not in use. */
     private boolean spoilt;
 
-    /** Those of the cuts that wait to be hashed. The first is being. */
+    /** Those of the open blocks that wait to be hashed. The first is being. */
     private final ArrayDeque<BlockBuilder> unhashed = new ArrayDeque<>();
 
     /** The block that the first of those follows. */
@@ -71,7 +71,7 @@ final class Pipeline {
         return unhashed.size() <= 1;
     }
 
-    /** What the next cut follows. */
+    /** What the next open block follows. */
     Tip tip() {
         if (!hasTip()) {
             throw new IllegalStateException(unhashed.size() + " blocks are unhashed, and no cut can see them all");
@@ -81,21 +81,21 @@ final class Pipeline {
                 : unhashed.element().run().tip(Objects.requireNonNull(beforeUnhashed));
     }
 
-    /** Gives the step that ends the next cut, on whichever thread runs that. It hashes a small block at once, to spare two hand-offs. */
+    /** Gives the step that ends the next open block, on whichever thread runs that. It hashes a small block at once, to spare two hand-offs. */
     Consumer<BlockBuilder> ending() {
         AppliedBlock before = unhashed.isEmpty() ? lastHashed() : null;
-        return cut -> {
-            cut.end();
-            if (before != null && !cut.run().isWorthHashingApart(node.host().leastUpdatesHashedApart())) {
-                cut.hashed(cut.hash(before));
+        return builder -> {
+            builder.end();
+            if (before != null && !builder.run().isWorthHashingApart(node.host().leastUpdatesHashedApart())) {
+                builder.hashed(builder.hash(before));
             }
         };
     }
 
     private AppliedBlock lastHashed() {
-        for (BlockBuilder cut : cuts.reversed()) {
-            if (cut.product() != null) {
-                return cut.product().finished().applied();
+        for (BlockBuilder builder : builders.reversed()) {
+            if (builder.product() != null) {
+                return builder.product().finished().applied();
             }
         }
         AppliedBlock logged = leading.ledger().tip();
@@ -103,7 +103,7 @@ final class Pipeline {
         return logged;
     }
 
-    /** Changes whenever cuts are discarded. */
+    /** Changes whenever open blocks are discarded. */
     Object branch() {
         return branch;
     }
@@ -113,49 +113,49 @@ final class Pipeline {
     }
 
     int size() {
-        return cuts.size();
+        return builders.size();
     }
 
     int hashedCount() {
-        return cuts.size() - unhashed.size();
+        return builders.size() - unhashed.size();
     }
 
     boolean hasRoom() {
-        return !spoilt && cuts.size() < Panel.MOST_UNDECIDED && bytes < MOST_BYTES;
+        return !spoilt && builders.size() < Panel.MOST_UNDECIDED && bytes < MOST_BYTES;
     }
 
-    /** Takes a cut that has run. One that made no block still has replies, which rest on the state before it. */
-    void add(BlockBuilder cut, boolean crowded) {
-        cuts.add(cut);
-        bytes += cut.heldBytes();
-        if (cut.makesBlock() && cut.product() == null) {
-            unhashed.add(cut);
+    /** Takes an open block that has run. One that made no block still has replies, which rest on the state before it. */
+    void add(BlockBuilder builder, boolean crowded) {
+        builders.add(builder);
+        bytes += builder.heldBytes();
+        if (builder.makesBlock() && builder.product() == null) {
+            unhashed.add(builder);
             if (unhashed.size() == 1) {
-                hash(cut, crowded);
+                hash(builder, crowded);
             }
         } else {
-            ask(cut, crowded);
+            ask(builder, crowded);
         }
     }
 
-    private void hash(BlockBuilder cut, boolean crowded) {
+    private void hash(BlockBuilder builder, boolean crowded) {
         AppliedBlock before = lastHashed();
         beforeUnhashed = before;
         // As in log(), consensus may have added an entry of its own.
-        spoilt |= !cut.run().follows(before);
+        spoilt |= !builder.run().follows(before);
         if (spoilt) {
             return;
         }
         Object ownBranch = branch;
-        node.host().hashWorker().submit(() -> cut.hash(before), product -> {
+        node.host().hashWorker().submit(() -> builder.hash(before), product -> {
             if (ownBranch.equals(branch)) {
                 unhashed.remove();
                 beforeUnhashed = null;
-                bytes -= cut.heldBytes();
-                cut.hashed(product);
-                bytes += cut.heldBytes();
+                bytes -= builder.heldBytes();
+                builder.hashed(product);
+                bytes += builder.heldBytes();
                 node.timers().refresh();
-                ask(cut, crowded);
+                ask(builder, crowded);
                 if (!unhashed.isEmpty()) {
                     hash(unhashed.element(), crowded);
                 }
@@ -168,8 +168,8 @@ final class Pipeline {
         spoilt = true;
     }
 
-    private void ask(BlockBuilder cut, boolean crowded) {
-        BlockBuilder.Product product = cut.product();
+    private void ask(BlockBuilder builder, boolean crowded) {
+        BlockBuilder.Product product = builder.product();
         if (product != null && product.proposal() != null && !spoilt) {
             panel.ask(product.proposal(), crowded);
         }
@@ -179,24 +179,24 @@ final class Pipeline {
         panel.receive(replica, finding);
     }
 
-    /** Logs the cuts that are ready, and counts what the rest hold. Call it before each cut. */
+    /** Logs the open blocks that are ready, and counts what the rest hold. Call it before each open block. */
     void advance() {
-        while (!spoilt && !cuts.isEmpty() && log(cuts.element())) {
-            bytes -= cuts.element().heldBytes();
-            cuts.remove().logged();
+        while (!spoilt && !builders.isEmpty() && log(builders.element())) {
+            bytes -= builders.element().heldBytes();
+            builders.remove().logged();
         }
         leading.node()
                 .memory()
                 .holds(Memory.Holder.OUTGOING, bytes + leading.replies().heldBytes());
     }
 
-    /** The cuts that must be done again, newest first. Call it only while no cut is running. */
+    /** The open blocks that must be done again, newest first. Call it only while no open block is running. */
     List<BlockBuilder> takeSpoilt() {
         if (!spoilt) {
             return List.of();
         }
-        List<BlockBuilder> taken = List.copyOf(cuts.reversed());
-        cuts.clear();
+        List<BlockBuilder> taken = List.copyOf(builders.reversed());
+        builders.clear();
         unhashed.clear();
         beforeUnhashed = null;
         panel.clear();
@@ -208,27 +208,27 @@ final class Pipeline {
         return taken;
     }
 
-    private boolean log(BlockBuilder cut) {
-        BlockBuilder.Product product = cut.product();
+    private boolean log(BlockBuilder builder) {
+        BlockBuilder.Product product = builder.product();
         if (product == null) {
-            return !cut.makesBlock();
+            return !builder.makesBlock();
         }
         Header header = product.finished().applied().header();
         // Consensus adds an entry of its own when a replica joins.
         spoilt = raft.lastIndex() != header.height() - 1
                 || !Arrays.equals(header.previous(), leading.ledger().tip().digest());
-        if (spoilt || (product.proposal() != null && !isReproduced(cut)) || !raft.acceptsProposals()) {
+        if (spoilt || (product.proposal() != null && !isReproduced(builder)) || !raft.acceptsProposals()) {
             return false;
         }
         reproduced = false;
 
         raft.propose(product.payload());
-        leading.replies().expire(cut.run().expiredUpTo());
+        leading.replies().expire(builder.run().expiredUpTo());
         events.logged(product.finished(), product.payload().length);
         return true;
     }
 
-    private boolean isReproduced(BlockBuilder cut) {
+    private boolean isReproduced(BlockBuilder builder) {
         switch (reproduced ? null : panel.decide()) {
             case null -> {}
             case Panel.Reproduced _ -> reproduced = true;
@@ -238,22 +238,22 @@ final class Pipeline {
             }
             case Panel.Unsettled unsettled -> {
                 spoilt = true;
-                blame(cut, unsettled);
+                blame(builder, unsettled);
             }
         }
         return reproduced;
     }
 
-    private void blame(BlockBuilder cut, Panel.Unsettled unsettled) {
-        List<Item.Update> updates = cut.run().commands().updates();
+    private void blame(BlockBuilder builder, Panel.Unsettled unsettled) {
+        List<Item.Update> updates = builder.run().commands().updates();
         if (unsettled.update() >= updates.size()) {
             LOG.warn(
                     "no replica has reproduced the state after height {}",
-                    cut.run().height());
+                    builder.run().height());
             return;
         }
         Subject subject = updates.get(unsettled.update()).subject();
-        long fingerprint = subject.fingerprint(cut.run().catalog());
+        long fingerprint = subject.fingerprint(builder.run().catalog());
         LOG.warn("no replica has reproduced what {} did, so it is refused", subject.path());
         Quarantine quarantine = leading.quarantine();
         switch (unsettled.cause()) {

@@ -9,9 +9,9 @@ import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.across.move.Mover;
 import dev.stillframe.core.across.move.Steps;
 import dev.stillframe.core.across.rejoin.HistoryLoss;
-import dev.stillframe.core.across.rejoin.Lineage;
 import dev.stillframe.core.across.rejoin.MissingBlocks;
 import dev.stillframe.core.across.rejoin.Rejoiner;
+import dev.stillframe.core.across.rejoin.TimelineHistory;
 import dev.stillframe.core.across.reshard.Resharder;
 import dev.stillframe.core.across.witness.WitnessedSeals;
 import dev.stillframe.core.base.cluster.Memory;
@@ -52,12 +52,12 @@ import dev.stillframe.core.updates.deploy.IndexUpkeep;
 import dev.stillframe.core.updates.deploy.LostDropJob;
 import dev.stillframe.core.updates.deploy.SweepJob;
 import dev.stillframe.core.updates.lead.BlockBuilder;
+import dev.stillframe.core.updates.lead.BlockLoans;
 import dev.stillframe.core.updates.lead.BlockTime;
 import dev.stillframe.core.updates.lead.ColdRows;
 import dev.stillframe.core.updates.lead.Fences;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.LeaderContext;
-import dev.stillframe.core.updates.lead.LoanCut;
 import dev.stillframe.core.updates.lead.RecentWrites;
 import dev.stillframe.core.updates.lead.RepairPace;
 import dev.stillframe.core.updates.lead.Replies;
@@ -131,7 +131,7 @@ public final class Proposer {
     private final JobQueue updates = new JobQueue(this::ended);
     private final ColdChores coldChores;
     private final Admission admission;
-    private final Bars bars;
+    private final Tombstones tombstones;
     private final WitnessedSeals witnessedSeals;
 
     /** What the next blocks may forget of each channel. */
@@ -184,11 +184,11 @@ public final class Proposer {
         this.changedAt = ledger.certified().stamp();
         this.crowding = new Crowding(node, horizon);
 
-        this.bars = new Bars(node);
+        this.tombstones = new Tombstones(node);
         this.witnessedSeals = new WitnessedSeals(node, horizon);
         this.worker = parts.worker();
         Seals seals = new Seals(node, horizon, ledger.certified().stamp());
-        if (HistoryLoss.keepsApart(ledger.certified())) {
+        if (HistoryLoss.keepsQuarantined(ledger.certified())) {
             node.clock()
                     .hear(HistoryLoss.firstStamp(
                             ledger.certified(), horizon.ownSeal(), node.time().latest()));
@@ -215,7 +215,8 @@ public final class Proposer {
                 courier,
                 new Acknowledgements(rides),
                 new RecentWrites(),
-                new RowLoans(node, ledger.tip().state(), courier.run(), HistoryLoss.keepsApart(ledger.certified())),
+                new RowLoans(
+                        node, ledger.tip().state(), courier.run(), HistoryLoss.keepsQuarantined(ledger.certified())),
                 parts.leaders(),
                 node.memory().pool(Memory.Holder.JOBS),
                 new StateQuota(node, parts.room(), repairs),
@@ -238,7 +239,7 @@ public final class Proposer {
         this.mover =
                 new Mover(node, ledger, parts.catalogs(), parts.leaders(), steps, seals, leading.courier()::rearranged);
         this.resharder = new Resharder(node, ledger, parts.catalogs(), parts.leaders(), steps);
-        this.commandJobs = new CommandJobs(leading, bars, mail, mover, resharder);
+        this.commandJobs = new CommandJobs(leading, tombstones, mail, mover, resharder);
         this.rejoiner = new Rejoiner(
                 node,
                 ledger,
@@ -258,7 +259,7 @@ public final class Proposer {
     }
 
     public void receive(Route route, Forward forward) {
-        if (!rejoiner.isApart() && showsSecondFounding(forward.command())) {
+        if (!rejoiner.isQuarantined() && showsSecondFounding(forward.command())) {
             // The sender tries again in the next term, which is apart and waits for consent.
             raft.standAgain(true);
             return;
@@ -273,10 +274,10 @@ public final class Proposer {
             // again.
             return;
         }
-        if (rejoiner.isApart() && needsRejoining(forward.command())) {
+        if (rejoiner.isQuarantined() && needsRejoining(forward.command())) {
             // One that is not refused waits for the next term, which can look for its receipt.
             if (!rejoiner.isOver() && !leading.replies().mayHaveRun(ticket)) {
-                leading.replies().refuse(ticket, Deployment.whileApart(node.group()));
+                leading.replies().refuse(ticket, Deployment.whileQuarantined(node.group()));
             }
             return;
         }
@@ -380,11 +381,11 @@ public final class Proposer {
         if (turnstile.isLent()) {
             return;
         }
-        // A crowd's leader has many turns between two cuts, and what these find is only for the next.
+        // A crowd's leader has many turns between two open blocks, and what these find is only for the next.
         long restMicros = restMicros();
         if (restMicros > 0) {
             node.timers().wakeIn(restMicros);
-        } else if (!rejoiner.isApart()) {
+        } else if (!rejoiner.isQuarantined()) {
             if (!isStopped()) {
                 mail.turn();
                 indexes.turn();
@@ -399,13 +400,13 @@ public final class Proposer {
             return;
         }
         Tip tip = pipeline.tip();
-        if (rejoiner.isApart() && HistoryLoss.isUnnoticed(tip.state(), raft.term())) {
+        if (rejoiner.isQuarantined() && HistoryLoss.isUnnoticed(tip.state(), raft.term())) {
             if (canPropose()) {
                 notice(tip);
             }
             return;
         }
-        if (rejoiner.isApart() && jobCount() == 0 && TimerSorting.of(tip.state()) != null) {
+        if (rejoiner.isQuarantined() && jobCount() == 0 && TimerSorting.of(tip.state()) != null) {
             add(new TimerJob(node));
         }
         if (!sweeping && Sweep.isUnderWay(tip.state())) {
@@ -432,32 +433,32 @@ public final class Proposer {
 
     /** This block has the next stamp of all, so that no frame from after the loss shows the state without its mark. */
     private void notice(Tip tip) {
-        BlockBuilder cut = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
+        BlockBuilder builder = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
         HistoryLoss.noticed(
                         raft.term(),
                         node.clock().now(),
                         missing.isConsented(tip.state()),
                         node.host().wallMicros())
-                .enter(cut.writes(), missing.keptUntil(tip.stamp()));
-        cut.want();
+                .enter(builder.writes(), missing.keptUntil(tip.stamp()));
+        builder.want();
         Consumer<BlockBuilder> ending = pipeline.ending();
-        endWithoutUpdates(cut, () -> ending.accept(cut), () -> conclude(cut, Map.of()));
+        endWithoutUpdates(builder, () -> ending.accept(builder), () -> conclude(builder, Map.of()));
     }
 
     /** This one has it too, so that no frame from after a leap of the stamps is read with the skew from before. */
     private void correctTime(Tip tip) {
-        BlockBuilder cut = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
-        lastStamp = Math.max(lastStamp, cut.stamp());
+        BlockBuilder builder = new BlockBuilder(leading, tip, pipeline.branch(), tip.stamp() + 1, Catalog.EMPTY);
+        lastStamp = Math.max(lastStamp, builder.stamp());
         Consumer<BlockBuilder> ending = pipeline.ending();
-        endWithoutUpdates(cut, () -> ending.accept(cut), () -> pipeline.add(cut, horizon.isCrowded()));
+        endWithoutUpdates(builder, () -> ending.accept(builder), () -> pipeline.add(builder, horizon.isCrowded()));
         node.timers().wakeIn(0);
     }
 
     /** Acts on what has been certified and sealed, and says when the next block may be due. */
     public void settle() {
         long ownSeal = ledger.certified().stamp();
-        if (!Lineage.isGivenBy(leading.courier().run(), historyName)) {
-            historyName = Lineage.nameOf(ledger.certified().state());
+        if (!TimelineHistory.isGivenBy(leading.courier().run(), historyName)) {
+            historyName = TimelineHistory.nameOf(ledger.certified().state());
         }
         horizon.sealed(node.group(), new NamedSeal(historyName, Math.min(ownSeal, changedAt)));
         crowding.sealed(ownSeal);
@@ -467,7 +468,7 @@ public final class Proposer {
         leading.acknowledgements().turn(ownSeal);
         leading.loads().turn();
         new MissedRows(leading.coldRows().turn(ledger.newestState())).sendTo(node, reproducers());
-        if (!rejoiner.isApart()) {
+        if (!rejoiner.isQuarantined()) {
             mover.turn();
             resharder.turn();
             leading.courier().turn();
@@ -506,7 +507,7 @@ public final class Proposer {
     }
 
     public Stream<String> warnings() {
-        if (rejoiner.isApart()) {
+        if (rejoiner.isQuarantined()) {
             return Stream.of(rejoiner.describe());
         }
         if (isStopped()) {
@@ -532,7 +533,7 @@ public final class Proposer {
         gauge.accept("unlogged_blocks", (long) pipeline.size());
         gauge.accept("held_replies", (long) leading.replies().heldCount());
         gauge.accept("moving_shards", (long) mover.count());
-        gauge.accept("apart", rejoiner.isApart() ? 1L : 0L);
+        gauge.accept("apart", rejoiner.isQuarantined() ? 1L : 0L);
         gauge.accept("stopped", isStopped() ? 1L : 0L);
         gauge.accept("refuses_for_room", leading.quota().recentRefusal() == null ? 0L : 1L);
         gauge.accept("filling_indexes", indexes.count());
@@ -606,7 +607,7 @@ public final class Proposer {
         offeredTick = tick;
         leading.quota().renew(ledger.tip());
         news = false;
-        BlockBuilder cut = coldChores.attempt(
+        BlockBuilder builder = coldChores.attempt(
                 () -> new BlockBuilder(
                         leading,
                         tip,
@@ -614,64 +615,64 @@ public final class Proposer {
                         leading.seals().stampFor(tick),
                         Objects.requireNonNullElse(loadable, Catalog.EMPTY)),
                 job -> catalog != null || (loadable != null && UntilStopped.unwrapped(job) instanceof DeployJob));
-        leading.courier().drainPrunable(cut.stamp(), prunes::put);
+        leading.courier().drainPrunable(builder.stamp(), prunes::put);
         Map<Channel, Long> due = takePrunes(tip.state());
         Consumer<BlockBuilder> ending = pipeline.ending();
         byte[] witnessed = beginsIdleStep(tick, tip) ? witnessedSeals.newerRow(tip.state()) : null;
         Runnable finish = () -> {
-            if (sealDue || cut.isWanted()) {
-                prune(cut, due);
+            if (sealDue || builder.isWanted()) {
+                prune(builder, due);
                 if (witnessed != null) {
-                    cut.writes().put(WitnessedSeals.key(), witnessed);
+                    builder.writes().put(WitnessedSeals.key(), witnessed);
                 }
-                ending.accept(cut);
+                ending.accept(builder);
             }
         };
-        if (catalog == null || (updates.size() == 0 && !hasLoans()) || cut.isClosed()) {
-            endWithoutUpdates(cut, finish, () -> conclude(cut, due));
+        if (catalog == null || (updates.size() == 0 && !hasLoans()) || builder.isClosed()) {
+            endWithoutUpdates(builder, finish, () -> conclude(builder, due));
             return;
         }
-        leading.fences().renew(cut.run().state(), cut.stamp());
-        leading.rerouting().renew(cut.run().state(), cut.run().moment());
-        leading.claimants().forEach(trial -> trial.carryClaim(cut));
+        leading.fences().renew(builder.run().state(), builder.stamp());
+        leading.rerouting().renew(builder.run().state(), builder.run().moment());
+        leading.claimants().forEach(trial -> trial.carryClaim(builder));
         leading.claimants().clear();
         runOnWorker(
-                cut,
+                builder,
                 () -> {
-                    LoanCut.around(leading, cut, () -> updates.attempt(cut));
+                    BlockLoans.around(leading, builder, () -> updates.attempt(builder));
                     finish.run();
                 },
-                () -> conclude(cut, due));
+                () -> conclude(builder, due));
     }
 
     /** Any block may need pages to end, since it forgets old receipts and enters the tree. */
-    private void endWithoutUpdates(BlockBuilder cut, Runnable ending, Runnable ended) {
+    private void endWithoutUpdates(BlockBuilder builder, Runnable ending, Runnable ended) {
         Runnable then = () -> {
             ended.run();
             pipeline.advance();
         };
         if (ledger.newestState().hasPagesOnDisk()) {
-            runOnWorker(cut, ending, then);
+            runOnWorker(builder, ending, then);
             return;
         }
         // It waits only if the very first eviction comes at this moment.
         var _ = DiskWaits.allowed(() -> {
             ending.run();
-            return cut;
+            return builder;
         });
         then.run();
     }
 
     /** {@code work} must be able to go on from wherever it stalls. The call to blame is then refused. */
-    private void runOnWorker(BlockBuilder cut, Runnable work, Runnable then) {
+    private void runOnWorker(BlockBuilder builder, Runnable work, Runnable then) {
         turnstile.lend();
         boolean behind = leftOver;
         worker.submit(new ServiceJobs.Job<BlockBuilder>() {
             @Override
             public BlockBuilder run(Guard guard) {
-                cut.runUnder(guard, behind);
+                builder.runUnder(guard, behind);
                 work.run();
-                return cut;
+                return builder;
             }
 
             @Override
@@ -704,28 +705,28 @@ public final class Proposer {
         return taken;
     }
 
-    private static void prune(BlockBuilder cut, Map<Channel, Long> prunes) {
+    private static void prune(BlockBuilder builder, Map<Channel, Long> prunes) {
         prunes.forEach((channel, upTo) -> {
-            if (channel.mayPrune(cut.run().state(), upTo)) {
-                cut.add(new Item.Prune(channel, upTo));
+            if (channel.mayPrune(builder.run().state(), upTo)) {
+                builder.add(new Item.Prune(channel, upTo));
             }
         });
     }
 
-    private void conclude(BlockBuilder cut, Map<Channel, Long> pruned) {
-        chores.settle(cut);
+    private void conclude(BlockBuilder builder, Map<Channel, Long> pruned) {
+        chores.settle(builder);
 
         leftOver = updates.hasUnattempted();
-        lastWasFull = !cut.isClosed() && cut.isFull();
-        lastWasLarge = cut.run().checks().length >= LARGE_BLOCK_UPDATES;
-        admission.review(lastWasFull, updates.settle(cut));
+        lastWasFull = !builder.isClosed() && builder.isFull();
+        lastWasLarge = builder.run().checks().length >= LARGE_BLOCK_UPDATES;
+        admission.review(lastWasFull, updates.settle(builder));
         Runnable pruneLater = () -> pruned.forEach((channel, upTo) -> prunes.merge(channel, upTo, Math::max));
-        if (!cut.makesBlock()) {
+        if (!builder.makesBlock()) {
             pruneLater.run();
         } else {
-            lastStamp = cut.stamp();
+            lastStamp = builder.stamp();
             node.counters().add(Counter.CROWDED_BLOCKS, horizon.isCrowded() ? 1 : 0);
-            cut.whenDiscarded(pruneLater);
+            builder.whenDiscarded(pruneLater);
         }
         // A try may yet begin at the last block of the log, if those behind it are discarded.
         var frames = new LongSummaryStatistics();
@@ -739,7 +740,7 @@ public final class Proposer {
         admission.forEachWaiting(count);
         leading.backlog().recount(heldBytes.getSum());
         leading.recentWrites().forgetUpTo(frames.getMin());
-        cut.ran();
-        pipeline.add(cut, horizon.isCrowded());
+        builder.ran();
+        pipeline.add(builder, horizon.isCrowded());
     }
 }

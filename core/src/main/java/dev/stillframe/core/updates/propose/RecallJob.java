@@ -9,11 +9,11 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.node.Node;
-import dev.stillframe.core.updates.block.Bar;
 import dev.stillframe.core.updates.block.Fingerprint;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.block.Receipt;
 import dev.stillframe.core.updates.block.ReceiptTable;
+import dev.stillframe.core.updates.block.Tombstone;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
 import dev.stillframe.core.updates.lead.Ticket;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 record RecallJob(
         Node node,
-        Bars bars,
+        Tombstones tombstones,
         Ticket ticket,
         Request request,
         @Nullable String layout) implements Job {
@@ -48,17 +48,17 @@ record RecallJob(
     }
 
     @Override
-    public boolean attempt(BlockBuilder cut) {
+    public boolean attempt(BlockBuilder builder) {
         try {
-            return advance(cut);
+            return advance(builder);
         } catch (Refusal e) {
-            cut.refuse(ticket, e.failure());
+            builder.refuse(ticket, e.failure());
             return true;
         }
     }
 
-    private boolean advance(BlockBuilder cut) throws Refusal {
-        Catalog catalog = cut.run().catalog();
+    private boolean advance(BlockBuilder builder) throws Refusal {
+        Catalog catalog = builder.run().catalog();
         if (layout != null
                 && !layout.equals(Recall.layoutOf(node, catalog, catalog.serviceMeantBy(request.service())))) {
             throw new Refusal(Code.UNAVAILABLE, "the groups differ on " + request.service());
@@ -67,8 +67,8 @@ record RecallJob(
         boolean alike = false;
         // A shard's first receipt may be of this very block, and a shard that is gone may have left some.
         SortedSet<String> shards = new TreeSet<>(shardsHere(catalog));
-        cut.shelves().stream().filter(ReceiptTable::keyed).forEach(shelf -> shards.add(shelf.shard()));
-        Leftovers removed = Leftovers.of(cut.run().state());
+        builder.shelves().stream().filter(ReceiptTable::keyed).forEach(shelf -> shards.add(shelf.shard()));
+        Leftovers removed = Leftovers.of(builder.run().state());
         String service = serviceOf(request.service(), catalog, removed).orElse(request.service());
         // The first releases kept no note of a removed service.
         shards.removeIf(shard -> !shard.equals(request.service())
@@ -76,23 +76,23 @@ record RecallJob(
                         .orElse(Shard.withoutNumber(shard))
                         .equals(service));
         for (String shard : shards) {
-            Receipt receipt = find(cut, shard, key);
+            Receipt receipt = find(builder, shard, key);
             if (receipt != null && receipt.fingerprint().wasTypedAs(request)) {
-                cut.replay(ticket, receipt);
+                builder.replay(ticket, receipt);
                 return true;
             }
             alike |= receipt != null && isAlike(receipt.fingerprint());
         }
         if (alike) {
-            cut.reply(
+            builder.reply(
                     ticket,
                     new Failure(
                             Code.OUTCOME_UNKNOWN,
                             "a call of " + request.service() + "." + request.method()
                                     + " has run with this idempotency key, and today's code cannot tell whether its"
                                     + " argument was this one: repeat it exactly as it was first sent"));
-        } else if (!request.settles() || bar(cut)) {
-            cut.passBarrier(ticket);
+        } else if (!request.settles() || bar(builder)) {
+            builder.passBarrier(ticket);
         } else if (ticket.deadlineAt() > node.now()) {
             return false;
         } else {
@@ -101,15 +101,15 @@ record RecallJob(
         return true;
     }
 
-    /** Returns false if it must wait, since a shard's last rows have been copied and a bar would stay behind. */
-    private boolean bar(BlockBuilder cut) throws Refusal {
-        Catalog catalog = cut.run().catalog();
+    /** Returns false if it must wait, since a shard's last rows have been copied and a tombstone would stay behind. */
+    private boolean bar(BlockBuilder builder) throws Refusal {
+        Catalog catalog = builder.run().catalog();
         List<String> shards = shardsHere(catalog);
-        if (!shards.stream().allMatch(shard -> cut.gate().admits(Writer.BOOKKEEPING, shard))) {
+        if (!shards.stream().allMatch(shard -> builder.gate().admits(Writer.BOOKKEEPING, shard))) {
             return false;
         }
         boolean deployed = catalog.service(catalog.serviceMeantBy(request.service())) != null;
-        bars.addToEvery(cut, request, deployed ? shards : List.of(Bar.NO_SHARD));
+        tombstones.addToEvery(builder, request, deployed ? shards : List.of(Tombstone.NO_SHARD));
         return true;
     }
 
@@ -150,11 +150,11 @@ record RecallJob(
      * A call with a shard key may have its receipt in any shard of its service. Any other's is in the one that it names, and
      * a service's own name means the first while that is the only one.
      */
-    private @Nullable Receipt find(BlockBuilder cut, String shard, Identity.Key key) {
+    private @Nullable Receipt find(BlockBuilder builder, String shard, Identity.Key key) {
         if (shard.equals(request.service()) || shard.equals(request.service() + "-0")) {
-            return cut.findReceipt(shard, key);
+            return builder.findReceipt(shard, key);
         }
-        Receipt receipt = cut.findReceipt(shard, key);
+        Receipt receipt = builder.findReceipt(shard, key);
         return receipt != null && (isRerouted() || wentByShardKey(receipt, shard)) ? receipt : null;
     }
 

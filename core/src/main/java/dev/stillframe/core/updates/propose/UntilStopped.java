@@ -74,14 +74,14 @@ final class UntilStopped implements Job {
     }
 
     @Override
-    public boolean attempt(BlockBuilder cut) {
-        Failure end = endIn(cut);
+    public boolean attempt(BlockBuilder builder) {
+        Failure end = endIn(builder);
         if (end == null) {
             mayHaveBegun = true;
-            return job.attempt(cut);
+            return job.attempt(builder);
         }
         if (ticket != null) {
-            cut.refuse(
+            builder.refuse(
                     ticket,
                     mayHaveBegun
                             ? new Failure(Code.OUTCOME_UNKNOWN, "this may have begun, and then " + end.message())
@@ -90,31 +90,31 @@ final class UntilStopped implements Job {
         return true;
     }
 
-    private @Nullable Failure endIn(BlockBuilder cut) {
-        if (ticket != null && endsWithKey(ticket) && !hasRight(ticket.forward(), cut)) {
+    private @Nullable Failure endIn(BlockBuilder builder) {
+        if (ticket != null && endsWithKey(ticket) && !hasRight(ticket.forward(), builder)) {
             return new Failure(Code.UNAUTHORIZED, "the key of this command has been revoked or changed");
         }
-        return endsAtStop && FinalStop.isIn(cut.run().state()) && !repeatsDeployment(cut)
+        return endsAtStop && FinalStop.isIn(builder.run().state()) && !repeatsDeployment(builder)
                 ? Deployment.onceStopped(node.group())
                 : null;
     }
 
-    private boolean hasRight(Forward forward, BlockBuilder cut) {
+    private boolean hasRight(Forward forward, BlockBuilder builder) {
         return forward.command() instanceof Command.Recall recall
-                ? CallJob.hasRight(node, forward.keyMark(), recall.request(), cut)
+                ? CallJob.hasRight(node, forward.keyMark(), recall.request(), builder)
                 : node.host().keyRights().allow(forward.keyMark(), null);
     }
 
     /** That changes nothing here, and another group that has lost the deployment needs it before it can be backed up. */
-    private boolean repeatsDeployment(BlockBuilder cut) {
+    private boolean repeatsDeployment(BlockBuilder builder) {
         return ticket != null
                 && switch (ticket.forward().command()) {
                     case Command.Install install ->
                         RepeatedDeployment.changesNothing(
-                                cut, install.release(), install.consent().erased());
+                                builder, install.release(), install.consent().erased());
                     case Command.Activate activate ->
                         RepeatedDeployment.changesNothing(
-                                cut, activate.release(), activate.consent().erased());
+                                builder, activate.release(), activate.consent().erased());
                     default -> false;
                 };
     }
@@ -125,8 +125,8 @@ final class UntilStopped implements Job {
     }
 
     @Override
-    public boolean hasMovedOnIn(BlockBuilder cut) {
-        return job.hasMovedOnIn(cut);
+    public boolean hasMovedOnIn(BlockBuilder builder) {
+        return job.hasMovedOnIn(builder);
     }
 
     @Override

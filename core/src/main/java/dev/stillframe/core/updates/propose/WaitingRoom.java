@@ -68,11 +68,11 @@ final class WaitingRoom {
     }
 
     /** Takes out the update whose turn it is. There must be one. */
-    CallJob draw(BlockBuilder cut) {
+    CallJob draw(BlockBuilder builder) {
         if (!trying) {
             return promised.remove();
         }
-        drawnAtBlocks = cut.fullness();
+        drawnAtBlocks = builder.fullness();
         owedToLinesBlocks = promised.isEmpty() ? 0 : owedToLinesBlocks;
         drawnFrom = owedToLinesBlocks >= 0 ? leastUsed() : null;
         if (drawnFrom == null) {
@@ -84,11 +84,11 @@ final class WaitingRoom {
     }
 
     /** Hears that it has had its turn. */
-    void charge(BlockBuilder cut) {
+    void charge(BlockBuilder builder) {
         if (!trying) {
             return;
         }
-        double blocks = cut.fullness() - drawnAtBlocks;
+        double blocks = builder.fullness() - drawnAtBlocks;
         trialBlocks += blocks;
         owedToLinesBlocks += drawnFrom == null ? blocks / PROMISED_WEIGHT : -blocks;
         if (drawnFrom != null) {

@@ -10,7 +10,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.node.Node;
-import dev.stillframe.core.updates.block.ShardlessBars;
+import dev.stillframe.core.updates.block.ShardlessTombstones;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
@@ -78,19 +78,19 @@ public final class Outfitter {
                 return;
             }
             List<Entry> rows = Equipment.sharedRows(certified.get());
-            sendBars(group, List.of(), done, () -> sendRows(group, rows, done));
+            sendTombstones(group, List.of(), done, () -> sendRows(group, rows, done));
         });
     }
 
     /** A group that is equipped already says so at the first page. */
-    private void sendBars(int group, List<Entry> sent, Consumer<Response> failed, Runnable then) {
+    private void sendTombstones(int group, List<Entry> sent, Consumer<Response> failed, Runnable then) {
         Rows state = certified.get();
-        node.host().pageWorker().submit(() -> ShardlessBars.pageAfter(state, sent), page -> {
+        node.host().pageWorker().submit(() -> ShardlessTombstones.pageAfter(state, sent), page -> {
             if (page.isEmpty()) {
                 then.run();
                 return;
             }
-            Runnable next = () -> sendBars(group, page, failed, then);
+            Runnable next = () -> sendTombstones(group, page, failed, then);
             ask(group, new Command.Equip(page, false), PROMPT_MICROS, response -> {
                 switch (response) {
                     case Answer _ -> ask(node.group(), new Command.Barrier(), PROMPT_MICROS, failed, next);

@@ -9,7 +9,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.node.Node;
-import dev.stillframe.core.updates.block.Bar;
+import dev.stillframe.core.updates.block.Tombstone;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -96,8 +96,8 @@ public final class Recall {
         }
         boolean found = response instanceof Answer answer ? answer.json().length > 0 : stamp > 0;
         if (!found && response instanceof Failure && refusal.code() != Code.UNAVAILABLE) {
-            refusal = response.equals(Bar.FORGOTTEN)
-                    ? Bar.FORGOTTEN
+            refusal = response.equals(Tombstone.FORGOTTEN)
+                    ? Tombstone.FORGOTTEN
                     : new Failure(
                             Code.UNAVAILABLE,
                             refusal.message()

@@ -4,7 +4,7 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Response;
-import dev.stillframe.core.updates.block.Bar;
+import dev.stillframe.core.updates.block.Tombstone;
 import java.nio.charset.StandardCharsets;
 
 /** What a client is told when it settles a call: the call's own reply, that it has not run, that it cannot be settled, or to ask again. */
@@ -20,7 +20,7 @@ public final class Settlement {
      * the call's outcome.
      */
     private static final Failure FORGOTTEN =
-            new Failure(Code.BAD_REQUEST, "the outcome stays unknown: " + Bar.FORGOTTEN.message());
+            new Failure(Code.BAD_REQUEST, "the outcome stays unknown: " + Tombstone.FORGOTTEN.message());
 
     private Settlement() {}
 
@@ -30,7 +30,7 @@ public final class Settlement {
             case Answer answer -> answer.json().length == 0 ? NOT_RUN : answer;
             case Failure failure when failure.position() != null -> failure;
             case Failure failure when failure.equals(BARRED_EVERYWHERE) -> NOT_RUN;
-            case Failure failure when failure.equals(Bar.FORGOTTEN) -> FORGOTTEN;
+            case Failure failure when failure.equals(Tombstone.FORGOTTEN) -> FORGOTTEN;
             case Failure failure ->
                 switch (failure.code()) {
                     case OVERLOADED, DEADLINE, UNAVAILABLE, OUTCOME_UNKNOWN -> failure;

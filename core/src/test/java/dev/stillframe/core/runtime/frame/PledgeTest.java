@@ -68,7 +68,7 @@ class PledgeTest {
         pledge();
         leader.pass(5_000);
         seal(sealed + 1);
-        assertThat(leader.horizon.table.word(0).pledged()).isEqualTo(sealed + Pledge.LONGEST_MICROS);
+        assertThat(leader.horizon.table.attestation(0).pledged()).isEqualTo(sealed + Pledge.LONGEST_MICROS);
     }
 
     @Test
@@ -119,7 +119,7 @@ class PledgeTest {
         succeed(era, 9_800, 9_900, GROUPS, 10_500);
         run(10);
         seal(INHERITED + 10 * MS);
-        assertThat(leader.horizon.table.word(0).until()).isEqualTo(10_500 * MS);
+        assertThat(leader.horizon.table.attestation(0).until()).isEqualTo(10_500 * MS);
         assertWaitsUntil(10_500 * MS);
     }
 
@@ -136,13 +136,13 @@ class PledgeTest {
         run(10);
         leader.pass(2_000);
         seal(leader.node.clock().now());
-        assertThat(leader.horizon.table.word(0).pledged()).isEqualTo(sealed + 250 * MS);
+        assertThat(leader.horizon.table.attestation(0).pledged()).isEqualTo(sealed + 250 * MS);
         return sealed + 250 * MS;
     }
 
-    /** The last leader's word is in milliseconds. */
+    /** The last leader's attestation is in milliseconds. */
     private void succeed(Era of, long low, long high, int groups, long until) {
-        leader.horizon.table.add(0, new OrderReport(of.id(), low * MS, high * MS, groups, until * MS, null));
+        leader.horizon.table.add(0, new Attestation(of.id(), low * MS, high * MS, groups, until * MS, null));
         seals = new Seals(leader.node, leader.horizon, INHERITED);
     }
 

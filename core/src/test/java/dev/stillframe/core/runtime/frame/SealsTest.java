@@ -15,7 +15,7 @@ class SealsTest {
     private final Bench bench = new Bench(5);
     private final Era era = bench.eraOf(1, KEEPERS);
     private final Bench.Run leader = bench.get(0);
-    private final Seals seals = succeed(new OrderReport(Era.ALONE, 0, 99, 5, 99, null), 100);
+    private final Seals seals = succeed(new Attestation(Era.ALONE, 0, 99, 5, 99, null), 100);
     private final List<String> done = new ArrayList<>();
     private long sealed = 100;
 
@@ -72,18 +72,18 @@ class SealsTest {
         run(10, KEEPERS);
         assertThat(seals.release(200)).isFalse();
         assertThat(done).isEmpty();
-        assertThat(word().high()).isEqualTo(100);
+        assertThat(attestation().high()).isEqualTo(100);
 
         run(50);
         assertThat(seals.release(200)).isTrue();
         assertThat(done).containsExactly("handover");
-        assertThat(word().high()).isEqualTo(200);
+        assertThat(attestation().high()).isEqualTo(200);
     }
 
     @Test
     void aNewLeaderVouchesForNothingOfTheLast() {
-        assertThat(word().era()).isEqualTo(era.id());
-        assertThat(word().low()).isEqualTo(100);
+        assertThat(attestation().era()).isEqualTo(era.id());
+        assertThat(attestation().low()).isEqualTo(100);
     }
 
     @Test
@@ -106,7 +106,7 @@ class SealsTest {
 
         assertThat(done).containsExactly("work");
         assertThat(seals.release(200)).isTrue();
-        assertThat(word().era()).isEqualTo(Era.ALONE);
+        assertThat(attestation().era()).isEqualTo(Era.ALONE);
         assertThat(seals.warnings()).anyMatch(warning -> warning.contains("no timekeepers"));
     }
 
@@ -128,7 +128,7 @@ class SealsTest {
         commit(1_000);
         run(10);
 
-        assertThat(word().low()).isEqualTo(901);
+        assertThat(attestation().low()).isEqualTo(901);
     }
 
     @Test
@@ -143,7 +143,7 @@ class SealsTest {
         assertThat(held.horizon.eras.highest()).isEqualTo(Era.NONE);
     }
 
-    private Seals succeed(OrderReport last, long inherited) {
+    private Seals succeed(Attestation last, long inherited) {
         leader.horizon.table.add(0, last);
         return new Seals(leader.node, leader.horizon, inherited);
     }
@@ -182,7 +182,7 @@ class SealsTest {
         seals.turn();
     }
 
-    private OrderReport word() {
-        return leader.horizon.table.word(0);
+    private Attestation attestation() {
+        return leader.horizon.table.attestation(0);
     }
 }

@@ -25,7 +25,7 @@ class VouchingTest {
     @BeforeEach
     void hearAll() {
         process.pass(10_000);
-        IntStream.range(0, 3).forEach(group -> word(group, ERA, 500, 1_000));
+        IntStream.range(0, 3).forEach(group -> attestation(group, ERA, 500, 1_000));
         anchor(ERA, 900);
     }
 
@@ -45,8 +45,8 @@ class VouchingTest {
     @Test
     void wordsOfTwoErasDoNotCombine() {
         process.pass(3_000);
-        word(0, ERA, 500, 4_000);
-        word(1, OTHER_ERA, 1_500, 4_000);
+        attestation(0, ERA, 500, 4_000);
+        attestation(1, OTHER_ERA, 1_500, 4_000);
         anchor(ERA, 3_900);
         anchor(OTHER_ERA, 3_900);
 
@@ -56,16 +56,16 @@ class VouchingTest {
 
     @Test
     void groupsThatAreAloneDoNotCombine() {
-        word(0, Era.ALONE, 1_001, 2_000);
-        word(1, Era.ALONE, 1_001, 2_000);
+        attestation(0, Era.ALONE, 1_001, 2_000);
+        attestation(1, Era.ALONE, 1_001, 2_000);
 
         assertThat(frames.orders(2_000 * MS, groups(0, 1))).isEqualTo(Verdict.WAIT);
     }
 
     @Test
     void aFrameBetweenTwoSpellsIsNeverInOrder() {
-        word(0, ERA, 500, 2_000);
-        word(1, ERA, 1_500, 2_000);
+        attestation(0, ERA, 500, 2_000);
+        attestation(1, ERA, 1_500, 2_000);
 
         assertThat(frames.orders(1_000 * MS, groups(0, 1))).isEqualTo(Verdict.STAND);
         assertThat(frames.orders(1_200 * MS, groups(0, 1))).isEqualTo(Verdict.RUN);
@@ -75,8 +75,8 @@ class VouchingTest {
 
     @Test
     void aReadStepsDownToTheFrameOfALateGroup() {
-        word(0, ERA, 500, 3_000);
-        word(1, ERA, 500, 3_000);
+        attestation(0, ERA, 500, 3_000);
+        attestation(1, ERA, 500, 3_000);
         Choice choice = begin(0);
         assertThat(choice.frame()).isEqualTo(3_000 * MS);
 
@@ -87,8 +87,8 @@ class VouchingTest {
 
     @Test
     void aStreamThatOmitsItsTokenNeverStepsBelowIt() {
-        word(0, ERA, 500, 3_000);
-        word(1, ERA, 500, 3_000);
+        attestation(0, ERA, 500, 3_000);
+        attestation(1, ERA, 500, 3_000);
         Choice choice = frames.chooseLasting(0, false);
 
         assertThat(choice.beginsFrom(2_000 * MS)).isTrue();
@@ -106,14 +106,14 @@ class VouchingTest {
         assertThat(choice.guess(frames.view())).isEqualTo(Verdict.RUN);
         assertThat(choice.judge(groups(1))).isEqualTo(Verdict.WAIT);
 
-        word(1, ERA, 500, 1_005);
+        attestation(1, ERA, 500, 1_005);
         assertThat(choice.judge(groups(1))).isEqualTo(Verdict.STAND);
     }
 
     @Test
     void aTokenThatSomeGroupHasNotVouchedForMakesAReadFresh() {
-        word(0, ERA, 500, 3_000);
-        word(1, ERA, 500, 3_000);
+        attestation(0, ERA, 500, 3_000);
+        attestation(1, ERA, 500, 3_000);
         anchor(ERA, 2_900);
         process.pass(1);
         Choice choice = frames.choose(2_000 * MS, false);
@@ -127,9 +127,9 @@ class VouchingTest {
 
     @Test
     void soDoesOneThatALeaderWithAnotherListOfGroupsHasVouchedFor() {
-        word(0, ERA, 500, 2_000);
-        word(1, ERA, 500, 2_000);
-        horizon.table.add(2, new OrderReport(ERA, 500 * MS, 2_000 * MS, 4, 2_000 * MS, null));
+        attestation(0, ERA, 500, 2_000);
+        attestation(1, ERA, 500, 2_000);
+        horizon.table.add(2, new Attestation(ERA, 500 * MS, 2_000 * MS, 4, 2_000 * MS, null));
         process.pass(1);
         frames.turn();
 
@@ -165,9 +165,9 @@ class VouchingTest {
     @Test
     void aTokenFromBeforeAGroupReturnedNeedsAFrameFromAfterThat() {
         frames.followed(0, 1_300 * MS);
-        word(0, ERA, 500, 2_000);
-        word(1, ERA, 500, 2_000);
-        word(2, ERA, 1_500, 2_000);
+        attestation(0, ERA, 500, 2_000);
+        attestation(1, ERA, 500, 2_000);
+        attestation(2, ERA, 1_500, 2_000);
         process.pass(1);
         Choice choice = frames.choose(1_200 * MS, false);
         assertThat(choice.begin()).isEqualTo(Verdict.WAIT);
@@ -190,7 +190,7 @@ class VouchingTest {
     /** Another group leaps ahead, so that this node no longer knows of the time before as steady. */
     @Test
     void aGuessedFrameThatProvesToBeItsGroupsLastRunsOnlyOnceMore() {
-        word(0, ERA, 500, 1_100);
+        attestation(0, ERA, 500, 1_100);
         horizon.table.seal(1, 2_300 * MS);
         process.pass(1);
         Choice choice = frames.choose(0, true);
@@ -203,11 +203,11 @@ class VouchingTest {
         assertThat(choice.frame()).isEqualTo(1_100 * MS);
     }
 
-    /** The last word of g2 ends at 2,000 and names 2,250, while the others go on. */
+    /** The last attestation of g2 ends at 2,000 and names 2,250, while the others go on. */
     private void leaveBehind(long era, long low, int groups) {
-        horizon.table.add(2, new OrderReport(era, low * MS, 2_000 * MS, groups, 2_250 * MS, null));
-        word(0, ERA, 500, 3_000);
-        word(1, ERA, 500, 3_000);
+        horizon.table.add(2, new Attestation(era, low * MS, 2_000 * MS, groups, 2_250 * MS, null));
+        attestation(0, ERA, 500, 3_000);
+        attestation(1, ERA, 500, 3_000);
         anchor(ERA, 2_900);
         process.pass(1);
     }
@@ -224,8 +224,8 @@ class VouchingTest {
         frames.turn();
     }
 
-    private void word(int group, long era, long low, long high) {
-        horizon.table.add(group, new OrderReport(era, low * MS, high * MS, 3, high * MS, null));
+    private void attestation(int group, long era, long low, long high) {
+        horizon.table.add(group, new Attestation(era, low * MS, high * MS, 3, high * MS, null));
         frames.turn();
     }
 

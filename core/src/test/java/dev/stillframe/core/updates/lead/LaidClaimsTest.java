@@ -18,13 +18,13 @@ class LaidClaimsTest {
     @Test
     void aRunIsComparedInOrderWithEveryClaimThatItMaySpoilAndNoOther() {
         List<Range> other = List.of(Range.of(new byte[] {6}));
-        lay(new Premises(other, other, false, null));
-        lay(new Premises(other, List.of(Range.of(KEY.clone())), false, null));
-        lay(new Premises(List.of(new Range(new byte[] {4}, new byte[] {9, 0}, 9, false)), List.of(), false, null));
-        lay(Premises.NONE);
-        lay(Premises.NONE.withIds());
-        lay(new Premises(List.of(Range.of(KEY.clone())), List.of(), false, null));
-        lay(Premises.NONE.withTimeOf("cart"));
+        lay(new ReadSet(other, other, false, null));
+        lay(new ReadSet(other, List.of(Range.of(KEY.clone())), false, null));
+        lay(new ReadSet(List.of(new Range(new byte[] {4}, new byte[] {9, 0}, 9, false)), List.of(), false, null));
+        lay(ReadSet.NONE);
+        lay(ReadSet.NONE.withIds());
+        lay(new ReadSet(List.of(Range.of(KEY.clone())), List.of(), false, null));
+        lay(ReadSet.NONE.withTimeOf("cart"));
 
         List<Long> compared = new ArrayList<>();
         assertThat(claims.first(Set.<byte[]>of(KEY), claim -> !compared.add(claim.frame())))
@@ -33,7 +33,7 @@ class LaidClaimsTest {
         assertThat(compared).containsExactly(1L, 2L, 4L, 5L, 6L);
     }
 
-    private void lay(Premises premises) {
-        claims.add(new BlockBuilder.Claim(premises, laid++, new BitSet(), false));
+    private void lay(ReadSet readSet) {
+        claims.add(new BlockBuilder.Claim(readSet, laid++, new BitSet(), false));
     }
 }

@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gets the borrowers' amendments for a page of a table that has lent rows, and gives this group's to other replicas. */
-public final class LentPages {
+public final class LentScanParts {
     private static final int MOST_MARKS = 2_000;
     private static final long MOST_ANSWER_BYTES = 256 << 10;
     private static final int MOST_OPEN = 8;
@@ -73,7 +73,7 @@ public final class LentPages {
     private final SequencedMap<Long, Open> open = new LinkedHashMap<>();
     private int jobs;
 
-    LentPages(Node node, OwnRows own, Ledger ledger) {
+    LentScanParts(Node node, OwnRows own, Ledger ledger) {
         this.node = node;
         this.own = own;
         this.ledger = ledger;

@@ -13,17 +13,17 @@ import java.util.SequencedMap;
  * The record that a call was settled before any of its tries ran, so that none may. It is a receipt with an id of its own, and
  * so lasts as long as an idempotency key, and follows its shard as one does.
  */
-public final class Bar {
+public final class Tombstone {
     /** What a try is told. */
     public static final Failure REFUSAL = new Failure(
             Code.BAD_REQUEST, "this call has been settled without a run: to try again, give it a new Stillframe-Call");
 
-    /** Why a group makes no bar for a call that may be older than its receipts. */
+    /** Why a group makes no tombstone for a call that may be older than its receipts. */
     public static final Failure FORGOTTEN = new Failure(
             Code.OUTCOME_UNKNOWN,
             "this call is too old or has no date in its Stillframe-Call, so a try may have run and been forgotten");
 
-    /** Stands for a shard, in the bars of a service that has none yet. It is no service's name. */
+    /** Stands for a shard, in the tombstones of a service that has none yet. It is no service's name. */
     public static final String NO_SHARD = "*";
 
     /** About what one takes of the room for idempotency keys. */
@@ -35,7 +35,7 @@ public final class Bar {
     private static final long EVERY_SHARD_SALT = 4;
     private static final Result NOTHING = new Result.Value("null".getBytes(StandardCharsets.UTF_8));
 
-    private Bar() {}
+    private Tombstone() {}
 
     /** No header can hold this key, so no update has it. It names the caller, so nobody can bar another's call. */
     public static Identity.Key identityOf(Request call) {
@@ -57,8 +57,8 @@ public final class Bar {
         return new Item.Inherit(shard, bundle);
     }
 
-    public static boolean isInEveryShard(Receipt bar) {
-        return bar.fingerprint().salt() == EVERY_SHARD_SALT;
+    public static boolean isInEveryShard(Receipt tombstone) {
+        return tombstone.fingerprint().salt() == EVERY_SHARD_SALT;
     }
 
     static boolean isInEveryShard(byte[] bundle) {

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * random bits into the name. So two histories that have parted have different names, whatever the clocks said, and a name still
  * shows the two before it.
  */
-public final class Lineage {
+public final class TimelineHistory {
     private static final byte[] KEY = PlatformRow.LINEAGE.key().toBytes();
 
     /** A full row is put aside, under the stamp of its oldest name. None is forgotten, since a witness may be away for any time. */
@@ -26,7 +26,7 @@ public final class Lineage {
     /** @param afterStamp of the last block under the name before */
     private record Renaming(long name, long afterStamp) {}
 
-    private Lineage() {}
+    private TimelineHistory() {}
 
     /** Takes what the leader drew for its term, and the stamp of the block before the one that is being made. */
     public static void note(WritableRows state, long run, long lastStamp) {

@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** Makes a client's answer of the groups' parts. */
-final class Pages {
-    private Pages() {}
+final class ScanParts {
+    private ScanParts() {}
 
     /** @param lines all changes up to the stamp, in the order of theirs */
     static Response ofChanges(
@@ -27,7 +27,7 @@ final class Pages {
     }
 
     static Response ofRows(AskExport ask, Exported holder, Tokens tokens, long mostBytes) {
-        Page next = holder.next();
+        ScanPart next = holder.next();
         return answer(ask, holder.lines(), ask.frame(), tokens, mostBytes, out -> {
             out.writeArrayFieldStart("columns");
             for (String column : holder.columns()) {
@@ -93,7 +93,7 @@ final class Pages {
             reason = forgotten
                     ? "the cluster no longer keeps the changes since this token, or the table has been deployed anew since"
                     : "a group that had a part of the table since this token is gone, or no longer has the table";
-        } else if (forgotten && ask.page().sameSince() != Page.UNCHECKED) {
+        } else if (forgotten && ask.page().sameSince() != ScanPart.UNCHECKED) {
             reason = "the table has been deployed anew since the page before, or its replicas have restarted";
         } else {
             reason = forgotten

@@ -17,27 +17,27 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a block to the leader's {@link RowLoans}, around its updates. */
-public final class LoanCut implements LoanBlock {
+public final class BlockLoans implements LoanBlock {
     private final LeaderContext leading;
-    private final BlockBuilder cut;
+    private final BlockBuilder builder;
     private final List<String> fences;
 
-    private LoanCut(LeaderContext leading, BlockBuilder cut) {
+    private BlockLoans(LeaderContext leading, BlockBuilder builder) {
         this.leading = leading;
-        this.cut = cut;
+        this.builder = builder;
         this.fences = leading.fences().names();
     }
 
     /** On the service worker. Like the updates, it goes on from wherever it has stalled. */
-    public static void around(LeaderContext leading, BlockBuilder cut, Runnable updates) {
+    public static void around(LeaderContext leading, BlockBuilder builder, Runnable updates) {
         RowLoans loans = leading.loans();
         boolean begun = loans.isBusy();
         if (begun) {
-            loans.begin(new LoanCut(leading, cut));
+            loans.begin(new BlockLoans(leading, builder));
         }
         updates.run();
         if (loans.isBusy()) {
-            var block = new LoanCut(leading, cut);
+            var block = new BlockLoans(leading, builder);
             if (!begun) {
                 loans.begin(block);
             }
@@ -47,45 +47,45 @@ public final class LoanCut implements LoanBlock {
 
     @Override
     public long stamp() {
-        return cut.stamp();
+        return builder.stamp();
     }
 
     @Override
     public Catalog catalog() {
-        return cut.run().catalog();
+        return builder.run().catalog();
     }
 
     @Override
     public boolean isFull() {
-        return cut.isFull();
+        return builder.isFull();
     }
 
     @Override
     public WritableRows state() {
-        cut.want();
-        return cut.writes();
+        builder.want();
+        return builder.writes();
     }
 
     @Override
     public @Nullable List<Entry> read(Range range, long maxBytes, Runnable loaded) {
-        return leading.coldRows().scan(cut, range, maxBytes, loaded);
+        return leading.coldRows().scan(builder, range, maxBytes, loaded);
     }
 
     @Override
     public void write(byte[] key, byte @Nullable [] value) {
         state().set(key, value);
-        leading.recentWrites().add(Set.of(key), cut.stamp(), RecentWrites.NO_FRAME);
-        leading.quota().noteUncounted(StateKeys.tableOf(key), cut.stamp());
+        leading.recentWrites().add(Set.of(key), builder.stamp(), RecentWrites.NO_FRAME);
+        leading.quota().noteUncounted(StateKeys.tableOf(key), builder.stamp());
     }
 
     @Override
     public boolean isFrozen(Shard shard) {
-        return !cut.gate().admits(Writer.WORK_UNDER_WAY, shard.name());
+        return !builder.gate().admits(Writer.WORK_UNDER_WAY, shard.name());
     }
 
     @Override
     public LoanNote.@Nullable Full whyFull(Shard shard, TableType table) {
-        return leading.quota().whyFull(cut, shard, table);
+        return leading.quota().whyFull(builder, shard, table);
     }
 
     @Override
@@ -95,18 +95,18 @@ public final class LoanCut implements LoanBlock {
 
     @Override
     public void send(int group, LoanNote note) {
-        cut.afterRun(() -> tell(group, note));
+        builder.afterRun(() -> tell(group, note));
     }
 
     @Override
     public void sendWhenReleased(int group, LoanNote note) {
-        cut.want();
-        cut.whenLogged(() -> leading.seals().whenReleased(() -> tell(group, note), cut.stamp()));
+        builder.want();
+        builder.whenLogged(() -> leading.seals().whenReleased(() -> tell(group, note), builder.stamp()));
     }
 
     @Override
     public void whenDiscarded(Runnable action) {
-        cut.whenDiscarded(action);
+        builder.whenDiscarded(action);
     }
 
     private void tell(int group, LoanNote note) {

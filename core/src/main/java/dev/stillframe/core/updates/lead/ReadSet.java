@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
  * @param ids whether its calls depend on the ids that it makes, which any other update's would use up
  * @param timedShard its shard, if its calls depend on the time, which must not be earlier than another update's there
  */
-record Premises(
+record ReadSet(
         List<Range> reads,
         List<Range> calledReads,
         boolean ids,
         @Nullable String timedShard) {
-    static final Premises NONE = new Premises(List.of(), List.of(), false, null);
+    static final ReadSet NONE = new ReadSet(List.of(), List.of(), false, null);
 
     boolean areSpoiltBy(Transaction other, boolean ofTheSameFrame) {
         if ((ids && other.hasMadeIds()) || calledReads.stream().anyMatch(other::writesIn)) {
@@ -30,8 +30,8 @@ record Premises(
     }
 
     /** These, with the reads of a try that was lost in the place of any that reached less far. */
-    Premises after(List<Range> lostReads, List<Range> lostCalledReads) {
-        return new Premises(
+    ReadSet after(List<Range> lostReads, List<Range> lostCalledReads) {
+        return new ReadSet(
                 lostReads.size() >= reads.size() ? lostReads : reads,
                 lostCalledReads.size() >= calledReads.size() ? lostCalledReads : calledReads,
                 ids,
@@ -39,28 +39,28 @@ record Premises(
     }
 
     /** Those that other tries of its frame can share. */
-    Premises shared() {
-        return new Premises(reads, List.of(), false, timedShard);
+    ReadSet shared() {
+        return new ReadSet(reads, List.of(), false, timedShard);
     }
 
-    Premises rows() {
-        return new Premises(reads, calledReads, false, null);
+    ReadSet rows() {
+        return new ReadSet(reads, calledReads, false, null);
     }
 
     /** The ids and the time, without the rows. */
-    Premises turn() {
-        return new Premises(List.of(), List.of(), ids, timedShard);
+    ReadSet turn() {
+        return new ReadSet(List.of(), List.of(), ids, timedShard);
     }
 
     boolean needTurn() {
         return ids || timedShard != null;
     }
 
-    Premises withIds() {
-        return new Premises(reads, calledReads, true, timedShard);
+    ReadSet withIds() {
+        return new ReadSet(reads, calledReads, true, timedShard);
     }
 
-    Premises withTimeOf(String shard) {
-        return new Premises(reads, calledReads, ids, shard);
+    ReadSet withTimeOf(String shard) {
+        return new ReadSet(reads, calledReads, ids, shard);
     }
 }

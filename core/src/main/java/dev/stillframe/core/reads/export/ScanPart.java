@@ -15,28 +15,28 @@ import org.jspecify.annotations.Nullable;
  * @param from the first key, without its table's prefix
  * @param sameSince the frame since which the table must not have been removed or changed its type, or {@link #UNCHECKED}
  */
-record Page(long generation, int shard, byte[] from, long sameSince) {
+record ScanPart(long generation, int shard, byte[] from, long sameSince) {
     static final long UNCHECKED = Long.MAX_VALUE;
-    static final Page FIRST = new Page(-1, 0, new byte[0]);
+    static final ScanPart FIRST = new ScanPart(-1, 0, new byte[0]);
 
-    Page(long generation, int shard, byte[] from) {
+    ScanPart(long generation, int shard, byte[] from) {
         this(generation, shard, from, UNCHECKED);
     }
 
-    Page ofTableSince(long frame) {
-        return new Page(generation, shard, from, frame);
+    ScanPart ofTableSince(long frame) {
+        return new ScanPart(generation, shard, from, frame);
     }
 
-    static Page read(Decoder in) {
+    static ScanPart read(Decoder in) {
         return readPlace(in).ofTableSince(in.i64());
     }
 
-    private static Page readPlace(Decoder in) {
-        return new Page(in.varint() - 1, in.below(Integer.MAX_VALUE), in.bytes());
+    private static ScanPart readPlace(Decoder in) {
+        return new ScanPart(in.varint() - 1, in.below(Integer.MAX_VALUE), in.bytes());
     }
 
     /** A page as a client names it, with the token of the one before, so that it is never read at an earlier frame. */
-    record Named(Page page, @Nullable String earlierToken) {}
+    record Named(ScanPart page, @Nullable String earlierToken) {}
 
     /** No text means the first. */
     static Named parse(@Nullable String text, String service, String table) throws Refusal {

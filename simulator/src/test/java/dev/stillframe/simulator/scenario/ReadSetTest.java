@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An update's answers count only while all that they rest on is unchanged, and nothing can keep changing that for ever. */
-class PremisesTest {
+class ReadSetTest {
     /** {@code till} is in g0, and {@code far} in g1. */
     private static final byte[] JAR = TestJars.compile("""
             @Application(name = "shop", services = {Till.class, Far.class, Bank.class}) class Shop {}

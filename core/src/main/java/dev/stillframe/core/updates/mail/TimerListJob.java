@@ -14,20 +14,20 @@ import dev.stillframe.core.updates.lead.Ticket;
 import java.util.List;
 
 /** Lists or cancels one page of timers. */
-record TimerPageJob(Ticket ticket, Triage triage) implements Job {
+record TimerListJob(Ticket ticket, Triage triage) implements Job {
     @Override
-    public boolean attempt(BlockBuilder cut) {
+    public boolean attempt(BlockBuilder builder) {
         try {
-            return answer(cut, TimerQuery.parse(triage.name()));
+            return answer(builder, TimerQuery.parse(triage.name()));
         } catch (Refusal e) {
-            cut.refuse(ticket, e.failure());
+            builder.refuse(ticket, e.failure());
             return true;
         }
     }
 
-    private boolean answer(BlockBuilder cut, TimerQuery query) throws Refusal {
-        Rows state = cut.run().state();
-        Catalog catalog = cut.run().catalog();
+    private boolean answer(BlockBuilder builder, TimerQuery query) throws Refusal {
+        Rows state = builder.run().state();
+        Catalog catalog = builder.run().catalog();
         boolean cancels = triage.verb() == Triage.Verb.CANCEL_TIMERS;
         List<String> shards = query.shards(state, catalog).stream()
                 .filter(shard -> !Move.isPartial(state, shard))
@@ -38,9 +38,10 @@ record TimerPageJob(Ticket ticket, Triage triage) implements Job {
         TimerQuery.Page page = query.page(state, catalog, shards);
         if (cancels) {
             page.timers()
-                    .forEach(timer -> Timer.cancel(cut.writes(), timer.channel().from(), timer.id()));
+                    .forEach(timer ->
+                            Timer.cancel(builder.writes(), timer.channel().from(), timer.id()));
         }
-        cut.reply(ticket, page.toAnswer(state, catalog, !cancels));
+        builder.reply(ticket, page.toAnswer(state, catalog, !cancels));
         return true;
     }
 }

@@ -12,8 +12,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The way back to service while every group is apart, so that no node is ready. */
-class GroupsApartTest {
+/** The way back to service while every group is quarantined, so that no node is ready. */
+class QuarantinedGroupsTest {
     @TempDir
     Path dir;
 
@@ -53,6 +53,6 @@ class GroupsApartTest {
     private static void force(LocalCluster nodes, int node) {
         eventually("it answers", () -> !nodes.admin().status(node).isDown());
         nodes.admin().forceElection(node);
-        eventually("it leads apart", () -> nodes.admin().status(node).leadsApart());
+        eventually("it leads apart", () -> nodes.admin().status(node).leadsQuarantined());
     }
 }

@@ -11,17 +11,17 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The {@link Bar}s of services that were not deployed. No move carries them, so every group must have them all. A new group copies
+ * The {@link Tombstone}s of services that were not deployed. No move carries them, so every group must have them all. A new group copies
  * them from the first, page by page, before it is equipped and may take a shard.
  */
-public final class ShardlessBars {
+public final class ShardlessTombstones {
     private static final int PAGE_ROWS = 1_000;
-    private static final byte[] PREFIX = new ReceiptTable(Bar.NO_SHARD, true).prefix();
+    private static final byte[] PREFIX = new ReceiptTable(Tombstone.NO_SHARD, true).prefix();
 
     /** Of a row with the last key that was copied, so that a copy which begins again doubles nothing. */
-    private static final byte[] PLACE_KEY = PlatformRow.COPIED_BARS.key().toBytes();
+    private static final byte[] PLACE_KEY = PlatformRow.COPIED_TOMBSTONES.key().toBytes();
 
-    private ShardlessBars() {}
+    private ShardlessTombstones() {}
 
     /** The page after some rows, or the first if there are none. It may read the disk. */
     public static List<Entry> pageAfter(Rows state, List<Entry> last) {
@@ -39,7 +39,7 @@ public final class ShardlessBars {
         List<Item> items = new ArrayList<>();
         for (Entry row : page) {
             if (place == null || Arrays.compareUnsigned(row.key(), place) > 0) {
-                items.add(new Item.Adopt(Bar.NO_SHARD, row.value()));
+                items.add(new Item.Adopt(Tombstone.NO_SHARD, row.value()));
             }
         }
         if (!items.isEmpty()) {
