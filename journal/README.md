@@ -6,6 +6,7 @@ Each entry records one decision: the problem, the options with their figures, an
 ## Start here
 
 - [The promises, checked under faults for 0.6.0](promises-checked-0.6.0.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The fixes for 0.5.0, and how they were checked](fixes-0.5.0.md)
 - [The targets of 0.4.0, and what was reached](targets.md)
 - [The promises, checked under faults for 0.4.0](promises-checked.md)

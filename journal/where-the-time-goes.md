@@ -1,0 +1,47 @@
+# Where the time goes
+
+Each section is one run of the main job at full size, made before choosing what to speed up, or after a big change.
+
+## Before the speed work for 0.6.0
+
+The run is the peak with its full data, on 12 groups of 7 with TLS, at `7fc5acc9`. Its seven shared nodes and two readers were processes on 28 cores of one Xeon, so
+a "machine" below is a process, and links were loopback. Ten times the peak, on many machines, has not been run on this code.
+
+```sh
+./stillframe bench workloads/peak.toml --groups 12 --replicas 7 --readers 2 --readers-apart --tls --scale 1 --rate 60000 --warmup 50 --seconds 60
+```
+
+It served 62,983 pages and 5,998 updates a second. All 3.8 million pages were checked, and none was wrong. It missed its rule for the worst second, in the two seconds named below.
+
+| | Measured | Limit | How the limit was counted |
+|---|--:|--:|---|
+| CPU for a page, all nodes, µs | 207 | 37 | The next two rows, with one update for every ten pages |
+| Of that, readers | 106 | 13 | 4.2 for the engine's cache misses when they overlap, 6.5 for one read, one write and AES, and the rest for the feed |
+| Of that, voters | 101 | 24 | A skeleton of seven processes that only send, hash and sync takes 240 µs an update |
+| A page, typical; slowest 1%, ms | 2.5; 18.0 | 0.04 | Its CPU, and a round trip on loopback between two sleeping threads |
+| A page after the caller's own update | 3.7; 27.8 | 0.04 | The same |
+| A login | 15.9; 57.9 | 2.6 | A block's path with no wait for a tick: running, reproducing, and a sync on a majority |
+| A checkout, which calls reads | 31.7; 104.4 | 5.2 | Two such paths |
+| Starting; deploying; filling, s | 5; 2; 101 | | Not counted. They are not part of the job |
+
+The job never finishes, so the spread between machines is given as load, and not as times of finishing. Of the nine, half used at most 0.9 cores, eight at most 1.3, and the last 5.4.
+
+| Machine | Cores | Busiest thread: runs; waits for a core; sleeps, % | Own code, % of its CPU | Collector | Sending, receiving and TLS | Disk | Sleeping and waking | Compilers |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| The leading node | 1.29 | 49; 5; 46 | 56 | 31 | 5 | 5 | 3 | 1 |
+| The node that reproduces | 1.32 | 40; 4; 56 | 65 | 17 | 6 | 7 | 4 | 2 |
+| The two that complete the quorum | 0.89, 0.79 | 41; 4; 55 | 61 | 17 | 8 | 8 | 4 | 3 |
+| The three outside the quorum | 0.52, 0.51, 0.47 | 18; 4; 78 | 47 | 34 | 5 | 9 | 2 | 3 |
+| The two readers | 1.16, 5.35 | The lanes wait for a core for 5% of the time that they run | 78 | 1 | 18 | 0 | 3 | 0 |
+
+The first two columns are from the kernel's `schedstat` over 15 s. The shares are from async-profiler over the next 15 s, with kernel stacks. The nodes together wrote 125 MB and made 1,900 flushes a second,
+of 0.1 ms each, so no thread waited long for the disk. A sleeping voter waits for the next tick, and a sleeping lane for more calls.
+
+**Why the last were last.**
+
+- **One reader did four fifths of the pages.** That is more work, and not a slower machine.
+- **An update mostly waits for others.** Its path takes 2.6 ms, and the rest is the tick, which the leader lengthens under load to save CPU.
+- **Two seconds had a p99 of over 100 ms,** where 54 of the 60 had under 20. In one the profiler wrote its samples, in all nodes at once. The other was not traced. A build ran on the machine's other four cores.
+
+**What follows.** Nothing is saturated, and little time goes to the network or the disk. The machines are busy with their own code, at 8 times the limit on readers and 4 on voters. So each gets less to do: a cheaper engine and
+fuller batches on readers, and less garbage and hashing on voters. The shorter tick that updates need must be paid for from that. The tail that matters is that of faults, which [a bad day](bad-day.md) measures.
