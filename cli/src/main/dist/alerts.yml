@@ -100,3 +100,9 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Nothing since the archive stalled can be restored. Start `stillframe archive`, or read what it prints."
+      - alert: StillframeArchiveTakesNoBase
+        expr: max(stillframe_archive_failed_bases) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive cannot take a base, so it deletes nothing and restores grow slower. Read what it prints."

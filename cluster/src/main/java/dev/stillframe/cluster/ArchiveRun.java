@@ -147,8 +147,8 @@ public final class ArchiveRun implements Surroundings {
     @Override
     public void ask(int node, AskArchive ask, Consumer<Response> done) {
         AdminClient admin = contact.admin();
-        String request = "/v1/admin/archive?behind_ms=" + ask.behindMs()
-                + (ask.after() == AskArchive.FRAME ? "" : "&after=" + ask.after());
+        String request = "/v1/admin/archive?behind_ms=" + ask.progress().behindMs() + "&failed_bases="
+                + ask.progress().failedBases() + (ask.after() == AskArchive.FRAME ? "" : "&after=" + ask.after());
         Thread.startVirtualThread(() -> {
             try {
                 var answer = new Answer(admin.bytes(node, request, TIMEOUT));

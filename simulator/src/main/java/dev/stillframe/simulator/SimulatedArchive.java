@@ -45,6 +45,7 @@ public final class SimulatedArchive {
     private final SimulatedCluster cluster;
     private final SplittableRandom random;
     private final MemoryDisk disk;
+    private boolean roomForBases = true;
     private final Duration keep;
     private final Duration baseEvery;
     private final List<String> said = new ArrayList<>();
@@ -87,6 +88,11 @@ public final class SimulatedArchive {
     public void cutPower() {
         kill();
         disk.crash(random);
+    }
+
+    /** As when its folder has room for moments, but none for a whole state. */
+    public void setRoomForBases(boolean room) {
+        roomForBases = room;
     }
 
     public boolean isRunning() {
@@ -250,7 +256,9 @@ public final class SimulatedArchive {
                                     machine.isRunning() && machine.replica().isReady())
                             .limit(1))
                     .toList();
-            if (sources.size() < cluster.topology().groupCount()) {
+            if (!roomForBases) {
+                after(0, () -> failed.accept("the folder is full"));
+            } else if (sources.size() < cluster.topology().groupCount()) {
                 after(0, () -> failed.accept("a group has no ready replica"));
             } else {
                 awaitBase(

@@ -16,7 +16,9 @@ final class ArchiveRoute {
     static Route of(Head head, ReplicaGuard replica, Access access) {
         var ask = new AskArchive(
                 head.parameter("after", 0, Long.MAX_VALUE, AskArchive.FRAME),
-                head.parameter("behind_ms", 0, MOST_BEHIND_MS));
+                new AskArchive.Progress(
+                        head.parameter("behind_ms", 0, MOST_BEHIND_MS),
+                        head.parameter("failed_bases", 0, Long.MAX_VALUE, 0)));
         var origin = new BlockSource.Origin(access.cluster(), access.needsKeys());
         return head.get((_, done) ->
                 replica.run(it -> it.blockSource().answer(ask, origin, response -> done.accept(replyTo(response)))));

@@ -311,6 +311,29 @@ class ArchiveTest {
     }
 
     @Test
+    void failingBasesShowUntilOneSucceedsAndMomentsGoOn() {
+        begin(new Topology(2, 3), LONG, Duration.ofSeconds(5));
+        assertThat(failedBases()).isZero();
+        archive.setRoomForBases(false);
+        stage.runFor(12_000);
+
+        assertThat(failedBases()).isPositive();
+        assertThat(sumsAt(book())).hasSize(3);
+
+        archive.setRoomForBases(true);
+        awaitBases(2);
+        stage.runFor(10_000);
+        assertThat(failedBases()).isZero();
+    }
+
+    private long failedBases() {
+        return stage.cluster.machines().stream()
+                .mapToLong(machine -> machine.replica().status().gauges().get("archive_failed_bases"))
+                .max()
+                .orElseThrow();
+    }
+
+    @Test
     void itSavesMoreOftenIfReplicasKeepLessThanASecond() {
         Limits tight = Limits.DEFAULTS.with(Limit.SNAPSHOT_WINDOW_MS, 400).with(Limit.CHECKPOINT_BYTES, 1 << 10);
         stage = new Stage(JAR, new Topology(1, 1), tight, 256 << 20, 1);

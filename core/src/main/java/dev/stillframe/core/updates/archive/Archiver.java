@@ -49,6 +49,7 @@ public final class Archiver {
     private long restorableAt;
     private long baseAt;
     private long basePauseMicros = INTERVAL_MICROS;
+    private long failedBases;
     private long tidyAt;
     private long remindAt;
     private String trouble = "";
@@ -125,6 +126,7 @@ public final class Archiver {
             baseAt = Long.MAX_VALUE;
             world.takeBase(moment.series(), this::tookBase, why -> {
                 world.say("cannot take a base, and will try again: " + why);
+                failedBases++;
                 world.refreshTopology();
                 baseAt = world.monotonicMicros() + basePauseMicros;
                 basePauseMicros = Math.min(2 * basePauseMicros, MOST_BASE_PAUSE_MICROS);
@@ -139,6 +141,7 @@ public final class Archiver {
     private void tookBase(Base taken) {
         world.say("took the base " + taken.folder());
         base = taken;
+        failedBases = 0;
         basePauseMicros = INTERVAL_MICROS;
         baseAt = world.monotonicMicros();
     }
@@ -165,7 +168,7 @@ public final class Archiver {
                     world,
                     group -> sources.computeIfAbsent(group, _ -> new Sources(world, group)),
                     draft,
-                    (begunAt - restorableAt) / 1000,
+                    new AskArchive.Progress((begunAt - restorableAt) / 1000, failedBases),
                     this);
             if (last == null) {
                 attempt.begin();

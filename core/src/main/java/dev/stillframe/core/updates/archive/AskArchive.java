@@ -4,9 +4,16 @@ package dev.stillframe.core.updates.archive;
  * What an archive asks of a replica.
  *
  * @param after {@link #FRAME}, or the height after which it wants blocks
- * @param behindMs the age of its newest moment that can be restored
  */
-public record AskArchive(long after, long behindMs) {
+public record AskArchive(long after, Progress progress) {
+    /**
+     * How the archive fares, for the replica's gauges.
+     *
+     * @param behindMs the age of its newest moment that can be restored
+     * @param failedBases its tries at a base since the last that succeeded
+     */
+    public record Progress(long behindMs, long failedBases) {}
+
     /** Asks for a {@link FrameOffer}. */
     public static final long FRAME = -1;
 

@@ -33,6 +33,10 @@ public final class BlockSource {
 
     private static final int BATCH_BYTES = 512 << 10;
     private static final int HEADER_BYTES = 200;
+
+    /** After so long with no question, the archive has turned to another replica, and what it said here may be over. */
+    private static final long NEWS_MICROS = 10_000_000;
+
     private static final int MOST_OPEN = 4;
     private static final Failure NOT_SERVING =
             new Failure(Code.UNAVAILABLE, "the replica is recovering, or its group has yet to rejoin the others");
@@ -49,6 +53,8 @@ public final class BlockSource {
     private final Frames frames;
     private final BooleanSupplier serving;
     private OptionalLong restorableAt = OptionalLong.empty();
+    private long failedBases;
+    private long askedAt;
     private int open;
 
     public BlockSource(Node node, Ledger ledger, Raft raft, Frames frames, BooleanSupplier serving) {
@@ -62,7 +68,9 @@ public final class BlockSource {
     /** The {@link Answer} is not JSON. */
     public void answer(AskArchive ask, Origin origin, Consumer<Response> done) {
         node.timers().refresh();
-        restorableAt = OptionalLong.of(node.now() - 1000 * ask.behindMs());
+        restorableAt = OptionalLong.of(node.now() - 1000 * ask.progress().behindMs());
+        failedBases = ask.progress().failedBases();
+        askedAt = node.now();
         if (!serving.getAsBoolean()) {
             done.accept(NOT_SERVING);
             return;
@@ -92,6 +100,7 @@ public final class BlockSource {
         gauges.put(
                 "archive_lag_ms",
                 restorableAt.isEmpty() ? 0 : Math.max(1, (node.now() - restorableAt.getAsLong()) / 1000));
+        gauges.put("archive_failed_bases", node.now() - askedAt < NEWS_MICROS ? failedBases : 0);
     }
 
     /** It only collects references, and leaves the copying to the job. */

@@ -36,7 +36,7 @@ final class MomentTry {
     private final Surroundings world;
     private final IntFunction<Sources> sources;
     private final MomentDraft draft;
-    private final long behindMs;
+    private final AskArchive.Progress progress;
     private final Listener listener;
     private final List<Integer> groups;
     private final SortedMap<Integer, Header> headers = new TreeMap<>();
@@ -44,11 +44,16 @@ final class MomentTry {
     private int sealed;
     private boolean over;
 
-    MomentTry(Surroundings world, IntFunction<Sources> sources, MomentDraft draft, long behindMs, Listener listener) {
+    MomentTry(
+            Surroundings world,
+            IntFunction<Sources> sources,
+            MomentDraft draft,
+            AskArchive.Progress progress,
+            Listener listener) {
         this.world = world;
         this.sources = sources;
         this.draft = draft;
-        this.behindMs = behindMs;
+        this.progress = progress;
         this.listener = listener;
         this.groups = world.topology().groupNumbers();
     }
@@ -89,7 +94,7 @@ final class MomentTry {
 
         final void ask() {
             if (!over) {
-                source.ask(new AskArchive(after(), behindMs), this::hear, this::askAnother);
+                source.ask(new AskArchive(after(), progress), this::hear, this::askAnother);
             }
         }
 
