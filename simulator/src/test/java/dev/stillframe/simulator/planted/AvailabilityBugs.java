@@ -6,6 +6,27 @@ import java.util.List;
 final class AvailabilityBugs {
     static final List<ScriptedBug> ALL = List.of(
             bug(
+                    "a read that is ahead of the feed leaves compiled code",
+                    "reads/chain/Chain",
+                    "!host.source.awaitsFeed(group, state.terms.frame())",
+                    "group >= 0",
+                    "LateFeedTest",
+                    "aReadThatWaitsForTheFeedRunsAgainAsCompiledCode"),
+            bug(
+                    "a late block never goes to a third follower",
+                    "updates/reproduce/Panel",
+                    "int left = hearing.rounds;",
+                    "int left = Math.min(1, hearing.rounds);",
+                    "LateReproducerTest",
+                    "itGetsPastAWholeMinorityBeforeAnElectionWouldEnd"),
+            bug(
+                    "a late block goes to every follower",
+                    "updates/reproduce/Panel",
+                    "int left = hearing.rounds;",
+                    "int left = hearing.rounds * voting;",
+                    "LateReproducerTest",
+                    "aLateBlockGoesToOneMoreFollower"),
+            bug(
                     "a reply waits past its deadline for distant timekeepers",
                     "updates/lead/Replies",
                     "hold.endHold();",

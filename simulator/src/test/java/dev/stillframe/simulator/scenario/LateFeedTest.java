@@ -67,6 +67,24 @@ class LateFeedTest {
     }
 
     @Test
+    void aReadThatWaitsForTheFeedRunsAgainAsCompiledCode() {
+        Stage stage = warmShop();
+        stage.cluster.network().add(LinkFault.lag(Set.of(0, 1, 2, 3, 4, 5), Set.of(READER), 25_000));
+        long compiled = stage.count(Counter.READS_COMPILED);
+        long general = stage.count(Counter.GENERAL_READS_MISSING_ROWS);
+
+        for (int key = 1; key <= 20; key++) {
+            Stage.Reply put = stage.await(stage.startUpdate(3, "back.put", key, null));
+            Stage.Reply page = stage.readAfter(put.body().get("token").asText(), READER, "front.page", key);
+            assertThat(page.outcome()).isEqualTo("" + key);
+            assertThat(stage.update(0, "front.order", key).outcome()).isEqualTo("" + key);
+        }
+
+        assertThat(stage.count(Counter.GENERAL_READS_MISSING_ROWS)).isEqualTo(general);
+        assertThat(stage.count(Counter.READS_COMPILED)).isGreaterThanOrEqualTo(compiled + 40);
+    }
+
+    @Test
     void aLeaderWhoseReaderFaltersRunsFewOfItsUpdatesReads() {
         Stage stage = warmShop();
         long fetched = stage.count(Counter.ROWS_FETCHED);

@@ -64,6 +64,9 @@ public final class Chain {
 
     private @Nullable ReadRun rootRun;
     private boolean triedCompiled;
+    /** The first call of a compiled run that has stopped to wait for the feed. */
+    private @Nullable Call awaitingFeed;
+
     private @Nullable Shard pickedShard;
 
     Chain(ChainHost host, Terms terms, Extras extras, Opening opening, Runnable wake) {
@@ -82,6 +85,7 @@ public final class Chain {
             state.endPass();
             if (!state.isTooLong()
                     && !disk.isUnderWay()
+                    && awaitingFeed == null
                     && groups.areConfirmed()
                     && (state.refusal() != null || tree.isFinished())) {
                 state.end();
@@ -256,9 +260,10 @@ public final class Chain {
     }
 
     private void pass() {
-        if (!groups.confirmGuesses()) {
+        if (!groups.confirmGuesses() || awaitingFeed != null) {
             tree.startOver(root);
             root = null;
+            awaitingFeed = null;
         }
         if (!state.isRunning()) {
             return;
@@ -296,6 +301,9 @@ public final class Chain {
         Fallback obstacle = !isPlain()
                 ? Fallback.FEATURE
                 : !groups.areConfirmed() ? Fallback.MISSING_ROWS : experience.isPaused() ? Fallback.PAUSED : null;
+        if (obstacle == Fallback.MISSING_ROWS && awaitFeed(first, first.shard.group())) {
+            return true;
+        }
         if (obstacle != null) {
             host.counters.increment(obstacle.counter);
             return false;
@@ -307,6 +315,9 @@ public final class Chain {
         } finally {
             disk.afterRun();
         }
+        if (fallback == Fallback.MISSING_ROWS && awaitFeed(first, host.compiled.lateGroup)) {
+            return true;
+        }
         if (fallback != null) {
             tree.startOver(first);
             root = null;
@@ -315,6 +326,26 @@ public final class Chain {
             host.counters.increment(Counter.READS_COMPILED);
             experience.succeeded();
         }
+        return true;
+    }
+
+    /**
+     * If the feed is about to bring a group to the frame, has the chain wait for it and then start again as compiled code. The
+     * general engine is cold just when many reads are late. It takes over only once the group's state has been fetched instead.
+     */
+    private boolean awaitFeed(Call first, int group) {
+        if (group == Topology.NO_GROUP
+                || !host.source.awaitsFeed(group, state.terms.frame())
+                || tree.lookups.await(group, Lookups.DEPLOYMENT_KEY).isFilled()) {
+            return false;
+        }
+        tree.startOver(first);
+        // The group stays entered, so that the chain can say what it waits for.
+        groups.enter(group);
+        disk.release();
+        root = null;
+        awaitingFeed = first;
+        triedCompiled = false;
         return true;
     }
 
@@ -366,7 +397,8 @@ public final class Chain {
     }
 
     private String path() {
-        return root == null ? "the read" : tree.paths.describe(root);
+        Call first = root != null ? root : awaitingFeed;
+        return first == null ? "the read" : tree.paths.describe(first);
     }
 
     private Call first() {

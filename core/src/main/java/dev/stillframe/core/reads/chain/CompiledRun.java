@@ -82,6 +82,9 @@ final class CompiledRun {
     @Nullable
     KeptAnswer answer;
 
+    /** The group whose state the last run lacked at its frame, if that is what stopped it. */
+    int lateGroup;
+
     private boolean reusing;
     /** Whether the rows of the next call at the head of a plan have been sought already. */
     private boolean soughtWithOthers;
@@ -157,6 +160,7 @@ final class CompiledRun {
         firstCalls = new FirstCall[FirstCall.SLOTS];
         foreseen = false;
         fallback = Fallback.LIMIT;
+        lateGroup = Topology.NO_GROUP;
         frame = chain.state.terms.frame();
         mostDepth = host.mostDepth - hops.size();
         callsBeforeRecord = 0;
@@ -386,6 +390,7 @@ final class CompiledRun {
         if (!groups.isKnownToRun(group, placement)) {
             GroupState state = host.source.stateOf(group, frame);
             if (state == null) {
+                lateGroup = group;
                 throw giveUp(Fallback.MISSING_ROWS);
             }
             if (state.catalog().isQuarantined() || !groups.runs(group, placement)) {

@@ -53,6 +53,11 @@ public interface Source {
         return 0;
     }
 
+    /** Whether the store lacks a group at a frame, which its feed is about to bring. */
+    default boolean awaitsFeed(int group, long frame) {
+        return false;
+    }
+
     /** Names a row that is likely to be read soon. */
     default void expect(int group, byte[] key, int length) {}
 

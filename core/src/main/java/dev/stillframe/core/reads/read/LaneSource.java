@@ -157,11 +157,15 @@ final class LaneSource implements Source {
         if (settings.isReader() && awaitsDisk(lookup, null, () -> lookWithoutTaking(lookup))) {
             return;
         }
-        long sealed = cursor.sealed(lookup.group());
-        boolean awaitsFeed =
-                settings.isReader() && sealed < lookup.frame() && lookup.frame() - sealed < LIVE_FEED_MICROS;
+        boolean awaitsFeed = awaitsFeed(lookup.group(), lookup.frame());
         remoteLookups += awaitsFeed || lookup.group() == settings.group() ? 0 : 1;
         gather(lookup, awaitsFeed);
+    }
+
+    @Override
+    public boolean awaitsFeed(int group, long frame) {
+        long sealed = cursor.sealed(group);
+        return settings.isReader() && sealed < frame && frame - sealed < LIVE_FEED_MICROS;
     }
 
     /** How many lookups it has had that only another group could answer. */

@@ -164,14 +164,14 @@ public final class Panel {
         if (decision != null) {
             open.remove();
         } else if (node.timers().isDue(hearing.askAgainAt)) {
-            askAll(hearing);
+            askMore(hearing);
         }
         return decision;
     }
 
     /** The followers whose findings it waits for, a bit for each. */
     public int reproducers() {
-        return open.isEmpty() || open.element().rounds == 0 ? 1 << usual : -1;
+        return open.isEmpty() ? 1 << usual : panelOf(open.element());
     }
 
     /** Forgets every block. */
@@ -221,14 +221,37 @@ public final class Panel {
                 : null;
     }
 
+    /**
+     * The followers that a block goes to, a bit for each. A dispute needs them all. A block that is only late goes to one more in
+     * each round, since the others' code is cold, and they are most often late for the same reason.
+     */
+    private int panelOf(Hearing hearing) {
+        if (!hearing.against.isEmpty()) {
+            return -1;
+        }
+        int voting = node.topology().voting();
+        int panel = 1 << usual;
+        int left = hearing.rounds;
+        for (int place = 1; place < 2 * voting && left > 0; place++) {
+            // Readers have their turn in the second lap.
+            int replica = (usual + place) % voting;
+            if (replica != usual && replica != node.settings().replica() && isReader(replica) == place > voting) {
+                panel |= 1 << replica;
+                left--;
+            }
+        }
+        return panel;
+    }
+
     /** Sends the later blocks too, or each would wait out its own patience in turn. */
-    private void askAll(Hearing oldest) {
+    private void askMore(Hearing oldest) {
         long waitMicros = (ASK_AGAIN_MICROS + transitMicros(oldest.proposal)) << Math.min(oldest.rounds, 2);
+        open.forEach(hearing -> hearing.rounds++);
+        int panel = panelOf(oldest);
         for (Hearing hearing : open) {
-            hearing.rounds++;
             hearing.askAgainAt = node.now() + waitMicros;
             for (int replica = 0; replica < node.topology().voting(); replica++) {
-                if (!hearing.against.containsKey(replica)) {
+                if ((panel & 1 << replica) != 0 && !hearing.against.containsKey(replica)) {
                     send(replica, hearing);
                 }
             }

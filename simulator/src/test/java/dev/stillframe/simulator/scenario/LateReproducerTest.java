@@ -1,0 +1,61 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.metrics.Counter;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** One group of seven. */
+class LateReproducerTest {
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "shop", services = Notes.class) @Service(name = "notes") class Notes {
+                static final Table<Integer, Integer> NOTES = Table.of("notes", Integer.class, Integer.class);
+                @Exposed public static void put(Update cx, int key) { cx.put(NOTES, key, key); }
+            }
+            """);
+
+    private final Stage stage = new Stage(JAR, new Topology(1, 7), Limits.DEFAULTS, 256 << 20, 1);
+    private final int leader = stage.cluster.awaitLeader(0).node();
+
+    @Test
+    void aLateBlockGoesToOneMoreFollower() {
+        useUpTheSamples();
+        List<Long> before = reproduced();
+        stage.cluster.machine(follower(1)).pause();
+
+        assertThat(stage.update(leader, "notes.put", 1).code()).isEqualTo("ok");
+
+        List<Long> after = reproduced();
+        assertThat(IntStream.range(0, 7).filter(node -> after.get(node) > before.get(node)))
+                .containsExactly(follower(2));
+    }
+
+    @Test
+    void itGetsPastAWholeMinorityBeforeAnElectionWouldEnd() {
+        useUpTheSamples();
+        IntStream.rangeClosed(1, 3)
+                .forEach(place -> stage.cluster.machine(follower(place)).pause());
+
+        assertThat(stage.update(leader, "notes.put", 1).tookMicros()).isLessThan(250_000);
+        assertThat(stage.update(leader, "notes.put", 2).tookMicros()).isLessThan(20_000);
+    }
+
+    private void useUpTheSamples() {
+        IntStream.range(0, 5).forEach(key -> stage.update(leader, "notes.put", -key));
+    }
+
+    private int follower(int place) {
+        return (leader + place) % 7;
+    }
+
+    private List<Long> reproduced() {
+        return stage.cluster.machines().stream()
+                .map(machine -> machine.replica().counters().get(Counter.BLOCKS_REPRODUCED))
+                .toList();
+    }
+}
