@@ -10,11 +10,15 @@ Found by the tester (a model) of the fixes of bugs 2260 to 2266.
 | 2403 | A CSV export turned half a surrogate pair into U+FFFD, so two keys could become one | UTF-8 cannot hold it | The export fails, and points to `jsonl` | `TableExportTest` |
 | 2404 | Behind a proxy that dropped `Stillframe-Consistency`, a fresh read missed another client's update | No answer says that it is fresh | The clients also send `?fresh=1`, which the node obeys | `ReadPromisesTest`, and both clients' tests |
 | 2405 | The console showed the result 9007199254740993 as 9007199254740992 | `JSON.parse` | It keeps each number's text | `secured.test.js` |
-| 2406 | A proxy that caches posts by their bodies acknowledged three equal updates, of which one ran | The kept reply was as new as the token, and did not forbid caching | Updates and fresh reads are answered with `no-store`. A cache that ignores that still misleads | `StrictRequestsTest` |
+| 2406 | A proxy that caches posts by their bodies acknowledged three equal updates, of which one ran | The kept reply was as new as the token, and did not forbid caching | Updates and fresh reads are answered with `no-store`. Each reply repeats its call's consistency, token and key in `Stillframe-Obeyed`, and the clients refuse one that differs | `StrictRequestsTest`, `ReplyChecksTest`, `reply-checks.test.ts` |
 
 ## What was not chosen
 
 | Option | Why not |
 |---|---|
 | Let an open scan begin at the nil UUID if a row has that key | A scan that was meant for all rows would then give half of them. So paging from such a row stays refused, and the advice says how to go on |
-| Have an answer say that it is fresh | The client could then only fail, and would do so against every node of 0.5.0. The query gives the right answer. It does not help if a proxy drops the query too |
+| Only have an answer say that it is fresh | The client could then only fail. The query gives the right answer, and `Stillframe-Obeyed` is for a proxy that drops that too |
+| Refuse a reply that has no `Stillframe-Obeyed` | Every call to a node of 0.5.0 would fail during an upgrade. So a proxy that both caches and strips that header still misleads |
+| Repeat a hash of the key | The key itself cannot collide, and is at most 255 characters |
+| Repeat them in the body | A kept result is sent as it is, and would have to be copied |
+| Try again when the reply shows that the key was dropped | Each try would run the update. The call ends at once, as `outcome_unknown` |

@@ -2,6 +2,7 @@ import { CallError, type Code } from "./error.js";
 import type { Node, Nodes } from "./nodes.js";
 import type { Pace } from "./pace.js";
 import { now, sleep } from "./platform.js";
+import { RAN_WITHOUT_KEY } from "./reply-checks.js";
 import { THROTTLED_REASON } from "./throttle.js";
 import { type Answered, type Attempt, errorOf, type Refused, type Token } from "./transport.js";
 
@@ -125,7 +126,8 @@ export async function call(sender: Sender, isUpdate: boolean, deadlineMs: number
     const last = attempt.kind === "lost" ? { ...attempt, message: `${node.url}: ${attempt.message}` } : attempt;
     const ending = { attempt: last, inDoubt, unsettled };
     for (;;) {
-      const spareMs = WORTH_RETRYING.includes(attempt.code) ? end - now() - minRetryMs : 0;
+      const spareMs =
+        WORTH_RETRYING.includes(attempt.code) && attempt !== RAN_WITHOUT_KEY ? end - now() - minRetryMs : 0;
       if (spareMs > 0) {
         // A random while, so that clients do not return in step.
         await sleep(Math.min(spareMs, (pauseMs * (1 + Math.random())) / 2));

@@ -293,7 +293,7 @@ export class Client {
       "Stillframe-Token": this.#tokens.header,
       traceparent: options.traceparent && forHeader(options.traceparent),
     });
-    // A proxy may drop the header, which no answer would show.
+    // A proxy may drop the header, and a node of release 0.5.0 would not say so.
     const query = own["Stillframe-Consistency"] === "fresh" ? "?fresh=1" : "";
     const sender = this.#sender(pace, `/v1/${kind}/${target}${query}`, headers, text, this.#tokens.span);
     let wasDatedAhead = false;

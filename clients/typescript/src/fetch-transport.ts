@@ -1,7 +1,9 @@
+import { mismatch } from "./reply-checks.js";
 import {
   type Attempt,
   type Headers,
   interpret,
+  OBEYED,
   type Stream,
   type Transport,
   textOf,
@@ -39,7 +41,7 @@ export class FetchTransport implements Transport {
           timer = setTimeout(giveUp, Math.min(waitMs, end - performance.now()));
         }
       });
-      return interpret(false, reply, json);
+      return mismatch(headers, reply) ?? interpret(false, reply, json);
     } catch (error) {
       return stop.signal.aborted
         ? { kind: "lost", code: "deadline", message: `no answer in ${waitMs} ms`, sent: true }
@@ -56,7 +58,8 @@ export class FetchTransport implements Transport {
       // A browser does not tell a page which of the two it was.
       throw new Error("the node cannot be reached, or no key allows this page's origin", { cause });
     });
-    return { status: response.status, isVerdict: response.headers.has(VERDICT), parts: partsOf(response) };
+    const obeyed = response.headers.get(OBEYED) ?? undefined;
+    return { status: response.status, isVerdict: response.headers.has(VERDICT), obeyed, parts: partsOf(response) };
   }
 
   /** The connections are the browser's. */

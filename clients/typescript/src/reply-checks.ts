@@ -1,10 +1,37 @@
-// Holds a reply to the token that its request sent. A proxy may drop that token, or answer from a cache. Such a reply counts as
+// Holds a reply to what its request sent. A proxy may drop some of that, or answer from a cache. Such a reply counts as
 // lost, so the call is tried again.
 
-import type { Attempt, Lost, Token } from "./transport.js";
+import type { Attempt, Head, Headers, Lost, Refused, Token } from "./transport.js";
 
 const ISSUED = /^[\w-]{32}/;
 const IN_QUERY = /[?&]token=([^&]*)/;
+const TOKEN_CHARS = 8;
+const ADVICE =
+  "A proxy must pass on the query, Idempotency-Key and every Stillframe- header, and must not cache replies";
+
+/** Ends its call, since each further try could run the update again. */
+export const RAN_WITHOUT_KEY: Refused = {
+  kind: "refused",
+  code: "outcome_unknown",
+  message: `the reply is to a call with no idempotency key. ${ADVICE}`,
+  token: undefined,
+  status: undefined,
+  proxied: false,
+};
+
+/** Undefined unless the reply repeats another consistency, end of a token or idempotency key than the request's. */
+export function mismatch(request: Headers, { obeyed }: Head): Attempt | undefined {
+  const key = request["Idempotency-Key"] ?? "";
+  const consistency = request["Stillframe-Consistency"]?.toLowerCase() ?? (key ? "fresh" : "frame");
+  const asked = `${consistency},${request["Stillframe-Token"]?.trim().slice(-TOKEN_CHARS) ?? ""},${key}`;
+  if (obeyed === undefined || obeyed === asked) {
+    return undefined;
+  }
+  const message = `the reply is to '${obeyed}', not to '${asked}'. ${ADVICE}`;
+  return key && /^[^,]*,[^,]*,$/.test(obeyed)
+    ? RAN_WITHOUT_KEY
+    : { kind: "lost", code: "unavailable", message, sent: true };
+}
 
 export function checkRead(sent: Token, reply: Attempt): Attempt {
   const got = reply.kind === "lost" ? undefined : reply.token;
@@ -39,7 +66,6 @@ export function frameIn(token: string): bigint | undefined {
 }
 
 function unheeded(frame: string): Lost {
-  const advice = "A proxy must pass on the query and every Stillframe- header, and must not cache replies";
-  const message = `the reply ignores the token that was sent, of the frame ${frame}. ${advice}`;
+  const message = `the reply ignores the token that was sent, of the frame ${frame}. ${ADVICE}`;
   return { kind: "lost", code: "unavailable", message, sent: true };
 }

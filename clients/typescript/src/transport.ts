@@ -4,6 +4,8 @@ import { parse } from "./json.js";
 export const MAX_ANSWER_BYTES = 256 << 20;
 /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
 export const VERDICT = "stillframe-verdict";
+/** By this a node repeats what the call asked for. */
+export const OBEYED = "stillframe-obeyed";
 export const TOO_LARGE = 413;
 const PAGE_START = '{"rows":[';
 
@@ -81,6 +83,7 @@ export type Headers = Record<string, string>;
 export interface Head {
   readonly status: number | undefined;
   readonly isVerdict: boolean;
+  readonly obeyed: string | undefined;
 }
 
 /** A reply whose body is still arriving. */

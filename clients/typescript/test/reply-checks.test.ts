@@ -46,6 +46,38 @@ test("a retried update may have an older frame, but no older token", async (t) =
   assert.equal((await client.update("shop", "put")).result, 2);
 });
 
+function obeying(obeyed: string, step: Step): Step {
+  return (response) => step(response.setHeader("Stillframe-Obeyed", obeyed));
+}
+
+test("a read takes only a reply that obeyed its consistency and token", async (t) => {
+  const end = tokenOf(9).slice(-8);
+  const { client } = await havingSeenFrame9(t, [
+    obeying(`frame,${end},`, answer(9, "1")),
+    obeying("fresh,,", answer(9, "1")),
+    obeying(`fresh,${end},`, answer(9, "2")),
+  ]);
+
+  assert.equal((await client.read("shop", "get", null, { consistency: "fresh" })).result, 2);
+});
+
+test("an update takes no reply that was kept for another key", async (t) => {
+  const start = `fresh,${tokenOf(9).slice(-8)}`;
+  const { client } = await havingSeenFrame9(t, [
+    obeying(`${start},first`, answer(9, "1")),
+    obeying(`${start},second`, answer(9, "2")),
+  ]);
+
+  assert.equal((await client.update("shop", "put", null, { idempotencyKey: "second" })).result, 2);
+});
+
+test("an update that ran without its key is not sent again", async (t) => {
+  const { node, client } = await havingSeenFrame9(t, [obeying("fresh,,", answer(9, "1"))]);
+
+  await assert.rejects(client.update("shop", "put"), { code: "outcome_unknown" });
+  assert.equal(node.seen.length, 1);
+});
+
 test("a follower takes only the changes and the page that it asked for", async (t) => {
   const { node, client } = await havingSeenFrame9(t, [
     at(4, 4, { changes: [] }),

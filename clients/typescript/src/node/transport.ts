@@ -2,12 +2,14 @@ import http from "node:http";
 import https from "node:https";
 import { json as readJson } from "node:stream/consumers";
 import { now } from "../platform.js";
+import { mismatch } from "../reply-checks.js";
 import {
   type Attempt,
   type Head,
   interpret,
   type Lost,
   MAX_ANSWER_BYTES,
+  OBEYED,
   OVERDUE,
   type Stream,
   type Transport,
@@ -72,7 +74,11 @@ export class NodeTransport implements Transport {
     const leftMs = Math.max(1, Math.min(waitMs, Math.floor(mostMs - spentMs)));
     const timed = (ms: number) => withDeadline(headers, ms);
     const reply = await this.#send(url, timed, body, ticketsOf(), leftMs, mostMs - spentMs, abandon);
-    return reply.kind === "lost" ? reply : interpret(reply.direct, headOf(reply.response), reply.json);
+    if (reply.kind === "lost") {
+      return reply;
+    }
+    const head = headOf(reply.response);
+    return mismatch(headers, head) ?? interpret(reply.direct, head, reply.json);
   }
 
   open(url: string, headers: Record<string, string>, body: string, signal: AbortSignal): Promise<Stream> {
@@ -211,5 +217,5 @@ function afterReading(ms: number, expire: () => void): () => void {
 }
 
 function headOf({ statusCode, headers }: http.IncomingMessage): Head {
-  return { status: statusCode, isVerdict: VERDICT in headers };
+  return { status: statusCode, isVerdict: VERDICT in headers, obeyed: headers[OBEYED]?.toString() };
 }

@@ -151,7 +151,9 @@ final class Call {
             if (failure.code() == Code.DEADLINE || failure.code() == Code.OUTCOME_UNKNOWN) {
                 patienceMs = Math.min(2 * patienceMs, MAX_PATIENCE_MS + sender.requestBytes() / SLOWEST_BYTES_PER_MS);
             }
-            if (!failure.code().isWorthRetrying() || !backOff(failure.code(), minRetryMsAfter(ended.attempt()))) {
+            if (!failure.code().isWorthRetrying()
+                    || failure.equals(ReplyChecks.RAN_WITHOUT_KEY)
+                    || !backOff(failure.code(), minRetryMsAfter(ended.attempt()))) {
                 return failure;
             }
         }

@@ -31,22 +31,8 @@ import org.jspecify.annotations.Nullable;
  * the very connection that its ticket came by.
  */
 final class Connection implements AutoCloseable {
-    private static final int MAX_ANSWER_BYTES = 256 << 20;
-
-    /** A node puts this on every refusal. Without it, a failure may be a gateway's, made after the node had acted. */
-    private static final String VERDICT = "Stillframe-Verdict";
-
     private static final String TICKET = "Stillframe-Ticket";
     private static final String NEXT_TICKET = "ticket=";
-    private static final int MISDIRECTED = 421;
-
-    /** @param direct whether a node took the request's ticket, so that no other try of it can run */
-    record Reply(int status, String body, boolean isVerdict, boolean direct) {
-        /** A node gives no next ticket either for a head that it cannot read, such as one that is too long. */
-        boolean mayShowAProxy() {
-            return !isVerdict || status == MISDIRECTED;
-        }
-    }
 
     interface Lines {
         /** Returns null to go on. */
@@ -131,7 +117,7 @@ final class Connection implements AutoCloseable {
         if (next != null && next.getValue().startsWith(NEXT_TICKET)) {
             ticket = next.getValue().substring(NEXT_TICKET.length());
         }
-        return new Reply(response.getCode(), text, response.containsHeader(VERDICT), withTicket && hasTicket());
+        return Reply.to(head, response, text, withTicket && hasTicket());
     }
 
     /**
@@ -142,8 +128,7 @@ final class Connection implements AutoCloseable {
         var _ = send(requestOf(head, body, false));
         ClassicHttpResponse response = finalHead();
         if (response.getCode() != 200) {
-            return Flight.interpret(
-                    new Reply(response.getCode(), bodyOf(response, heard), response.containsHeader(VERDICT), false));
+            return Flight.interpret(Reply.to(head, response, bodyOf(response, heard), false));
         }
         http.receiveResponseEntity(response);
         InputStream arriving = response.getEntity().getContent();
@@ -169,7 +154,7 @@ final class Connection implements AutoCloseable {
 
     private void gather(ByteArrayOutputStream answer, int start, int end) throws IOException {
         answer.write(part, start, end - start);
-        if (answer.size() > MAX_ANSWER_BYTES) {
+        if (answer.size() > Reply.MOST_BYTES) {
             throw new IOException("the answer has no end");
         }
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One request and its reply. It runs on a thread of its own, so that its caller can give it up at any step. */
 final class Exchange {
-    private final CompletableFuture<Connection.Reply> reply = new CompletableFuture<>();
+    private final CompletableFuture<Reply> reply = new CompletableFuture<>();
     private final BooleanSupplier overdue;
 
     /** When it began, or its ticket or the last part of its answer came. */
@@ -47,7 +47,7 @@ final class Exchange {
             }
             boolean withTicket = wantsTicket && connection.hasTicket();
             hold(connection, true);
-            Connection.Reply answer = connection.exchange(head, body, withTicket, () -> heardNanos = System.nanoTime());
+            Reply answer = connection.exchange(head, body, withTicket, () -> heardNanos = System.nanoTime());
             if (withTicket && answer.mayShowAProxy()) {
                 pool.judge(url, connection);
             }
@@ -90,7 +90,7 @@ final class Exchange {
         return sent;
     }
 
-    CompletableFuture<Connection.Reply> reply() {
+    CompletableFuture<Reply> reply() {
         return reply;
     }
 

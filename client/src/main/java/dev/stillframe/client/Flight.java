@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** One request that is under way. */
 final class Flight {
     private final Exchange exchange;
-    private final CompletableFuture<Connection.Reply> response;
+    private final CompletableFuture<Reply> response;
     private final long waitMs;
     private final Runnable whenSilent;
     private final long startNanos = System.nanoTime();
@@ -67,8 +67,7 @@ final class Flight {
         }
     }
 
-    private Connection.Reply whileArriving(long mostMs)
-            throws InterruptedException, ExecutionException, TimeoutException {
+    private Reply whileArriving(long mostMs) throws InterruptedException, ExecutionException, TimeoutException {
         long calledMs = elapsedMs();
         for (long nextMs = remainingMs(); ; ) {
             try {
@@ -87,7 +86,10 @@ final class Flight {
         exchange.abandon();
     }
 
-    static Attempt interpret(Connection.Reply response) {
+    static Attempt interpret(Reply response) {
+        if (response.mismatch() != null) {
+            return response.mismatch();
+        }
         try {
             JsonNode tree = Json.envelope(response.body());
             JsonNode error = tree.path("error");
@@ -117,7 +119,7 @@ final class Flight {
     }
 
     /** Such as a gateway's error, which says nothing of what the node did. */
-    private static Attempt foreign(Connection.Reply response) {
+    private static Attempt foreign(Reply response) {
         return new Attempt.Lost(true, false, "status " + response.status() + " in a reply that is not a node's");
     }
 }

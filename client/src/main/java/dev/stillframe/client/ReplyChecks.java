@@ -1,20 +1,45 @@
 package dev.stillframe.client;
 
+import java.net.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a reply to the token that its request sent. A proxy may drop that token, or answer from a cache. Such a reply counts as
+ * Holds a reply to what its request sent. A proxy may drop some of that, or answer from a cache. Such a reply counts as
  * lost, so the call is tried again.
  */
 final class ReplyChecks {
     private static final Pattern ISSUED = Pattern.compile("[\\w-]{32}");
     private static final Pattern IN_QUERY = Pattern.compile("[?&]token=([^&]*)");
 
+    private static final int TOKEN_CHARS = 8;
+
+    private static final String ADVICE =
+            "A proxy must pass on the query, Idempotency-Key and every Stillframe- header, and must not cache replies";
+
+    /** Ends its call, since each further try could run the update again. */
+    static final Attempt.Refused RAN_WITHOUT_KEY =
+            Attempt.Refused.byClient(Code.OUTCOME_UNKNOWN, "the reply is to a call with no idempotency key. " + ADVICE);
+
     private ReplyChecks() {}
+
+    /** Null if {@code obeyed} repeats the request's consistency, the end of its token and its idempotency key. */
+    static @Nullable Attempt mismatch(HttpHeaders request, String obeyed) {
+        String key = request.firstValue("Idempotency-Key").orElse("");
+        String token = request.firstValue("Stillframe-Token").orElse("");
+        String consistency = request.firstValue("Stillframe-Consistency").orElse(key.isEmpty() ? "frame" : "fresh");
+        String asked = consistency + "," + token.substring(Math.max(0, token.length() - TOKEN_CHARS)) + "," + key;
+        if (obeyed.equals(asked)) {
+            return null;
+        }
+        return !key.isEmpty() && obeyed.matches("[^,]*,[^,]*,")
+                ? RAN_WITHOUT_KEY
+                : new Attempt.Lost(true, false, "the reply is to '" + obeyed + "', not to '" + asked + "'. " + ADVICE);
+    }
 
     static Attempt ofRead(Token sent, Attempt reply) {
         Token got = reply.token();
@@ -54,9 +79,6 @@ final class ReplyChecks {
 
     private static Attempt unheeded(long frame) {
         return new Attempt.Lost(
-                true,
-                false,
-                "the reply ignores the token that was sent, of the frame " + frame
-                        + ". A proxy must pass on the query and every Stillframe- header, and must not cache replies");
+                true, false, "the reply ignores the token that was sent, of the frame " + frame + ". " + ADVICE);
     }
 }

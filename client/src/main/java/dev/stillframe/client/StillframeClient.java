@@ -211,7 +211,7 @@ public final class StillframeClient implements AutoCloseable {
                     .header(
                             "Stillframe-Consistency",
                             options.consistency().name().toLowerCase(Locale.ROOT));
-            // A proxy may drop the header, which no answer would show.
+            // A proxy may drop the header, and a node of release 0.5.0 would not say so.
             String query = options.consistency() == Consistency.FRESH ? "?fresh=1" : "";
             Call.Sender read = sender(head, "/v1/read/" + target + query, body, sent, _ -> {});
             return underWay.during(new Call(nodes, pace, read, null, options.deadline())::run);

@@ -70,6 +70,45 @@ class ReplyChecksTest {
         assertThat(node.seen).hasSize(5);
     }
 
+    @Test
+    void aReadTakesOnlyAReplyThatObeyedItsConsistencyAndToken() throws IOException {
+        String end = tokenOf(9).substring(24);
+        havingSeenFrame9(
+                obeying("frame," + end + ",", answer(9, "1")),
+                obeying("fresh,,", reject(9)),
+                obeying("fresh," + end + ",", answer(9, "2")));
+
+        Options fresh = Options.DEFAULT.withConsistency(Consistency.FRESH);
+        assertThat(client.read("shop", "get", null, int.class, fresh).result()).isEqualTo(2);
+    }
+
+    @Test
+    void anUpdateTakesNoReplyThatWasKeptForAnotherKey() throws IOException {
+        String start = "fresh," + tokenOf(9).substring(24);
+        havingSeenFrame9(obeying(start + ",first", answer(9, "1")), obeying(start + ",second", answer(9, "2")));
+
+        Options second = Options.DEFAULT.withIdempotencyKey("second");
+        assertThat(client.update("shop", "put", null, int.class, second).result())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void anUpdateThatRanWithoutItsKeyIsNotSentAgain() throws IOException {
+        havingSeenFrame9(obeying("fresh,,", answer(9, "1")));
+
+        assertThatThrownBy(() -> client.update("shop", "put", null, int.class))
+                .isInstanceOfSatisfying(
+                        CallException.class, e -> assertThat(e.code()).isEqualTo(Code.OUTCOME_UNKNOWN));
+        assertThat(node.seen).hasSize(1);
+    }
+
+    private static Step obeying(String obeyed, Step reply) {
+        return exchange -> {
+            exchange.getResponseHeaders().add("Stillframe-Obeyed", obeyed);
+            reply.run(exchange);
+        };
+    }
+
     private void havingSeenFrame9(Step... script) throws IOException {
         node = new MockNode(HttpServer.create(), script);
         client = StillframeClient.builder(node.url()).build();

@@ -1,6 +1,7 @@
 package dev.stillframe.system;
 
 import static dev.stillframe.system.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.http.HttpRequest;
@@ -93,6 +94,17 @@ class StrictRequestsTest {
                 List.of(cluster.post(0, "update/cell-0/put", PUT), cluster.post(0, "read/cell-0/walk?fresh=1", "{}"))) {
             assertThat(reply.headers().allValues("cache-control")).containsExactly("no-store");
         }
+    }
+
+    @Test
+    void aReplyRepeatsItsCallsConsistencyTokenAndKey() {
+        var put = cluster.post(0, "update/cell-0/put", PUT, "Idempotency-Key", "a, b");
+        assertThat(put.headers().allValues("stillframe-obeyed")).containsExactly("fresh,,a, b");
+
+        String token = new String(put.body(), UTF_8).replaceAll("(?s).*\"token\":\"([^\"]+)\".*", "$1");
+        var read = cluster.post(0, "read/cell-0/walk", "{}", "Stillframe-Token", token);
+        assertThat(read.headers().allValues("stillframe-obeyed"))
+                .containsExactly("frame," + token.substring(token.length() - 8) + ",");
     }
 
     @Test

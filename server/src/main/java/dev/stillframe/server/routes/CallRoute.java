@@ -241,11 +241,15 @@ final class CallRoute {
             }
         }
         Reply reply = response.equals(Intake.TOO_BUSY) ? TOO_BUSY : Reply.of(shownTo(caller, request, response));
-        if (context != null) {
-            return reply.withHeaders(Map.of(TRACEPARENT.toString(), context.header(), CACHE_CONTROL, "no-store"));
+        // Only what came from the state is repeated, so its token and its key have been found to be well formed.
+        if (!(response instanceof Failure failure && failure.position() == null)) {
+            reply = reply.withHeaders(Map.of(Obeyed.HEADER, Obeyed.of(request)));
         }
-        // A cache that is set to keep posts would acknowledge an update that never ran, and no token would show it.
-        return request.update() || request.consistency() != Consistency.FRAME ? reply.withHeaders(NO_STORE) : reply;
+        if (context != null) {
+            return Route.adding(Map.of(TRACEPARENT.toString(), context.header(), CACHE_CONTROL, "no-store"), reply);
+        }
+        // A cache that is set to keep posts would acknowledge an update that never ran.
+        return request.update() || request.consistency() != Consistency.FRAME ? Route.adding(NO_STORE, reply) : reply;
     }
 
     /** An exception's message can quote any row that the call read, so it takes the same right as a proof. */

@@ -26,7 +26,7 @@ final class CrossOrigin {
     static Map<String, String> headersFor(String listedOrigin) {
         return Map.of(
                 "access-control-allow-origin", listedOrigin,
-                "access-control-expose-headers", "stillframe-verdict, traceparent",
+                "access-control-expose-headers", "stillframe-verdict, stillframe-obeyed, traceparent",
                 "vary", "origin");
     }
 
