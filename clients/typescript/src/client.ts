@@ -39,6 +39,8 @@ export interface ClientOptions {
   readonly authority?: string | URL;
   /** Keeps to the given nodes, and does not look for the cluster's readers. */
   readonly onlyGivenNodes?: boolean;
+  /** The zone that this client runs in. It prefers that zone's readers, for as long as they answer and have room. */
+  readonly zone?: string;
 }
 
 export interface CallOptions {
@@ -97,12 +99,13 @@ export class Client {
       userToken: "function",
       authority: "string object",
       onlyGivenNodes: "boolean",
+      zone: "string",
     });
-    const { nodes, key, userToken, onlyGivenNodes } = options;
+    const { nodes, key, userToken, onlyGivenNodes, zone } = options;
     if (nodes.length === 0) {
       throw new RangeError("a client needs the URL of at least one node");
     }
-    this.#nodes = new Nodes(nodes.map(nodeUrl), Math.floor(Math.random() * 2 ** 31), () => performance.now());
+    this.#nodes = new Nodes(nodes.map(nodeUrl), Math.floor(Math.random() * 2 ** 31), () => performance.now(), zone);
     this.#transport = transport;
     this.#credential = new Credential(key, userToken);
     this.#settlement = new Settlement(!this.#credential.isNone);

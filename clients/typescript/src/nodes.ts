@@ -20,6 +20,7 @@ export interface Listed {
   readonly url: string;
   readonly reader?: boolean;
   readonly weight?: number;
+  readonly zone?: string;
 }
 
 /**
@@ -32,16 +33,20 @@ export interface Listed {
 export class Nodes {
   readonly #given: readonly string[];
   readonly #clockMs: () => number;
+  readonly #zone: string | undefined;
   #known = new Map<string, Node>();
   /** Each reader, as often as its weight says. */
   #readers: Node[] = [];
+  /** Those of them in the client's zone, which come first. */
+  #nearReaders: Node[] = [];
   #others: Node[] = [];
   #turn: number;
   /** When the first other node was needed, since a reader last served. */
   #standingInSince: number | undefined;
   #cluster: string | undefined;
 
-  constructor(given: readonly string[], first: number, clockMs: () => number) {
+  constructor(given: readonly string[], first: number, clockMs: () => number, zone?: string) {
+    this.#zone = zone;
     this.#given = given;
     this.#turn = first;
     this.#clockMs = clockMs;
@@ -63,6 +68,8 @@ export class Nodes {
     this.#readers = Array.from({ length: MOST_WEIGHT }, (_, round) =>
       all.filter((node) => round < (weights.get(node.url) ?? 0)),
     ).flat();
+    const near = listed.filter(({ zone }) => zone !== undefined && zone === this.#zone).map(({ url }) => url);
+    this.#nearReaders = this.#readers.filter((node) => near.includes(node.url));
   }
 
   /** The cluster that a node must be of. One that the client was given may be of any, as after a restore. */
@@ -77,8 +84,8 @@ export class Nodes {
   pickAfter(last: Node | undefined, stalled: readonly Node[]): Node {
     const othersFirst = stalled.length > 0 && this.#readers.some((reader) => reader === last);
     return (
-      (othersFirst ? this.#nextOther(stalled) : this.#next(this.#readers, stalled)) ??
-      (othersFirst ? this.#next(this.#readers, stalled) : this.#nextOther(stalled)) ??
+      (othersFirst ? this.#nextOther(stalled) : this.#nextReader(stalled)) ??
+      (othersFirst ? this.#nextReader(stalled) : this.#nextOther(stalled)) ??
       this.pick()
     );
   }
@@ -86,7 +93,7 @@ export class Nodes {
   /** If every node is being avoided, picks the one whose time is up soonest. */
   pick(): Node {
     const node =
-      this.#next(this.#readers) ??
+      this.#nextReader([]) ??
       this.#nextOther([]) ??
       [...this.#known.values()].reduce((best, each) => (each.avoidedUntil < best.avoidedUntil ? each : best));
     this.#avoid(node, node.penaltyMs);
@@ -95,9 +102,7 @@ export class Nodes {
 
   /** Another node that is not being avoided, if there is one. Other nodes would only pass a read on to the readers. */
   pickBeside(busy: Node): Node | undefined {
-    return this.#readers.every((reader) => reader === busy)
-      ? this.#nextOther([busy])
-      : this.#next(this.#readers, [busy]);
+    return this.#readers.every((reader) => reader === busy) ? this.#nextOther([busy]) : this.#nextReader([busy]);
   }
 
   served(node: Node): void {
@@ -132,6 +137,12 @@ export class Nodes {
 
   silent(node: Node): void {
     this.#avoid(node, Math.max(node.penaltyMs, FIRST_PENALTY_MS));
+  }
+
+  /** While a near reader is full, all zones share the reads. */
+  #nextReader(passedOver: readonly Node[]): Node | undefined {
+    const full = this.#nearReaders.some((node) => node.throttle.isFull(this.#clockMs()));
+    return this.#next(full ? [] : this.#nearReaders, passedOver) ?? this.#next(this.#readers, passedOver);
   }
 
   #nextOther(passedOver: readonly Node[]): Node | undefined {

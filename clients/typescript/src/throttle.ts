@@ -35,6 +35,11 @@ export class Throttle {
     return true;
   }
 
+  /** Whether the reader has just refused a read. */
+  isFull(nowMs: number): boolean {
+    return nowMs - this.#refusedAtMs < CALM_MS;
+  }
+
   /** Hears that the reader has refused a read because its lanes are full. */
   refused(nowMs: number): void {
     this.#age(nowMs);

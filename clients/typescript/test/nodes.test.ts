@@ -70,3 +70,24 @@ test("only a few nodes stand in for the readers, until those stay away", () => {
   nodes.refused(reader);
   assert.deepEqual(new Set(picks(12)), new Set("abcde"));
 });
+
+test("the readers of the client's zone take all calls, unless they are silent or full", () => {
+  let nowMs = 1_000;
+  const nodes = new Nodes(["a"], 0, () => nowMs, "east");
+  const picked = () => new Set(Array.from({ length: 4 }, () => nodes.pick().url));
+  nodes.learn([
+    { url: "a", zone: "east" },
+    { url: "x", reader: true, zone: "west" },
+    { url: "y", reader: true, zone: "east" },
+  ]);
+  assert.deepEqual(picked(), new Set("y"));
+
+  const near = nodes.pick();
+  nodes.refusedRead(near);
+  assert.deepEqual(picked(), new Set("xy"));
+  nowMs += 100;
+  assert.deepEqual(picked(), new Set("y"));
+
+  nodes.silent(near);
+  assert.deepEqual(picked(), new Set("x"));
+});

@@ -23,7 +23,7 @@ final class ApplyCommand implements Runnable {
     @Override
     public void run() {
         options.apply(growth -> {
-            List<String> differences = growth.apply(file, sameHost.allowed);
+            List<String> differences = growth.apply(file, sameHost.allowed());
             return differences.isEmpty()
                     ? "The cluster is already as the file says."
                     : String.join(".\n", differences) + ".";

@@ -53,12 +53,15 @@ final class GroupCommand {
         boolean dropMessages;
 
         @Mixin
+        SameZoneOption sameZone = new SameZoneOption();
+
+        @Mixin
         GrowthOptions options = new GrowthOptions();
 
         @Override
         public void run() {
             options.apply(growth -> {
-                growth.removeGroup(group, dropMessages);
+                growth.removeGroup(group, dropMessages, sameZone.allowed());
                 return "Removed " + group + ".";
             });
         }

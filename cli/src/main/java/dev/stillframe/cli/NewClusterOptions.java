@@ -21,7 +21,7 @@ final class NewClusterOptions {
     @Option(
             names = "--hosts",
             split = ",",
-            paramLabel = "HOST[@SITE]",
+            paramLabel = "HOST[@ZONE]",
             defaultValue = "127.0.0.1",
             description = "Where the nodes run. A host may hold many. Default: loopback.")
     List<String> hosts = List.of();
@@ -29,7 +29,7 @@ final class NewClusterOptions {
     @Option(
             names = "--reader-hosts",
             split = ",",
-            paramLabel = "HOST[@SITE]",
+            paramLabel = "HOST[@ZONE]",
             description = "Run the readers on these hosts, as nodes with no vote. One on each, unless --readers says.")
     List<String> readerHosts = new ArrayList<>();
 
@@ -40,8 +40,14 @@ final class NewClusterOptions {
             description = "A further name for every node's certificate, such as a load balancer's. Turns TLS on.")
     List<String> names = new ArrayList<>();
 
+    @Mixin
+    SameZoneOption sameZone = new SameZoneOption();
+
     void write(Topology unlessGiven, String doing, BiFunction<ClusterPlan, Path, ClusterFolder> writer) {
         ClusterPlan plan = shape.plan(hosts, readerHosts, names, unlessGiven);
+        if (!sameZone.given) {
+            plan.requireSpreadOverZones();
+        }
         describe(
                 plan,
                 Progress.during(doing + " for " + plan.ports() / 2 + " nodes", () -> writer.apply(plan, shape.dir)));

@@ -13,7 +13,7 @@ final class NewcomerOptions {
     @Option(
             names = {"--hosts", "--host"},
             split = ",",
-            paramLabel = "HOST[@SITE]",
+            paramLabel = "HOST[@ZONE]",
             description = "Where new nodes run. Default: the least busy hosts that have replicas now.")
     List<String> hosts = new ArrayList<>();
 
@@ -29,6 +29,6 @@ final class NewcomerOptions {
     }
 
     Newcomers where(SameHostOption sameHost) {
-        return new Newcomers(hosts, port, sameHost.allowed);
+        return new Newcomers(hosts, port, sameHost.allowed());
     }
 }

@@ -67,13 +67,16 @@ final class ReaderCommand {
         String node;
 
         @Mixin
+        SameZoneOption sameZone = new SameZoneOption();
+
+        @Mixin
         GrowthOptions options = new GrowthOptions();
 
         @Override
         public void run() {
             options.apply(growth -> {
                 String id = node != null ? node : growth.lastReader();
-                growth.removeReader(id);
+                growth.removeReader(id, sameZone.allowed());
                 return id + " is no longer a reader.";
             });
         }

@@ -19,7 +19,7 @@ final class ReplaceCommand implements Runnable {
     @Parameters(paramLabel = "NODE", description = "The lost node, such as g0-r1.")
     String node = "";
 
-    @Option(names = "--host", paramLabel = "HOST[@SITE]", required = true, description = "Where it will run.")
+    @Option(names = "--host", paramLabel = "HOST[@ZONE]", required = true, description = "Where it will run.")
     String host = "";
 
     @Option(names = "--port", paramLabel = "P", description = "Serve HTTP on P and links on P+1. Default: as before.")
@@ -64,7 +64,7 @@ final class ReplaceCommand implements Runnable {
 
     @Override
     public void run() {
-        Replacement.Done done = new Replacement(node, host, port, force, sameHost.allowed, latestData, latestKeys)
+        Replacement.Done done = new Replacement(node, host, port, force, sameHost.allowed(), latestData, latestKeys)
                 .apply(cluster.open(), otherCopies);
         done.untold().forEach(untold -> System.out.println("Will hear of it from a peer, " + untold));
         NodeFolder folder = done.folder();

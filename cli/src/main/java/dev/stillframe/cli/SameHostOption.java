@@ -1,5 +1,7 @@
 package dev.stillframe.cli;
 
+import dev.stillframe.core.base.cluster.Sharing;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** An operator's consent to a change that makes the loss of one host worse. */
@@ -8,5 +10,12 @@ final class SameHostOption {
             names = "--allow-same-host",
             description =
                     "Go on though one host gets more of a group's replicas. Losing that host may then lose updates.")
-    boolean allowed;
+    boolean given;
+
+    @Mixin
+    SameZoneOption sameZone = new SameZoneOption();
+
+    Sharing allowed() {
+        return given ? Sharing.HOST : sameZone.allowed();
+    }
 }

@@ -7,17 +7,20 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the cluster now and then which nodes it has, and which are readers. No call waits for that. */
 final class Discovery {
     private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Nodes nodes;
+    private final @Nullable String zone;
     private final Function<Address, CompletableFuture<JsonNode>> get;
     private long askAt = System.nanoTime();
 
-    Discovery(Nodes nodes, Function<Address, CompletableFuture<JsonNode>> get) {
+    Discovery(Nodes nodes, @Nullable String zone, Function<Address, CompletableFuture<JsonNode>> get) {
         this.nodes = nodes;
+        this.zone = zone;
         this.get = get;
     }
 
@@ -43,7 +46,8 @@ final class Discovery {
                 listed.add(new Nodes.Listed(
                         url,
                         node.path("reader").asBoolean(),
-                        node.path("weight").asInt(1)));
+                        node.path("weight").asInt(1),
+                        zone != null && zone.equals(node.path("zone").textValue())));
             }
         }
         if (listed.stream().anyMatch(node -> node.url().equals(asked))) {

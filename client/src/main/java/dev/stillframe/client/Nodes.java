@@ -9,8 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +29,12 @@ final class Nodes {
     private static final long FIRST_STAND_INS = 3;
     private static final long DOUBLING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** A node as the cluster lists it. */
-    record Listed(URI url, boolean reader, int weight) {}
+    /** A node as the cluster lists it. It is near if it is in the client's zone. */
+    record Listed(URI url, boolean reader, int weight, boolean near) {
+        Listed(URI url, boolean reader, int weight) {
+            this(url, reader, weight, false);
+        }
+    }
 
     static final class Node {
         final Address address;
@@ -51,6 +57,9 @@ final class Nodes {
 
     /** Each reader, as often as its weight says. */
     private List<Node> readers = List.of();
+
+    /** Those of them in the client's zone, which come first. */
+    private List<Node> nearReaders = List.of();
 
     private List<Node> others = List.of();
     private long turn;
@@ -85,6 +94,10 @@ final class Nodes {
                 }
             }
         }
+        Set<URI> near = listed.stream().filter(Listed::near).map(Listed::url).collect(Collectors.toSet());
+        nearReaders = readers.stream()
+                .filter(node -> near.contains(node.address.url()))
+                .toList();
     }
 
     /** Takes the name of the cluster whose list it has. Nodes of 0.2.0 give none. */
@@ -103,14 +116,14 @@ final class Nodes {
      */
     synchronized Node pickAfter(@Nullable Node last, List<Node> stalled) {
         boolean othersFirst = !stalled.isEmpty() && readers.contains(last);
-        Node node = othersFirst ? nextOther(stalled) : next(readers, stalled);
-        node = node != null ? node : othersFirst ? next(readers, stalled) : nextOther(stalled);
+        Node node = othersFirst ? nextOther(stalled) : nextReader(stalled);
+        node = node != null ? node : othersFirst ? nextReader(stalled) : nextOther(stalled);
         return node != null ? node : pick();
     }
 
     /** If every node is being avoided, picks the one whose time is up soonest. */
     synchronized Node pick() {
-        Node node = next(readers, List.of());
+        Node node = nextReader(List.of());
         node = node != null ? node : nextOther(List.of());
         if (node == null) {
             long now = nanoClock.getAsLong();
@@ -124,7 +137,7 @@ final class Nodes {
 
     /** Another node that is not being avoided, if there is one. Other nodes would only pass a read on to the readers. */
     synchronized @Nullable Node pickBeside(Node busy) {
-        return readers.stream().allMatch(busy::equals) ? nextOther(List.of(busy)) : next(readers, List.of(busy));
+        return readers.stream().allMatch(busy::equals) ? nextOther(List.of(busy)) : nextReader(List.of(busy));
     }
 
     synchronized void served(Node node) {
@@ -164,6 +177,14 @@ final class Nodes {
 
     synchronized void stalled(Node node) {
         avoid(node, Math.max(node.penaltyNanos, FIRST_PENALTY_NANOS));
+    }
+
+    /** While a near reader is full, all zones share the reads. */
+    private @Nullable Node nextReader(List<Node> passedOver) {
+        boolean keepsNear = !nearReaders.isEmpty()
+                && nearReaders.stream().noneMatch(node -> node.throttle.isFull(nanoClock.getAsLong()));
+        Node near = keepsNear ? next(nearReaders, passedOver) : null;
+        return near != null ? near : next(readers, passedOver);
     }
 
     private @Nullable Node nextOther(List<Node> passedOver) {

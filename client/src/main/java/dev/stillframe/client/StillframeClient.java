@@ -55,7 +55,7 @@ public final class StillframeClient implements AutoCloseable {
         this.key = from.key;
         this.settlement = new Settlement(nodes, key != null);
         this.discovery = from.discovers
-                ? new Discovery(nodes, node -> transport.get(aimed(authorized(), node, "/v1/nodes")))
+                ? new Discovery(nodes, from.zone, node -> transport.get(aimed(authorized(), node, "/v1/nodes")))
                 : null;
     }
 
@@ -351,6 +351,7 @@ public final class StillframeClient implements AutoCloseable {
         private final List<URI> urls;
         private @Nullable String key;
         private @Nullable Authority tls;
+        private @Nullable String zone;
         private boolean discovers = true;
 
         private Builder(List<String> urls) {
@@ -367,6 +368,12 @@ public final class StillframeClient implements AutoCloseable {
                             "the URL of " + url.getHost() + " may have a path, but no user, query or fragment");
                 }
             }
+        }
+
+        /** The zone that this client runs in. It prefers that zone's readers, for as long as they answer and have room. */
+        public Builder zone(String name) {
+            this.zone = name;
+            return this;
         }
 
         /** Keeps to the given nodes, and does not look for the cluster's readers. */

@@ -92,4 +92,22 @@ class NodesTest {
             nowMs++;
         }
     }
+
+    @Test
+    void theReadersOfItsZoneTakeAllCallsUnlessTheyAreSilentOrFull() {
+        nodes.learn(List.of(
+                new Nodes.Listed(URI.create("a"), false, 0, true),
+                listed("x", 1),
+                new Nodes.Listed(URI.create("y"), true, 1, true)));
+        assertThat(picks(4)).isEqualTo("yyyy");
+
+        Nodes.Node near = nodes.pick();
+        nodes.refusedRead(near);
+        assertThat(picks(4)).isIn("xyxy", "yxyx");
+        nowMs += 100;
+        assertThat(picks(4)).isEqualTo("yyyy");
+
+        nodes.silent(near);
+        assertThat(picks(4)).isEqualTo("xxxx");
+    }
 }

@@ -1,10 +1,15 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Place;
 import dev.stillframe.core.base.cluster.ReaderChoice;
+import dev.stillframe.core.base.cluster.Sharing;
+import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param topology its groups and replicas
  * @param firstPort the voters' HTTP ports count up from here, then their link ports, then two for each other node
- * @param hosts names or addresses, each optionally followed by {@code @site}
+ * @param hosts names or addresses, each optionally followed by {@code @zone}
  * @param tls whether to use TLS and client keys even if every host is loopback
  * @param names what every node's certificate names beside its own host
  * @param sharedNodes how many nodes hold all the replicas, or 0 if each is a node of its own
@@ -119,10 +124,32 @@ public record ClusterPlan(
         return NewCluster.write(this, path, false, null);
     }
 
+    /** Where its nodes will run. */
+    public Spread spread() {
+        Topology whole = whole();
+        Map<Integer, Place> places = new HashMap<>(Placement.of(topology.onSharedNodes(sharedNodes), placesOf(hosts)));
+        List<Place> apart = Placement.inTurn(placesOf(readers.hosts().isEmpty() ? hosts.reversed() : readers.hosts()));
+        List<Integer> nonVoting =
+                whole.processes().stream().filter(whole::isNonVoting).toList();
+        for (int index = 0; index < nonVoting.size(); index++) {
+            places.put(nonVoting.get(index), apart.get(index % apart.size()));
+        }
+        return new Spread(whole, places);
+    }
+
+    /** Refuses hosts on which the nodes cannot keep the rule for zones. */
+    public void requireSpreadOverZones() {
+        List<String> breaches = spread().breaches();
+        if (!breaches.isEmpty()) {
+            throw new ClusterException(new Spread.Harm("on these hosts, " + breaches.getFirst(), Sharing.ZONE)
+                    .refusal("Name hosts in more zones, with an odd number of replicas and two readers or more"));
+        }
+    }
+
     /** Its nodes, each with the public key of one of these. */
     Roster roster(List<byte[]> signingKeys) {
         Topology whole = whole();
-        List<String> apart = readers.hosts().isEmpty() ? hosts.reversed() : readers.hosts();
+        Map<Integer, Place> places = spread().places();
         List<Integer> nodes = withPorts(whole);
         int voters = (int) whole.processes().stream()
                 .filter(node -> !whole.isNonVoting(node))
@@ -131,15 +158,14 @@ public record ClusterPlan(
         for (int place = 0; place < nodes.size(); place++) {
             int node = nodes.get(place);
             boolean voter = place < voters;
-            Address address = Address.parse(
-                    whole.isNonVoting(node) ? apart.get((place - voters) % apart.size()) : hostOf(node, whole, hosts));
+            Place address = places.getOrDefault(node, Address.parse(hosts.getFirst()));
             members[node] = new Member(
                     node,
                     whole.nodeName(node),
                     address.host(),
                     firstPort + (voter ? place : 2 * place),
                     firstPort + (voter ? voters + place : 2 * place + 1),
-                    address.site(),
+                    address.zone(),
                     Keys.publicKeyOf(signingKeys.get(node)),
                     List.of());
             whole.heldBy(node).forEach(seat -> members[seat] = members[node].holding(seat, whole.nodeName(seat)));
@@ -166,12 +192,13 @@ public record ClusterPlan(
                 ? wanted
                 : ReaderChoice.usualCount(
                         voters, Math.min(hosts.size(), voters.processes().size()));
-        Topology followers = ReaderChoice.addFollowers(voters, count, node -> hostOf(node, voters, hosts));
+        Topology followers =
+                ReaderChoice.addFollowers(new Spread(voters, Placement.of(voters, placesOf(hosts))), count);
         return followers.withReadersApart(count - followers.readers().size());
     }
 
-    private static String hostOf(int node, Topology topology, List<String> hosts) {
-        return hosts.get(Placement.hostOf(node, topology, hosts.size()));
+    private static List<Place> placesOf(List<String> hosts) {
+        return hosts.stream().map(Address::parse).toList();
     }
 
     static void within(String what, int value, int min, int max) {

@@ -2,6 +2,7 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.across.change.Enrolment;
 import dev.stillframe.core.across.change.Goal;
+import dev.stillframe.core.base.cluster.Sharing;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
@@ -16,7 +17,7 @@ import java.util.Objects;
  * @param running the roster that the cluster has
  */
 record FileEdit(ClusterConfig edited, ClusterConfig folders, Roster running) {
-    private record Plan(Goal goal, Roster roster) implements WishRun.Plan {
+    private record Plan(Goal goal, Roster roster, Sharing allowed) implements WishRun.Plan {
         @Override
         public Enrolment enrol(Topology next) {
             return new Enrolment(next.epoch(), List.of(), roster.toBytes());
@@ -70,7 +71,7 @@ record FileEdit(ClusterConfig edited, ClusterConfig folders, Roster running) {
         return lines;
     }
 
-    WishRun.Plan plan(AdminClient admin, boolean allowSameHost) {
+    WishRun.Plan plan(AdminClient admin, Sharing allowed) {
         Topology wanted = edited.topology();
         var next = new Topology(
                 wanted.epoch() + 1, wanted.foundingGroups(), wanted.replicas(), wanted.voting(), wanted.seats());
@@ -81,9 +82,7 @@ record FileEdit(ClusterConfig edited, ClusterConfig folders, Roster running) {
                                 running.everyMember().get(node.node()).site()));
         var roster = new Roster(
                 next, edited.everyMember(), Signers.NONE, readdressed ? next.epoch() : running.addressEpoch());
-        if (!allowSameHost) {
-            HostSpread.of(roster).requireNoHarmSince(HostSpread.of(running), "Name another host");
-        }
+        roster.requireNoHarmSince(running, allowed, "Name another host");
         // A mistyped address must cut off no node that runs.
         for (Member node : edited.processes().stream().filter(this::hasMoved).toList()) {
             Member before = running.everyMember().get(node.node());
@@ -91,7 +90,7 @@ record FileEdit(ClusterConfig edited, ClusterConfig folders, Roster running) {
                 throw refusal(node.id() + " runs at its old address, and not at the new one. Stop it first");
             }
         }
-        return new Plan(new Goal.OneEpoch(next), roster);
+        return new Plan(new Goal.OneEpoch(next), roster, allowed);
     }
 
     /** Only the node can say, since it also answers under another name of its host, and whatever its link port is. */

@@ -5,10 +5,10 @@ import dev.stillframe.core.across.change.Goal;
 import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.NodeSets;
+import dev.stillframe.core.base.cluster.Sharing;
 import dev.stillframe.core.base.cluster.Topology;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +23,11 @@ public final class Growth implements AutoCloseable {
     private static final int MOST_READERS_AT_ONCE = 100;
 
     private record Plan(Goal goal, WishRun run, Newcomers where) implements WishRun.Plan {
+        @Override
+        public Sharing allowed() {
+            return where.allowed();
+        }
+
         @Override
         public Enrolment enrol(Topology next) {
             return run.newMachines().enrol(next, where);
@@ -66,8 +71,8 @@ public final class Growth implements AutoCloseable {
     }
 
     /** A replica only loses the role. */
-    public void removeReader(String id) {
-        wish(REMOVE_READER + id, Newcomers.BESIDE_THE_REST, () -> {
+    public void removeReader(String id, Sharing allowed) {
+        wish(REMOVE_READER + id, Newcomers.none(allowed), () -> {
             int node = config().process(id).node();
             require(topology().isReader(node), id + " is no reader");
             return new Goal.OneEpoch(NextEpoch.setReader(topology(), node, false));
@@ -90,8 +95,8 @@ public final class Growth implements AutoCloseable {
     }
 
     /** Refuses unless the group holds no shard, not even of a service that was removed. */
-    public void removeGroup(String name, boolean dropMessages) {
-        wish("group remove " + name, Newcomers.BESIDE_THE_REST, () -> {
+    public void removeGroup(String name, boolean dropMessages, Sharing allowed) {
+        wish("group remove " + name, Newcomers.none(allowed), () -> {
             int group = config().group(name);
             require(topology().groupNumbers().size() > 1, name + " is the only group");
             return new Goal.WithoutGroup(group, dropMessages);
@@ -103,9 +108,7 @@ public final class Growth implements AutoCloseable {
         ClusterPlan.within("replicas", wanted, 1, Topology.MOST_REPLICAS);
         wish("replicas " + wanted, where, () -> {
             GrowthLimit.require(config(), wanted);
-            if (!where.allowSameHost()) {
-                ChangePlan.of(config(), where).requireSafeResize(wanted);
-            }
+            ChangePlan.of(config(), where).requireSafeResize(wanted);
             return new Goal.Size(wanted);
         });
     }
@@ -144,21 +147,15 @@ public final class Growth implements AutoCloseable {
         List<Integer> inTurn = Stream.concat(unready.filter(left::contains).sorted(), left.stream())
                 .distinct()
                 .toList();
-        Optional<Integer> safe = ChangePlan.of(config(), where).firstToMove(inTurn, sets);
-        if (safe.isEmpty() && !where.allowSameHost()) {
-            throw HostSpread.refusal(
-                    "on these hosts, some round would give one host more of a group's replicas than any has now",
-                    Newcomers.MORE_HOSTS + ", or `restore` a final backup with --layout");
-        }
-        return safe.orElse(inTurn.getFirst());
+        return ChangePlan.of(config(), where).requireFirstToMove(inTurn, sets);
     }
 
     /** Gives the cluster the readers, addresses and zones of an edited copy of its file. Returns a line for each difference. */
-    public List<String> apply(Path file, boolean allowSameHost) {
+    public List<String> apply(Path file, Sharing allowed) {
         var edit = new FileEdit(ClusterFile.read(file), config(), run.rosterOfController());
         List<String> differences = edit.differences();
         if (!differences.isEmpty()) {
-            run.fulfilAnew("apply", () -> edit.plan(run.admin(), allowSameHost));
+            run.fulfilAnew("apply", () -> edit.plan(run.admin(), allowed));
         }
         return differences;
     }

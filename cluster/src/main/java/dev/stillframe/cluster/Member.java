@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Place;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,6 +60,10 @@ public record Member(
     /** A replica that begins on this node. */
     Member holding(int seat, String name) {
         return new Member(seat, name, host, httpPort, linkPort, site, publicKey, List.of());
+    }
+
+    public Place place() {
+        return new Place(host, site);
     }
 
     public boolean hasAddressOf(Member other) {

@@ -17,9 +17,7 @@ record NewMachines(ClusterFolder folder, AdminClient admin) {
         var signingKeys = new TreeMap<Integer, byte[]>();
         transition.newProcesses().forEach(node -> signingKeys.put(node, Keys.newKey()));
         Roster roster = where.seat(config, next, signingKeys);
-        if (!where.allowSameHost()) {
-            HostSpread.of(roster).requireNoHarmSince(HostSpread.of(config.roster()), Newcomers.MORE_HOSTS);
-        }
+        roster.requireNoHarmSince(config.roster(), where.allowed(), Newcomers.MORE_HOSTS);
         if (!signingKeys.isEmpty()) {
             write(
                     new ClusterFolder(folder.path(), config.with(roster)),

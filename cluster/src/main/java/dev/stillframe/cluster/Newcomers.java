@@ -1,5 +1,9 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.HostChoice;
+import dev.stillframe.core.base.cluster.Place;
+import dev.stillframe.core.base.cluster.Sharing;
+import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,17 +17,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where the nodes that a command adds will run.
  *
- * @param hosts each optionally followed by {@code @site}. With none, the hosts that replicas run on now
+ * @param hosts each optionally followed by {@code @zone}. With none, the hosts that replicas run on now
  * @param firstPort each node takes the next two free ports from here, or from after the cluster's last
- * @param allowSameHost the operator's consent to break the rule of {@link HostSpread}
+ * @param allowed the operator's consent to break the rules of {@link Spread}
  */
-public record Newcomers(List<String> hosts, @Nullable Integer firstPort, boolean allowSameHost) {
+public record Newcomers(List<String> hosts, @Nullable Integer firstPort, Sharing allowed) {
     public static final Newcomers BESIDE_THE_REST = new Newcomers(List.of(), null);
 
     static final String MORE_HOSTS = "Name more hosts with --hosts";
 
     public Newcomers(List<String> hosts, @Nullable Integer firstPort) {
-        this(hosts, firstPort, false);
+        this(hosts, firstPort, Sharing.NOTHING);
+    }
+
+    /** For a change that brings no node. */
+    static Newcomers none(Sharing allowed) {
+        return new Newcomers(List.of(), null, allowed);
     }
 
     /** Whether the operator has named neither hosts nor ports. */
@@ -33,7 +42,7 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort, boolean
 
     /** The roster of the next topology, with a signing key for each new process. */
     Roster seat(ClusterConfig config, Topology next, Map<Integer, byte[]> signingKeys) {
-        HostSpread spread = HostSpread.of(config.roster()).after(next, addresses(config));
+        Spread spread = HostChoice.after(config.roster().spread(), next, addresses(config));
         var everyMember = new ArrayList<>(config.everyMember());
         var seated = new ArrayList<>(config.processes());
         int port = firstPort != null
@@ -45,7 +54,7 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort, boolean
                         + 1;
         var newcomers = new HashMap<Integer, Member>();
         for (int node : signingKeys.keySet().stream().sorted().toList()) {
-            Address address = spread.addressOf(node);
+            Place address = spread.placeOf(node);
             port = freePort(port, address, seated);
             boolean known = node < everyMember.size();
             var member = new Member(
@@ -54,7 +63,7 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort, boolean
                     address.host(),
                     port,
                     port + 1,
-                    address.site(),
+                    address.zone(),
                     Keys.publicKeyOf(Objects.requireNonNull(signingKeys.get(node))),
                     known ? everyMember.get(node).publicKeys() : List.of());
             newcomers.put(node, member);
@@ -72,24 +81,21 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort, boolean
 
     /** The same hosts, whatever nodes come and go. */
     Newcomers fixedFor(ClusterConfig config) {
-        return new Newcomers(addresses(config).stream().map(Address::toString).toList(), firstPort, allowSameHost);
+        return new Newcomers(addresses(config).stream().map(Place::toString).toList(), firstPort, allowed);
     }
 
-    List<Address> addresses(ClusterConfig config) {
-        List<Address> given = hosts.stream().map(Address::parse).toList();
-        if (!config.tls() && !given.stream().map(Address::host).allMatch(Member::isLoopback)) {
+    List<Place> addresses(ClusterConfig config) {
+        List<Place> given = hosts.stream().map(Address::parse).toList();
+        if (!config.tls() && !given.stream().map(Place::host).allMatch(Member::isLoopback)) {
             throw new ClusterException("this cluster has no TLS, so all of its nodes must be on loopback."
                     + " To move it to several hosts, use `stillframe backup` and `stillframe restore --hosts`");
         }
         return !given.isEmpty()
                 ? given
-                : config.voters().stream()
-                        .map(member -> new Address(member.host(), member.site()))
-                        .distinct()
-                        .toList();
+                : config.voters().stream().map(Member::place).distinct().toList();
     }
 
-    private static int freePort(int from, Address address, List<Member> seated) {
+    private static int freePort(int from, Place address, List<Member> seated) {
         List<Integer> taken = seated.stream()
                 .filter(member -> member.host().equals(address.host()))
                 .flatMap(Newcomers::portsOf)

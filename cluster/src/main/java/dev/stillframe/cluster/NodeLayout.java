@@ -1,5 +1,6 @@
 package dev.stillframe.cluster;
 
+import dev.stillframe.core.base.cluster.Place;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,7 @@ public enum NodeLayout {
 
     /** Sharing gains nothing where each node would hold one replica. See journal/layouts.md. */
     private static boolean sharesByDefault(Topology shape, int sets, List<String> hosts) {
-        boolean onLoopback =
-                hosts.stream().map(Address::parse).map(Address::host).allMatch(Member::isLoopback);
+        boolean onLoopback = hosts.stream().map(Address::parse).map(Place::host).allMatch(Member::isLoopback);
         return sets < shape.groupCount()
                 && (!onLoopback || shape.groupCount() * shape.replicas() > MOST_SEPARATE_ON_LOOPBACK);
     }

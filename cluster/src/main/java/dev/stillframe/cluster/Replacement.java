@@ -5,7 +5,10 @@ import dev.stillframe.core.across.change.Progress;
 import dev.stillframe.core.across.change.Step;
 import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.NodeSets;
+import dev.stillframe.core.base.cluster.Place;
+import dev.stillframe.core.base.cluster.Sharing;
 import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,10 +27,10 @@ import org.jspecify.annotations.Nullable;
  * successor. That replica refuses it, and tells every other before they exchange anything else. None of this needs the controller,
  * which learns of it as any node does.
  *
- * @param host a name or an address, optionally followed by {@code @site}
+ * @param host a name or an address, optionally followed by {@code @zone}
  * @param port the new node's HTTP port, which its link port follows, or null to keep both
  * @param force the operator's word that the old machine will never run again, in place of the fence
- * @param allowSameHost the operator's consent to break the rule of {@link HostSpread}
+ * @param allowed the operator's consent to break the rules of {@link Spread}
  * @param latestData the operator's word that the {@link LastStamp} is from after every loss of updates, in place of a ready node's
  * @param latestKeys the operator's word that no other copy has had a later rotation, in place of a node's
  */
@@ -36,11 +39,11 @@ public record Replacement(
         String host,
         @Nullable Integer port,
         boolean force,
-        boolean allowSameHost,
+        Sharing allowed,
         boolean latestData,
         boolean latestKeys) {
     public Replacement(String id, String host, @Nullable Integer port, boolean force) {
-        this(id, host, port, force, false, false, false);
+        this(id, host, port, force, Sharing.NOTHING, false, false);
     }
 
     /** The new node's folder, and each node that could not be told, with the reason. */
@@ -79,7 +82,7 @@ public record Replacement(
 
     /** @param otherFiles other copies of the cluster file, which alone date the keys that they replaced under release 0.5.0 or earlier */
     public Done apply(ClusterFolder stale, List<Path> otherFiles) {
-        Address address = Address.parse(host);
+        Place address = Address.parse(host);
         try (var admin = new AdminClient(stale.requireUpgraded())) {
             Refresh refresh = Refresh.askAll(stale.config(), admin);
             int node = refresh.appliedTo(stale.config(), _ -> true).process(id).node();
@@ -111,7 +114,7 @@ public record Replacement(
         return file.with(file.changes().with(dates));
     }
 
-    private Done replace(ClusterFolder cluster, AdminClient admin, Address address, Refresh refresh) {
+    private Done replace(ClusterFolder cluster, AdminClient admin, Place address, Refresh refresh) {
         Member old = cluster.config().process(id);
         boolean voter = !cluster.config().topology().isNonVoting(old.node());
         if (voter && cluster.config().topology().replicas() == 1) {
@@ -151,10 +154,7 @@ public record Replacement(
         var members = new ArrayList<>(cluster.config().everyMember());
         members.set(old.node(), successorOf(old, address, signingKey, retired));
         var replaced = cluster.config().roster().with(topology, members).withReplicasHeldUnder(running);
-        if (!allowSameHost) {
-            HostSpread.of(replaced)
-                    .requireNoHarmSince(HostSpread.of(cluster.config().roster()), "Name another host");
-        }
+        replaced.requireNoHarmSince(cluster.config().roster(), allowed, "Name another host");
         Signers begun = cluster.config()
                 .changes()
                 .signers()
@@ -281,14 +281,14 @@ public record Replacement(
         return unreached;
     }
 
-    private Member successorOf(Member old, Address address, byte[] signingKey, List<byte[]> retired) {
+    private Member successorOf(Member old, Place address, byte[] signingKey, List<byte[]> retired) {
         return new Member(
                 old.node(),
                 id,
                 address.host(),
                 port == null ? old.httpPort() : port,
                 port == null ? old.linkPort() : port + 1,
-                address.site() == null ? old.site() : address.site(),
+                address.zone() == null ? old.site() : address.zone(),
                 Keys.publicKeyOf(signingKey),
                 retired);
     }

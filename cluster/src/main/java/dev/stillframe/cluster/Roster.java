@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.core.base.cluster.Epoch;
 import dev.stillframe.core.base.cluster.NodeSets;
+import dev.stillframe.core.base.cluster.Sharing;
 import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
 import java.io.IOException;
@@ -133,6 +135,19 @@ public record Roster(Topology topology, List<Member> everyMember, Signers signer
         } catch (ClusterException _) {
             return false;
         }
+    }
+
+    public Spread spread() {
+        return new Spread(
+                topology,
+                topology.processes().stream()
+                        .collect(Collectors.toUnmodifiableMap(
+                                node -> node, node -> everyMember.get(node).place())));
+    }
+
+    /** Refuses what makes the loss of a host or a zone worse. {@code advice} begins a sentence that says what to do instead. */
+    void requireNoHarmSince(Roster before, Sharing allowed, String advice) {
+        ChangePlan.requireNoHarm(before.spread(), spread(), allowed, advice);
     }
 
     /** Whether it has that very machine in its seat. */

@@ -6,6 +6,7 @@ import dev.stillframe.core.across.change.Goal;
 import dev.stillframe.core.across.change.Progress;
 import dev.stillframe.core.across.change.Wait;
 import dev.stillframe.core.across.change.Wish;
+import dev.stillframe.core.base.cluster.Sharing;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.base.wire.Decoder;
@@ -37,6 +38,8 @@ final class WishRun implements AutoCloseable {
     /** What a command wants, worked out from the cluster as it is now. */
     interface Plan {
         Goal goal();
+
+        Sharing allowed();
 
         /** For the epoch that the goal takes next. */
         Enrolment enrol(Topology next);
@@ -111,7 +114,8 @@ final class WishRun implements AutoCloseable {
                 new Goal.OneEpoch(next),
                 from,
                 file.changes().signers(),
-                enrolment);
+                enrolment,
+                Sharing.HOST);
     }
 
     ClusterConfig config() {
@@ -227,7 +231,8 @@ final class WishRun implements AutoCloseable {
                 goal,
                 now,
                 config().changes().signers(),
-                enrolment);
+                enrolment,
+                plan.allowed());
         remember(wish);
         send(wish);
         return wish;

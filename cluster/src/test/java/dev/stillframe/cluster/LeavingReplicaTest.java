@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Sharing;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import java.nio.file.Path;
@@ -23,7 +24,7 @@ class LeavingReplicaTest {
                 _ -> config.with(new Roster(NextEpoch.removeGroup(running, 1), config.everyMember()))
                         .with(new Changes("group remove g1", leaving, Signers.NONE, running, 0)));
 
-        new Replacement("node-1", "127.0.0.1", null, true, false, true, true).apply(removing);
+        new Replacement("node-1", "127.0.0.1", null, true, Sharing.NOTHING, true, true).apply(removing);
 
         Roster inFile = ClusterFolder.open(dir).config().roster();
         assertThat(inFile.everyMember())

@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.core.base.cluster.Sharing;
 import dev.stillframe.core.base.cluster.Signers;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -69,7 +70,7 @@ class UnfinishedReplacementTest {
         Member old = cluster.config().member(2);
         ClusterFolder interrupted = ClusterFileText.update(cluster, file -> halfReplaced(file, old));
 
-        new Replacement("g0-r1", "127.0.0.1", null, true, false, true, true).apply(interrupted);
+        new Replacement("g0-r1", "127.0.0.1", null, true, Sharing.NOTHING, true, true).apply(interrupted);
 
         Signers signers = ClusterFolder.open(dir).config().signers();
         assertThat(signers.counts(old.publicKey(), LIMIT)).isTrue();

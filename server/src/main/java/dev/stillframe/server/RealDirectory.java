@@ -5,6 +5,7 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.FirstData;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.core.base.cluster.Epoch;
+import dev.stillframe.core.base.cluster.Place;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.MalformedException;
@@ -14,6 +15,7 @@ import dev.stillframe.server.link.Membership;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ final class RealDirectory implements Directory {
     private @Nullable ClusterConfig examined;
 
     private List<byte[]> keysWithNoEnd = List.of();
+    private Map<Integer, Place> places = Map.of();
 
     /** {@code aside} is one thread that may wait for the disk. */
     RealDirectory(
@@ -62,16 +65,37 @@ final class RealDirectory implements Directory {
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality")
+    public Map<Integer, Place> places() {
+        examine();
+        return places;
+    }
+
+    @Override
+    public Map<Integer, Place> placesUnder(Epoch next) {
+        return membership
+                .config()
+                .roster()
+                .reaching(next, membership.config())
+                .spread()
+                .places();
+    }
+
+    @Override
     public List<byte[]> keysWithNoEnd() {
+        examine();
+        return keysWithNoEnd;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void examine() {
         if (examined != membership.config()) {
             examined = membership.config();
             // A key with a limit was replaced, and gets its end from that command.
             keysWithNoEnd = examined.roster().keysWithNoEnd().stream()
                     .filter(key -> !signers().hasLimit(key))
                     .toList();
+            places = examined.roster().spread().places();
         }
-        return keysWithNoEnd;
     }
 
     @Override

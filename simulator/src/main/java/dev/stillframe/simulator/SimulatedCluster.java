@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NodeSets;
+import dev.stillframe.core.base.cluster.Place;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.group.catalog.Consent;
@@ -35,6 +37,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -82,6 +85,8 @@ public final class SimulatedCluster {
     private ServiceLog serviceLog = ServiceLog.STANDARD;
     private ScratchQuirks scratchQuirks = ScratchQuirks.SOUND;
     private IntFunction<String> hosts = _ -> "";
+    private BiFunction<Topology, Integer, Place> placeOf = (_, _) -> new Place("here", null);
+    private Map<Integer, Place> places = Map.of();
 
     /** A new cluster whose disks are formatted and whose machines are all down. */
     public SimulatedCluster(Topology topology, Limits limits, long heapBytes, long seed) {
@@ -153,6 +158,7 @@ public final class SimulatedCluster {
 
     private List<Machine> seat(List<Integer> nodes, IntPredicate isNewGroup) {
         network.makeRoomFor(topology.nodes());
+        places = placesUnder(topology);
         for (int node :
                 nodes.stream().sorted(Comparator.comparing(topology::isHeld)).toList()) {
             var settings = new Settings(
@@ -223,6 +229,22 @@ public final class SimulatedCluster {
     /** Says which nodes count as sharing a host. Each keeps its own clocks. */
     public void nameHosts(IntFunction<String> byNode) {
         hosts = byNode;
+    }
+
+    /** Says where each process runs, also one that joins later. Until then, all are on one host and in no zone. */
+    public void placeNodes(BiFunction<Topology, Integer, Place> byProcess) {
+        placeOf = byProcess;
+        places = placesUnder(topology);
+    }
+
+    public Spread spread() {
+        return new Spread(topology, places);
+    }
+
+    Map<Integer, Place> placesUnder(Topology some) {
+        return IntStream.range(0, some.nodes())
+                .boxed()
+                .collect(Collectors.toMap(node -> node, node -> placeOf.apply(some, node)));
     }
 
     String hostOf(int node) {

@@ -1,12 +1,14 @@
 package dev.stillframe.simulator;
 
 import dev.stillframe.core.base.cluster.Epoch;
+import dev.stillframe.core.base.cluster.Place;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.host.Directory;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** What one life of a simulated process knows of the cluster's machines. A seat's number stands for its key. */
@@ -20,6 +22,16 @@ record SimulatedDirectory(SimulatedCluster cluster, ReplicaProcess process, Mach
     @Override
     public Signers signers() {
         return machine.signers();
+    }
+
+    @Override
+    public Map<Integer, Place> places() {
+        return cluster.spread().places();
+    }
+
+    @Override
+    public Map<Integer, Place> placesUnder(Epoch next) {
+        return cluster.placesUnder(next.topology());
     }
 
     @Override

@@ -43,6 +43,11 @@ public final class Throttle {
         return true;
     }
 
+    /** Whether the reader has just refused a read. */
+    public synchronized boolean isFull(long nowNanos) {
+        return nowNanos - refusedAtNanos < CALM_NANOS;
+    }
+
     /** Hears that the reader has refused a read for {@link #REASON}. */
     public synchronized void refused(long nowNanos) {
         age(nowNanos);

@@ -25,6 +25,9 @@ final class NodesJson {
                 out.writeStartObject();
                 out.writeStringField("id", member.id());
                 out.writeStringField("url", config.url(member).toString());
+                if (member.site() != null) {
+                    out.writeStringField("zone", member.site());
+                }
                 out.writeBooleanField("reader", topology.isReader(node));
                 out.writeStringField(
                         "group", topology.isVoter(node) ? Topology.groupName(topology.groupOf(node)) : null);

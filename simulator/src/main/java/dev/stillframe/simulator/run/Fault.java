@@ -66,7 +66,9 @@ public enum Fault {
      * of another gain. Only its rounds keep its stamps in order. */
     COARSE_TICKS,
     /** Every process is paused at once. */
-    STANDSTILL;
+    STANDSTILL,
+    /** Every machine of one zone loses power, or is cut off. */
+    ZONE_LOSS;
 
     /** Those that any plan may have. Adding one changes the story of every seed. */
     static final List<Fault> GENERAL = List.copyOf(EnumSet.range(KILL, REDEPLOY));

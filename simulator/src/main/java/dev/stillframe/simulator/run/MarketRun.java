@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -73,6 +74,7 @@ public final class MarketRun {
     private final List<Violation> violations = new ArrayList<>();
     private final Map<SimulatedBackup, MarketEdition> backups = new LinkedHashMap<>();
     private final Archivists archivists;
+    private final Optional<Zones> zones;
     private final NavigableMap<Long, MarketEdition> editions = new TreeMap<>();
     private final @Nullable Consumer<String> trace;
     private boolean stopped;
@@ -81,11 +83,13 @@ public final class MarketRun {
         this.trace = trace;
         dice = new Dice(new SplittableRandom(seed));
         loss = dice.chance(0.4) ? Loss.NONE : dice.pick(List.of(Loss.values()));
-        plan = drawPlan();
+        Dice zoneDice = new Dice(new SplittableRandom(Long.rotateLeft(seed, 32)));
+        plan = loss == Loss.NONE ? Zones.addTo(drawPlan(), zoneDice) : drawPlan();
         cluster = new SimulatedCluster(
                 plan.topology(), plan.limits(), plan.heapBytes(), dice.random().nextLong());
         scene = new MarketScene(cluster, new MarketTruth(), coverage, violations::add);
         deals = new MarketDeals(scene.truth, dice.split());
+        zones = Zones.of(plan, cluster, zoneDice, violations::add);
         archivists = new Archivists(cluster, seed, coverage, violations::add);
     }
 
@@ -179,6 +183,7 @@ public final class MarketRun {
         cluster.await("the last change to finish", nemesis::hasFinished);
         cluster.await("every replica to recover", health::isWhollyCalm);
         cluster.await("the last backfills", () -> items.isIdle() && labels.isIdle());
+        zones.ifPresent(Zones::audit);
         losses.reinstateOldLeader(health);
         archivists.stop();
         checkArchive();

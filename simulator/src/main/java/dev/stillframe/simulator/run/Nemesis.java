@@ -1,6 +1,7 @@
 package dev.stillframe.simulator.run;
 
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.updates.submit.Command;
@@ -13,6 +14,7 @@ import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.simulator.run.DiskDamage.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -146,6 +148,7 @@ final class Nemesis implements Observer {
             case GROUP_PAUSE -> pause(members);
             case STANDSTILL -> pause(cluster.machines());
             case DRAIN -> victim.drain();
+            case ZONE_LOSS -> loseZoneOf(victim);
             case ISOLATION -> impose(LinkFault.cut(nodes(List.of(victim)), cluster.nodes(_ -> true)));
             case GROUP_SPLIT -> impose(cutWithin(members, dice.some(members, dice.between(1, members.size() / 2 + 1))));
             case GROUP_ISOLATION -> impose(cutWithin(cluster.machines(), members));
@@ -214,6 +217,21 @@ final class Nemesis implements Observer {
             case GROUP_CHANGE -> operator.changeGroups();
             case RESIZING -> operator.resize();
             case REDEPLOY -> redeploy(victim);
+        }
+    }
+
+    private void loseZoneOf(Machine victim) {
+        Spread spread = cluster.spread();
+        List<Machine> zone = cluster.machines().stream()
+                .filter(machine -> Objects.equals(
+                        spread.placeOf(machine.node()).zone(),
+                        spread.placeOf(victim.node()).zone()))
+                .toList();
+        coverage.add("zones_lost", 1);
+        if (dice.chance(0.5)) {
+            zone.forEach(Machine::cutPower);
+        } else {
+            impose(cutWithin(cluster.machines(), zone));
         }
     }
 

@@ -154,6 +154,21 @@ public record Plan(
                 habit);
     }
 
+    /** The same, with further faults. */
+    Plan with(Fault... more) {
+        return new Plan(
+                topology,
+                limits,
+                heapBytes,
+                Stream.concat(faults.stream(), Stream.of(more)).toList(),
+                victims,
+                stormMicros,
+                faultGapMicros,
+                callGapMicros,
+                rush,
+                habit);
+    }
+
     /** None at all, followers, nodes with no vote, or both. */
     static Topology withReaders(Topology voters, Dice dice) {
         return ReaderChoice.addFollowers(voters, dice.oneOf(0, 0, 1, 2, 2, 3), node -> node)

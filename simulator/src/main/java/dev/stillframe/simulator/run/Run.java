@@ -59,6 +59,7 @@ public final class Run {
     private final Watchers watchers;
     private Optional<Visitors> visitors = Optional.empty();
     private final Archivists archivists;
+    private final Optional<Zones> zones;
     private final Coverage coverage = new Coverage();
     private final List<Violation> violations = new ArrayList<>();
     private final List<Violation> excused = new ArrayList<>();
@@ -68,7 +69,9 @@ public final class Run {
         dice = new Dice(new SplittableRandom(seed));
         alarmDice = new Dice(new SplittableRandom(~seed));
         Dice planDice = dice.split();
+        Dice zoneDice = new Dice(new SplittableRandom(Long.rotateLeft(seed, 32)));
         Plan drawn = plans.apply(planDice);
+        drawn = seed < 0 ? drawn : Zones.addTo(drawn, zoneDice);
         plan = seed % SHARED_ONE_SEED_IN == 0 ? drawn.onSharedNodes(planDice) : drawn;
         cluster = new SimulatedCluster(
                 plan.topology(), plan.limits(), plan.heapBytes(), dice.random().nextLong());
@@ -83,6 +86,7 @@ public final class Run {
         evolutions = new Evolutions(cluster, coverage, seed, violations::add);
         reshardings = new Reshardings(cluster, coverage, seed, violations::add);
         watchers = new Watchers(cluster, coverage, seed, violations::add);
+        zones = Zones.of(plan, cluster, zoneDice, violations::add);
         archivists = new Archivists(cluster, seed, coverage, violations::add);
         cluster.observe(new Observer() {
             @Override
@@ -270,6 +274,7 @@ public final class Run {
         cluster.awaitReady();
         archivists.stop();
         restores.add(archivists.backupsOf(archivists.check(Archivists.witnessedIn(recorder.operations()))));
+        zones.ifPresent(Zones::audit);
         reshardings.audit();
         visitors.ifPresent(each -> each.audit(restores.finished()));
         cluster.await(

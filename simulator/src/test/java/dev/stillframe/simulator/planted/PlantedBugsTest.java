@@ -217,6 +217,21 @@ class PlantedBugsTest {
                     "group/consensus/Leadership.java",
                     "&& !suffices(alive())",
                     "&& followers.stream().noneMatch(Progress::isAlive) && !suffices(alive())"),
+            new PlantedBug(
+                    "Zones: a change may crowd a group's votes",
+                    "base/cluster/Spread.java",
+                    "isCrowded(group) && isWorse",
+                    "group < 0 && isWorse"),
+            new PlantedBug(
+                    "Zones: a change may leave all readers in one",
+                    "base/cluster/Spread.java",
+                    "_ -> readersWereApart",
+                    "_ -> false"),
+            new PlantedBug(
+                    "Zones: two timekeepers may share one",
+                    "base/cluster/Spread.java",
+                    "seen.add(zoneKeyOf(process))",
+                    "seen.add(process)"),
             new PlantedBug("A checkpoint is not synced", "group/checkpoint/StateFiles.java", "file.sync();", ""),
             new PlantedBug(
                     "A height is certified before it is committed",

@@ -1,9 +1,13 @@
 package dev.stillframe.core.across.change;
 
+import dev.stillframe.core.base.cluster.Sharing;
 import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -14,9 +18,15 @@ import java.util.stream.IntStream;
  * @param from the topology for which the command checked it
  * @param signers those of the command's cluster file, which may go further back than any node's
  */
-public record Wish(long id, String command, Goal goal, Topology from, Signers signers, Enrolment enrolment) {
+public record Wish(
+        long id, String command, Goal goal, Topology from, Signers signers, Enrolment enrolment, Sharing allowed) {
     public static final String ADD_GROUPS = "group add";
     public static final String ADD_READERS = "reader add";
+
+    /** One that must keep the rules for hosts and zones. */
+    public Wish(long id, String command, Goal goal, Topology from, Signers signers, Enrolment enrolment) {
+        this(id, command, goal, from, signers, enrolment, Sharing.NOTHING);
+    }
 
     /** Whether the cluster has moved on, and has the shape that it asks for. */
     public boolean isMetBy(Topology now) {
@@ -35,6 +45,26 @@ public record Wish(long id, String command, Goal goal, Topology from, Signers si
                                         .equals(wanted.seats().get(node))));
     }
 
+    /** Looks at its next step, and at all that follow without new machines, so that it is not refused half way. */
+    public Optional<Spread.Harm> harmAhead(Spread now, Spread next) {
+        Spread last = now;
+        for (Spread step = next; ; ) {
+            Optional<Spread.Harm> harm = step.harmSince(last, allowed);
+            Topology later = goal.next(step.topology());
+            if (harm.isPresent()
+                    || (later != null
+                            && !new Transition(step.topology(), later)
+                                    .newProcesses()
+                                    .isEmpty())) {
+                return harm;
+            } else if (later == null) {
+                return step.harmSince(now, allowed);
+            }
+            last = step;
+            step = step.under(later);
+        }
+    }
+
     public byte[] toBytes() {
         var out = new Encoder();
         write(out);
@@ -42,7 +72,14 @@ public record Wish(long id, String command, Goal goal, Topology from, Signers si
     }
 
     public static Wish read(Decoder in) {
-        return new Wish(in.i64(), in.string(), Goal.read(in), Topology.read(in), Signers.read(in), Enrolment.read(in));
+        return new Wish(
+                in.i64(),
+                in.string(),
+                Goal.read(in),
+                Topology.read(in),
+                Signers.read(in),
+                Enrolment.read(in),
+                in.oneOf(Sharing.values()));
     }
 
     public void write(Encoder out) {
@@ -50,5 +87,6 @@ public record Wish(long id, String command, Goal goal, Topology from, Signers si
         from.write(out);
         signers.write(out);
         enrolment.write(out);
+        out.u8(allowed.ordinal());
     }
 }

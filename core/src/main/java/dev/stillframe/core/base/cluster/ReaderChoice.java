@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
@@ -29,6 +30,28 @@ public final class ReaderChoice {
      * then of the replica number, that has the fewest readers so far. Hosts with the fewest leaders come first.
      */
     public static Topology addFollowers(Topology topology, int count, IntFunction<?> hostOf) {
+        return addFollowers(topology, count, hostOf, _ -> (_, _) -> 0);
+    }
+
+    /** The same. With zones, each is first of all in the zone that has the fewest readers, and stays if the groups shrink to three. */
+    public static Topology addFollowers(Spread spread, int count) {
+        Topology topology = spread.topology();
+        return !spread.hasZones()
+                ? addFollowers(topology, count, spread::placeOf)
+                : addFollowers(
+                        topology,
+                        count,
+                        spread::placeOf,
+                        readers -> fewest(readers, spread::zoneKeyOf)
+                                .thenComparing(node -> topology.replicasOn(node).stream()
+                                        .anyMatch(replica -> topology.replicaOf(replica) >= Spread.LEAST_ZONES)));
+    }
+
+    private static Topology addFollowers(
+            Topology topology,
+            int count,
+            IntFunction<?> hostOf,
+            Function<List<Integer>, Comparator<Integer>> foremost) {
         List<Integer> leaders = topology.groupNumbers().stream()
                 .map(group -> topology.holderOf(topology.node(group, topology.preferredLeader(group))))
                 .toList();
@@ -36,7 +59,8 @@ public final class ReaderChoice {
         List<Integer> left = new ArrayList<>(candidates(topology));
         for (int added = 0; added < count && !left.isEmpty(); added++) {
             Integer chosen = left.stream()
-                    .min(fewest(readers, hostOf)
+                    .min(foremost.apply(readers)
+                            .thenComparing(fewest(readers, hostOf))
                             .thenComparing(fewest(readers, topology::groupsOn))
                             .thenComparing(fewest(leaders, hostOf))
                             .thenComparing(fewest(readers, topology::replicaOf)))

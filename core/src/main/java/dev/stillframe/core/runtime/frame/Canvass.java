@@ -125,10 +125,11 @@ final class Canvass {
 
     private long worthOf(List<Integer> processes) {
         return processes.size()
+                + Era.MOST_KEEPERS * node.spread().zonesAmong(processes)
                 + processes.stream().map(this::circleOf).distinct().count();
     }
 
-    /** The first so many, taking a second of any group only once each has one, and the busiest kinds of node last. */
+    /** The first so many, taking a second of any zone or group only once each has one, and the busiest kinds of node last. */
     private List<Integer> spread(List<Integer> processes, int most) {
         List<Integer> sorted = new ArrayList<>(processes);
         sorted.sort(Comparator.comparingInt(this::businessOf));
@@ -137,7 +138,7 @@ final class Canvass {
         Map<Integer, Integer> ranks = new HashMap<>();
         sorted.forEach(process -> ranks.put(process, taken.merge(circleOf(process), 1, Integer::sum)));
         sorted.sort(Comparator.comparingInt(process -> ranks.getOrDefault(process, 0)));
-        return sorted.subList(0, Math.min(most, sorted.size()));
+        return node.spread().zonesFirst(sorted).subList(0, Math.min(most, sorted.size()));
     }
 
     private int businessOf(int process) {

@@ -1,8 +1,10 @@
 package dev.stillframe.core.runtime.host;
 
 import dev.stillframe.core.base.cluster.Epoch;
+import dev.stillframe.core.base.cluster.Place;
 import dev.stillframe.core.base.cluster.Signers;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A process's stored list of the cluster's machines, and what the controller may have the process do. Each order takes effect
@@ -17,6 +19,12 @@ public interface Directory {
     }
 
     Signers signers();
+
+    /** Where each process runs. A replacement changes that with no new epoch. */
+    Map<Integer, Place> places();
+
+    /** The same, once it has taken an epoch that {@link #fits}. */
+    Map<Integer, Place> placesUnder(Epoch next);
 
     /** The keys that have left with an epoch, and lack their last frame. */
     List<byte[]> keysWithNoEnd();

@@ -4,7 +4,9 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.MemoryLedger;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Outbox;
@@ -13,6 +15,7 @@ import dev.stillframe.core.runtime.time.AgreedTime;
 import dev.stillframe.core.runtime.time.ClusterClock;
 import dev.stillframe.core.runtime.time.Load;
 import dev.stillframe.core.runtime.time.Timers;
+import java.util.Map;
 
 /** A replica's settings, time, links, counters and memory, which each of its protocols is given. */
 public record Node(
@@ -57,6 +60,12 @@ public record Node(
                 counters,
                 ledger.open(settings),
                 precedence);
+    }
+
+    /** Where the nodes run, as far as its host knows. */
+    public Spread spread() {
+        Directory directory = host().directory();
+        return new Spread(topology(), directory == null ? Map.of() : directory.places());
     }
 
     public Topology topology() {

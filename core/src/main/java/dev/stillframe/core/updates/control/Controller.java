@@ -10,6 +10,7 @@ import dev.stillframe.core.across.change.Wait;
 import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.Epoch;
 import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.group.ledger.Ledger;
@@ -85,6 +86,18 @@ public final class Controller {
     }
 
     public Stream<String> warnings() {
+        return Stream.concat(breaches(), unfinished());
+    }
+
+    private Stream<String> breaches() {
+        List<String> breaches =
+                Change.groupOf(node.topology()) == node.group() ? node.spread().breaches() : List.of();
+        return breaches.stream()
+                .limit(1)
+                .map(_ -> "the cluster could not bear the loss of a zone: " + Wait.some(breaches));
+    }
+
+    private Stream<String> unfinished() {
         Change change = work == null ? null : stored();
         return change == null || !change.running()
                 ? Stream.empty()
@@ -179,6 +192,7 @@ public final class Controller {
         return first(
                 roll::untilAllAreHeard,
                 () -> untilEnrolled(change, transition),
+                () -> refuseIfHarmful(change, transition),
                 () -> switch (wish.goal()) {
                     case Goal.WithoutGroup goal -> work.removal().untilSafe(transition.before(), goal);
                     case Goal.Size(int replicas) ->
@@ -207,6 +221,24 @@ public final class Controller {
         return isAttended()
                 ? null
                 : new Wait("the command", List.of("run it again, and start the nodes that it names"));
+    }
+
+    /** The undoing of an epoch that has not begun leaves the nodes as they are. */
+    private @Nullable Wait refuseIfHarmful(Change change, Transition transition) {
+        if (change.pendingAt(node.topology()) != null) {
+            return null;
+        }
+        Enrolment enrolment = change.wish().enrolment();
+        Topology next = transition.after();
+        var after = new Spread(
+                next,
+                enrolment.epoch() == next.epoch()
+                        ? directory.placesUnder(new Epoch(next, Signers.NONE, enrolment.machines()))
+                        : directory.places());
+        return change.wish()
+                .harmAhead(node.spread(), after)
+                .map(harm -> write(change, change.refusing(harm.refusal("First add a node in another place"))))
+                .orElse(null);
     }
 
     /** A replica that is down or still copying would use up the losses that the next size can bear. */
