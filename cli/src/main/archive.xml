@@ -21,6 +21,8 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
+        <include>clients/PROTOCOL.md</include>
+        <include>verifier/FORMAT.md</include>
         <include>workloads/**</include>
         <include>examples/*/*.md</include>
         <include>examples/*/src/**</include>
