@@ -53,14 +53,9 @@ final class Fingerprints {
 
     /** Reads calls in the order in which they were written. */
     static final class Reader {
-        private final long salt;
         private final List<Kind> known = new ArrayList<>();
 
-        Reader(long salt) {
-            this.salt = salt;
-        }
-
-        Call read(Decoder in) {
+        Call read(long salt, Decoder in) {
             if (salt == Fingerprint.UNSALTED) {
                 return new Call(Fingerprint.unsalted(in.i32(), in.i32()), OptionalLong.empty());
             }
@@ -71,9 +66,9 @@ final class Fingerprints {
                     kind.hasShardKey() ? OptionalLong.of(in.varint()) : OptionalLong.empty());
         }
 
-        void skip(Decoder in) {
+        void skip(long salt, Decoder in) {
             if (salt == Fingerprint.UNSALTED) {
-                var _ = read(in);
+                var _ = read(salt, in);
                 return;
             }
             Kind kind = readKind(in);

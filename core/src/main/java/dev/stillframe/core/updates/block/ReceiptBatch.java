@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * The time is the running time at which keys were stored, or the stamp at which the last of some attempts expires.
+ *
+ * <p>A <em>merged</em> batch has the keys of several blocks of one group, in the order of their heights. Its salt is 6, and each
+ * receipt begins with how far its height is above the last. Unless that is 0, its salt (8) and the rise of its stamp follow.
  */
 public final class ReceiptBatch {
     /** What a row takes of the tree beside its key and value, and what a receipt takes of a {@link ReceiptIndex}. */
@@ -32,20 +35,52 @@ public final class ReceiptBatch {
     /** It stands where an unsalted bundle has its count, which is never zero. */
     private static final int SALTED = 0;
 
+    /** In place of a salt. A block's own salts are odd, and tombstones have 2 and 4. */
+    private static final long MERGED = 6;
+
+    /** What the receipts of one block have in common. */
+    private record Origin(long salt, int group, long height, long stamp) {
+        static Origin of(Receipt receipt) {
+            return new Origin(receipt.fingerprint().salt(), receipt.group(), receipt.height(), receipt.stamp());
+        }
+
+        Origin readNext(Decoder in) {
+            long rise = in.varint();
+            return rise == 0 ? this : new Origin(in.i64(), group, height + rise, stamp + in.varint());
+        }
+
+        void writeAfter(Origin last, Encoder out) {
+            out.varint(height - last.height);
+            if (!equals(last)) {
+                if (group != last.group || height <= last.height || stamp < last.stamp) {
+                    throw new IllegalArgumentException("the receipts of a batch are out of order");
+                }
+                out.i64(salt).varint(stamp - last.stamp);
+            }
+        }
+    }
+
     private ReceiptBatch() {}
 
-    /** All the receipts are of one block. */
+    /** The receipts are of one block, or else are salted keys of one group in the order of their heights. */
     public static byte[] of(SequencedMap<ReceiptId, Receipt> receipts, boolean keyed, long time) {
         Receipt first = receipts.firstEntry().getValue();
         Encoder out = new Encoder(96 + 40 * receipts.size()).i64(time);
+        boolean merged = receipts.lastEntry().getValue().height() != first.height();
         if (first.fingerprint().salt() != Fingerprint.UNSALTED) {
-            out.u8(SALTED).i64(first.fingerprint().salt());
+            out.u8(SALTED).i64(merged ? MERGED : first.fingerprint().salt());
         }
         out.list(receipts.keySet(), ReceiptId::write);
-        out.varint(first.group()).varint(first.height()).i64(first.stamp());
+        var last = new Origin(MERGED, first.group(), first.height() - (merged ? 1 : 0), first.stamp());
+        out.varint(last.group()).varint(last.height()).i64(last.stamp());
         var calls = new Fingerprints.Writer();
         var replies = new ReplyShapes.Writer();
         for (Receipt receipt : receipts.values()) {
+            if (merged) {
+                Origin next = Origin.of(receipt);
+                next.writeAfter(last, out);
+                last = next;
+            }
             if (keyed) {
                 calls.write(receipt, out);
             }
@@ -66,12 +101,19 @@ public final class ReceiptBatch {
                 .toBytes();
     }
 
-    /** What counts against the limit on idempotency keys. */
+    /** What counts against the limit on idempotency keys. The index may still name the rows that a merged batch has replaced. */
     static long heapBytes(byte[] key, byte[] bundle) {
-        return ROW_BYTES
-                + key.length
-                + HeapBytes.of(bundle.length)
-                + (long) INDEXED_BYTES * ids(bundle).count();
+        long indexedBytes = (long) INDEXED_BYTES * countOf(bundle) * (saltOf(bundle) == MERGED ? 2 : 1);
+        return ROW_BYTES + key.length + HeapBytes.of(bundle.length) + indexedBytes;
+    }
+
+    static int countOf(byte[] bundle) {
+        return ids(bundle).count();
+    }
+
+    /** Whether it has the keys of updates that ran in one block, under that block's salt. */
+    static boolean isMergeable(byte[] bundle) {
+        return (saltOf(bundle) & 1) != 0;
     }
 
     static void forEachId(byte[] bundle, LongConsumer high) {
@@ -103,22 +145,25 @@ public final class ReceiptBatch {
         return receipts(in, saltOf(bundle), true, 0, count);
     }
 
+    /** The same, by their ids. */
+    static SequencedMap<ReceiptId, Receipt> byId(byte[] bundle) {
+        Decoder in = ids(bundle);
+        List<ReceiptId> ids = in.list(ReceiptId::read);
+        Iterator<Receipt> receipts = receipts(in, saltOf(bundle), true, 0, ids.size()).iterator();
+        SequencedMap<ReceiptId, Receipt> all = new LinkedHashMap<>();
+        ids.forEach(id -> all.put(id, receipts.next()));
+        return all;
+    }
+
     static boolean isSalted(byte[] bundle) {
         return bundle[Long.BYTES] == SALTED;
     }
 
     /** Divides a bundle of keys into one for each part that a receipt is in. They keep their time. */
     static <P> SequencedMap<P, byte[]> divide(byte[] bundle, Function<Receipt, P> partOf) {
-        Decoder in = ids(bundle);
-        List<ReceiptId> ids = in.list(ReceiptId::read);
-        Iterator<Receipt> receipts =
-                receipts(in, saltOf(bundle), true, 0, ids.size()).iterator();
         SequencedMap<P, SequencedMap<ReceiptId, Receipt>> parts = new LinkedHashMap<>();
-        for (ReceiptId id : ids) {
-            Receipt receipt = receipts.next();
-            parts.computeIfAbsent(partOf.apply(receipt), _ -> new LinkedHashMap<>())
-                    .put(id, receipt);
-        }
+        byId(bundle).forEach((id, receipt) -> parts.computeIfAbsent(partOf.apply(receipt), _ -> new LinkedHashMap<>())
+                .put(id, receipt));
         SequencedMap<P, byte[]> bundles = new LinkedHashMap<>();
         parts.forEach((part, own) -> bundles.put(part, parts.size() == 1 ? bundle : of(own, true, timeOf(bundle))));
         return bundles;
@@ -126,27 +171,27 @@ public final class ReceiptBatch {
 
     /** Some receipts, from a decoder that has passed the ids. A retry must not cost the decoding of all before its own. */
     private static List<Receipt> receipts(Decoder in, long salt, boolean keyed, int skipped, int count) {
-        int group = in.below(Integer.MAX_VALUE);
-        long height = in.varint();
-        long stamp = in.i64();
-        var calls = new Fingerprints.Reader(salt);
+        var origin = new Origin(salt, in.below(Integer.MAX_VALUE), in.varint(), in.i64());
+        var calls = new Fingerprints.Reader();
         var replies = new ReplyShapes.Reader();
         for (int i = 0; i < skipped; i++) {
+            origin = salt == MERGED ? origin.readNext(in) : origin;
             if (keyed) {
-                calls.skip(in);
+                calls.skip(origin.salt(), in);
             }
             var _ = ReadFrame.readOptional(in);
             replies.skip(in);
         }
         List<Receipt> receipts = new ArrayList<>(count);
         while (receipts.size() < count) {
-            Fingerprints.Call call = keyed ? calls.read(in) : Fingerprints.Call.NONE;
+            origin = salt == MERGED ? origin.readNext(in) : origin;
+            Fingerprints.Call call = keyed ? calls.read(origin.salt(), in) : Fingerprints.Call.NONE;
             receipts.add(new Receipt(
                     call.fingerprint(),
                     call.shardKeyHash(),
-                    group,
-                    height,
-                    stamp,
+                    origin.group(),
+                    origin.height(),
+                    origin.stamp(),
                     ReadFrame.readOptional(in),
                     replies.read(in)));
         }

@@ -1,5 +1,9 @@
 package dev.stillframe.core.updates.block;
 
+import dev.stillframe.core.group.ledger.StateKeys;
+import dev.stillframe.core.group.ledger.PlatformRow;
+import java.util.Collections;
+import java.util.ArrayList;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.WritableRows;
@@ -10,12 +14,23 @@ import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** What one block does to the receipts: it gathers its own into bundles, and now and then forgets the bundles that have expired. */
+/** What one block does to the receipts: it gathers its own into bundles, and now and then merges small ones, and forgets those that have expired. */
 final class Receipts {
     private static final long SWEEP_MICROS = 1_000_000;
     private static final int PAGE_ROWS = 16;
     private static final long PAGE_BYTES = 256 << 10;
     private static final int MOST_PAGES = 256;
+
+    /** A row of its own costs a bundle about 200 bytes, and merging costs each of its keys 14. */
+    private static final int MOST_KEYS_TO_MERGE = 10;
+
+    private static final int LEAST_MERGED_ROWS = 3;
+
+    /** A retry passes over the receipts before its own. */
+    private static final int MOST_MERGED_KEYS = 256;
+
+    /** More than a group makes between two sweeps at the shortest usual interval. */
+    private static final int MERGED_HEIGHTS = 256;
 
     /** A shelf's receipts of this block. */
     private static final class Gathered {
@@ -103,12 +118,73 @@ final class Receipts {
                 shelf, ReceiptBatch.of(own.receipts, shelf.keyed(), shelf.keyed() ? runningMicros : own.expires)));
     }
 
-    /** Forgets what has expired, if a sweep has fallen due since the last block. */
+    /** Forgets what has expired and merges what is new, if a sweep has fallen due since the last block. */
     void sweep(long lastRunningMicros, long attemptsBefore, long keyLifeMicros) {
         long period = Math.clamp(keyLifeMicros / 4, 1, SWEEP_MICROS);
         if (lastRunningMicros / period != runningMicros / period) {
-            ReceiptTable.all(state)
-                    .forEach(shelf -> forget(shelf, shelf.keyed() ? runningMicros - keyLifeMicros : attemptsBefore));
+            boolean settled = !areRowsBeingCopied();
+            for (ReceiptTable shelf : ReceiptTable.all(state)) {
+                forget(shelf, shelf.keyed() ? runningMicros - keyLifeMicros : attemptsBefore);
+                if (shelf.keyed() && settled) {
+                    merge(shelf, lastRunningMicros - period);
+                }
+            }
+        }
+    }
+
+    /** A move or a resharding follows the rows that are stored, and so would copy merged keys twice. */
+    private boolean areRowsBeingCopied() {
+        byte[] moves = PlatformRow.MOVES.key().toBytes();
+        return state.firstKey(moves, StateKeys.after(moves)) != null
+                || state.get(PlatformRow.RESHARD.key().toBytes()) != null;
+    }
+
+    /**
+     * Replaces the small bundles since a time with one row. That is stored like any new one, so the index finds it, and it has
+     * the latest of their times, so no key goes early.
+     */
+    private void merge(ReceiptTable shelf, long since) {
+        List<Entry> rows = new ArrayList<>();
+        SequencedMap<ReceiptId, Receipt> all = new LinkedHashMap<>();
+        for (Entry row : shelf.from(state, Math.max(0, height - MERGED_HEIGHTS), MERGED_HEIGHTS, PAGE_BYTES)) {
+            byte[] bundle = row.value();
+            if (ReceiptBatch.timeOf(bundle) >= since
+                    && ReceiptBatch.isMergeable(bundle)
+                    && ReceiptBatch.countOf(bundle) <= MOST_KEYS_TO_MERGE
+                    && bundle.length <= PAGE_BYTES / MERGED_HEIGHTS) {
+                SequencedMap<ReceiptId, Receipt> own = ReceiptBatch.byId(bundle);
+                if (!rows.isEmpty() && !mayFollow(all, own)) {
+                    storeMerged(shelf, rows, all);
+                    rows.clear();
+                    all.clear();
+                }
+                rows.add(row);
+                all.putAll(own);
+            }
+        }
+        storeMerged(shelf, rows, all);
+    }
+
+    /** Bundles that have come with their shard may be of another group, or copies of each other. */
+    private static boolean mayFollow(SequencedMap<ReceiptId, Receipt> earlier, SequencedMap<ReceiptId, Receipt> later) {
+        Receipt last = earlier.lastEntry().getValue();
+        Receipt next = later.firstEntry().getValue();
+        return earlier.size() + later.size() <= MOST_MERGED_KEYS
+                && next.group() == last.group()
+                && next.height() > last.height()
+                && next.stamp() > last.stamp()
+                && Collections.disjoint(earlier.keySet(), later.keySet());
+    }
+
+    private void storeMerged(ReceiptTable shelf, List<Entry> rows, SequencedMap<ReceiptId, Receipt> all) {
+        if (rows.size() >= LEAST_MERGED_ROWS) {
+            long time = 0;
+            for (Entry row : rows) {
+                time = Math.max(time, ReceiptBatch.timeOf(row.value()));
+                state.delete(row.key());
+                keyBytes -= ReceiptBatch.heapBytes(row.key(), row.value());
+            }
+            store(shelf, ReceiptBatch.of(all, true, time));
         }
     }
 

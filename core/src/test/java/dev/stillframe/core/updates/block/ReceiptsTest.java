@@ -1,5 +1,7 @@
 package dev.stillframe.core.updates.block;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +28,7 @@ class ReceiptsTest {
     private Snapshot state = Snapshot.EMPTY;
     private Object branch = new Object();
     private long salt = 1;
+    private long stepMicros = SECOND / 4;
     private long height;
     private long certifiedHeight;
     private long keyBytes;
@@ -105,6 +108,45 @@ class ReceiptsTest {
     }
 
     @Test
+    void keysThatComeOneInABlockAreMergedAndKeepAllOfTheirReceipts() {
+        stepMicros = SECOND / 100;
+        for (int key = 0; key < 1_000; key++) {
+            salt = 2L * key + 1;
+            commit(key, 1);
+            if (key % 130 == 0) {
+                index.keepUp(view(), Long.MAX_VALUE);
+            }
+        }
+        assertThat(keyBytes / 1_000).isLessThan(75);
+        for (int key = 0; key < 1_000; key++) {
+            Receipt receipt = index.find(view(), SHELF, ReceiptId.of(identity(key)), _ -> true);
+            assertThat(receipt).usingRecursiveComparison().isEqualTo(receipt(key, 2L * key + 1, key + 1));
+        }
+
+        for (int block = 0; block < 1_200; block++) {
+            commit(0, 0);
+            int oldestAlive = (int) (height - LIFE / stepMicros);
+            assertThat(oldestAlive >= 1_000 || replyTo(oldestAlive) != null).isTrue();
+        }
+        assertThat(state.rootHash()).isEqualTo(Snapshot.EMPTY.rootHash());
+        assertThat(keyBytes).isZero();
+    }
+
+    @Test
+    void aMergedRowIsDividedAmongHeirs() {
+        SequencedMap<ReceiptId, Receipt> all = new LinkedHashMap<>();
+        for (int key = 0; key < 9; key++) {
+            all.put(ReceiptId.of(identity(key)), receipt(key, 2 * (key / 2) + 1, 7 + key / 2));
+        }
+
+        var parts = ReceiptBatch.divide(ReceiptBatch.of(all, true, 5), receipt -> receipt.height() == 8);
+
+        assertThat(parts.values().stream().flatMap(part -> ReceiptBatch.all(part).stream()))
+                .usingRecursiveFieldByFieldElementComparator()
+                .containsExactlyInAnyOrderElementsOf(all.values());
+    }
+
+    @Test
     void aQuietShelfHasASmallIndex() {
         commit(0, 1_000);
         index.keepUp(view(), Long.MAX_VALUE);
@@ -112,30 +154,29 @@ class ReceiptsTest {
         assertThat(index.bytes()).isBetween(8_000L, 16_000L);
     }
 
-    /** A quarter of a second passes. */
     private void commit(int firstKey, int keys) {
         Draft draft = state.edit();
         height++;
-        var receipts = new Receipts(draft, height, height * SECOND / 4, keyBytes);
+        var receipts = new Receipts(draft, height, height * stepMicros, keyBytes);
         for (int key = firstKey; key < firstKey + keys; key++) {
-            var result = new Result.Value(reply(key).getBytes(UTF_8));
-            receipts.add(
-                    SHELF.shard(),
-                    identity(key),
-                    new Receipt(
-                            new Fingerprint("storefront", "login", salt, key, key),
-                            OptionalLong.of(1_000_000 + key),
-                            0,
-                            height,
-                            height,
-                            null,
-                            result));
+            receipts.add(SHELF.shard(), identity(key), receipt(key, salt, height));
         }
-        receipts.sweep((height - 1) * SECOND / 4, 0, LIFE);
+        receipts.sweep((height - 1) * stepMicros, 0, LIFE);
         receipts.storeGathered();
         keyBytes = receipts.keyBytes();
         state = draft.commit();
         certifiedHeight = height;
+    }
+
+    private static Receipt receipt(int key, long salt, long height) {
+        return new Receipt(
+                new Fingerprint("storefront", "login", salt, key, key),
+                OptionalLong.of(1_000_000 + key),
+                0,
+                height,
+                height,
+                null,
+                new Result.Value(reply(key).getBytes(UTF_8)));
     }
 
     private ReceiptIndex.View view() {
