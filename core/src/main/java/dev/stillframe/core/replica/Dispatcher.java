@@ -27,10 +27,27 @@ import dev.stillframe.core.runtime.survey.Vitals;
 import dev.stillframe.core.updates.control.ControlNote;
 import dev.stillframe.core.updates.submit.Redirect;
 import dev.stillframe.core.updates.submit.Settled;
+import java.util.EnumSet;
+import java.util.Set;
 
 /** Opens the batches that peers send, and hands each message to its protocol, or on toward the node that it is for. */
 final class Dispatcher {
     private static final Tag[] TAGS = Tag.values();
+
+    /** The messages that take a block through its round, and that give no chore anything to do at once. */
+    private static final Set<Tag> OF_EVERY_BLOCK = EnumSet.of(
+            Tag.FORWARD,
+            Tag.DELIVER,
+            Tag.DELIVERED,
+            Tag.VIA,
+            Tag.RAISE,
+            Tag.RAISED,
+            Tag.PROPOSAL,
+            Tag.FINDING,
+            Tag.RAFT,
+            Tag.REPORT,
+            Tag.PULSE,
+            Tag.BULLETIN);
 
     private final Node node;
     private final Protocols protocols;
@@ -61,6 +78,9 @@ final class Dispatcher {
         Topology topology = node.topology();
         if (!topology.hasNode(from)) {
             return;
+        }
+        if (!OF_EVERY_BLOCK.contains(tag)) {
+            node.timers().chores().want();
         }
         switch (tag) {
             case BULLETIN -> {

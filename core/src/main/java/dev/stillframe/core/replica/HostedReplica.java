@@ -114,6 +114,14 @@ public final class HostedReplica {
         });
     }
 
+    /** The same, for the end of a job of its service worker. Most are blocks, which give no call or chore anything to do. */
+    void served(Runnable done) {
+        take(running -> {
+            done.run();
+            running.serviceJobEnded();
+        });
+    }
+
     /** Returns when it needs the next turn, on the monotonic clock. */
     long turnIfDue(Host clock) {
         if (dueAt == 0 || !held || dueAt <= owner.now()) {

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Spreads the leads of a shared node whose thread is saturated, one at a time. Only a node with time to spare takes one, so where all
- * are busy none moves. A replica that led on a saturated node is not handed the lead back for ten minutes.
+ * are busy none moves. The leads come back once the work of both nodes would fit on one.
  */
 final class LeadShedding {
     /** Longer than a burst, or than it takes to compile a leader's code. */
@@ -22,7 +22,7 @@ final class LeadShedding {
             shedAt = now + PATIENCE_MICROS;
         } else if (now >= shedAt) {
             shedAt = now + GAP_MICROS;
-            held.forEach(life -> life.run(replica -> raftOf(replica).decline()));
+            held.forEach(life -> life.run(replica -> raftOf(replica).declineBriefly()));
             shedOne(held.stream()
                     .filter(life -> life.isRunning() && life.replica().isLeader())
                     .toList());

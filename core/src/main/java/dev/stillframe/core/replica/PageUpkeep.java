@@ -24,7 +24,7 @@ final class PageUpkeep {
     private static final long STILL_MICROS = 10_000_000;
 
     /** No pass over a whole state need be quicker. A chunk costs as much as fifty updates, and a node may hold dozens of states. */
-    private static final long PASS_MICROS = 600_000_000;
+    private static final long PASS_MICROS = 3_600_000_000L;
 
     private static final long WARMING_STEP_BYTES = 1 << 20;
 

@@ -44,6 +44,7 @@ import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.metrics.Counters;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.survey.Survey;
+import dev.stillframe.core.runtime.time.Chores;
 import dev.stillframe.core.runtime.time.Load;
 import dev.stillframe.core.updates.archive.BlockSource;
 import dev.stillframe.core.updates.block.Block;
@@ -333,6 +334,7 @@ public final class Replica {
      */
     public long turn() {
         lull.end();
+        node.timers().chores().want();
         return takeTurn();
     }
 
@@ -343,26 +345,27 @@ public final class Replica {
                 own = node.outbox().pollOwn()) {
             receive(node.self(), own, 0, own.length);
         }
+        Chores chores = node.timers().chores();
+        chores.beginTurn(voter != null && voter.replication.isInStride());
         protocols.serviceJobs.turn();
         if (voter != null) {
             voter.replication.absorb(protocols.reads.inquiries(), protocols.submissions);
             voter.feedServer.turn();
             voter.rowServer.turn();
-            voter.exportServer.turn();
-            voter.pins.turn();
         }
         boolean lulled = lull.lasts();
         if (!lulled) {
             serveCalls();
         }
-        protocols.proofs.turn();
-        protocols.exports.turn();
+        chores.run(this::serveCopies);
         node.timers().refresh();
         if (voter != null) {
             voter.replication.emit();
         }
-        protocols.frames.turn();
-        if (!lulled) {
+        if (lulled) {
+            chores.run(protocols.frames::turn);
+        } else {
+            protocols.frames.turn();
             protocols.reads.flush();
             lull.begin();
         }
@@ -375,6 +378,15 @@ public final class Replica {
         node.outbox().flush();
         finishDraining();
         return node.timers().untilNextTurn();
+    }
+
+    private void serveCopies() {
+        if (voter != null) {
+            voter.exportServer.turn();
+            voter.pins.turn();
+        }
+        protocols.proofs.turn();
+        protocols.exports.turn();
     }
 
     private void serveCalls() {
@@ -428,6 +440,11 @@ public final class Replica {
         if (voter == null || voter.replication.takeWrite()) {
             node.timers().wakeIn(0);
         }
+    }
+
+    void serviceJobEnded() {
+        node.timers().refresh();
+        node.timers().wakeIn(0);
     }
 
     /** Hears that a turn took this much longer than the clock showed, as only a simulated one can. */

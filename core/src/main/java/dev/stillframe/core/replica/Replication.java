@@ -41,6 +41,9 @@ import org.slf4j.LoggerFactory;
 final class Replication implements Raft.Events {
     private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
 
+    /** A follower with more entries to take is catching up. */
+    private static final long MOST_UNTAKEN_HEIGHTS = 8;
+
     final Ledger ledger;
     final Catalogs catalogs;
     final Leaders leaders;
@@ -199,8 +202,7 @@ final class Replication implements Raft.Events {
 
     /** The first half of a turn: takes in what consensus has decided. */
     void absorb(Inquiries inquiries, Submissions submissions) {
-        applier.history()
-                .trim(Math.max(ledger.certified().height(), ledger.oldest().height()));
+        node.timers().chores().run(this::trimHistory);
         applier.catchUp();
         if (applier.isRebuilding()) {
             reproducer.dropOutcomes();
@@ -257,11 +259,7 @@ final class Replication implements Raft.Events {
         if (proposer != null && applier.hasState() && clockPoll.isSure() && !missing.holdsBackLeader(true)) {
             proposer.cut();
         }
-        applier.turn();
-        foresight.turn();
-        census.turn(raft.isLeader());
-        room.turn(ledger.newestState().bytes(), raft.leader());
-        ledger.fitDisk(room.windowBytes());
+        node.timers().chores().run(this::keepHouse);
         roundTrips.turn(certifier != null && certifier.isSlow() && !raft.sharesAStarvedNode());
         if (node.load().isSaturated() || roundTrips.isOutrun()) {
             // One that has just started is cold, and would stall every group if the lead came back to it under load.
@@ -275,7 +273,7 @@ final class Replication implements Raft.Events {
             raft.insistOn(horizon.isCrowded() ? proposer.reproducers() | certifier.eager() : Raft.EVERY_FOLLOWER);
         }
         raft.expectEntries(horizon.isCrowded());
-        raft.keepLead(horizon.crowd() == Crowd.JAMMED);
+        raft.keepLead(horizon.crowd() == Crowd.JAMMED || (certifier != null && certifier.wouldOverloadHeir()));
         raft.hearOfTerm(leaders.term(node.group()));
         node.timers().wakeIn(raft.turn());
         vouching.turn(proposer != null);
@@ -300,6 +298,30 @@ final class Replication implements Raft.Events {
         clockSearch.ask(raft.isLeader());
     }
 
+    private void trimHistory() {
+        applier.history()
+                .trim(Math.max(ledger.certified().height(), ledger.oldest().height()));
+    }
+
+    private void keepHouse() {
+        applier.turn();
+        foresight.turn();
+        census.turn(raft.isLeader());
+        room.turn(ledger.newestState().bytes(), raft.leader());
+        ledger.fitDisk(room.windowBytes());
+    }
+
+    /** Whether blocks follow each other closely, and nothing else is going on. Only then may chores wait. */
+    boolean isInStride() {
+        return horizon.isCrowded()
+                && !draining
+                && raft.leader() >= 0
+                && (proposer != null || certifier == null)
+                && ledger.tip().height() + MOST_UNTAKEN_HEIGHTS >= raft.lastIndex()
+                && !applier.isRebuilding()
+                && !ledger.newestState().hasPagesOnDisk();
+    }
+
     @Override
     public void send(int replica, Encoder message) {
         node.outbox().send(node.sibling(replica), Tag.RAFT, message);
@@ -307,16 +329,19 @@ final class Replication implements Raft.Events {
 
     @Override
     public void truncated(long firstRemovedIndex) {
+        node.timers().chores().want();
         applier.truncateFrom(firstRemovedIndex);
     }
 
     @Override
     public void needsCheckpoint(long atLeastIndex) {
+        node.timers().chores().want();
         applier.needCheckpoint(atLeastIndex);
     }
 
     @Override
     public void leaderChanged() {
+        node.timers().chores().want();
         if (raft.leader() >= 0) {
             leaders.learn(node.sibling(raft.leader()), raft.term());
         }

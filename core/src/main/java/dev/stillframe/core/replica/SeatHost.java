@@ -238,7 +238,11 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
             worker.submit(() -> sequelOf(job, done), sequel -> {
                 jobs--;
                 hasServiceJob &= !service;
-                life.run(_ -> sequel.run());
+                if (service) {
+                    life.served(sequel);
+                } else {
+                    life.run(_ -> sequel.run());
+                }
             });
         }
 

@@ -131,7 +131,7 @@ final class VoterDispatcher {
             case ASK_CODE -> {
                 AskCode ask = AskCode.read(in);
                 if (replication.isServing()) {
-                    node.send(from, CodeRow.of(ask, voter.ledger.certified()));
+                    node.send(from, CodeRow.of(ask, voter.ledger));
                 }
             }
             default -> throw new IllegalArgumentException("nothing takes " + tag);

@@ -118,7 +118,7 @@ final class SharedNodeBugs {
                     "i > 0 &&",
                     "i < 0 &&",
                     SCENARIO,
-                    "aSaturatedNodeShedsAllLeadsButOneAndDoesNotTakeThemBack"),
+                    "aSaturatedNodeShedsAllLeadsButOneAndTakesThemBackOnlyOnceTheyFit"),
             bug(
                     "two lives share a disk",
                     "replica/SeatHost",

@@ -276,7 +276,7 @@ class SharedNodesTest {
     }
 
     @Test
-    void aSaturatedNodeShedsAllLeadsButOneAndDoesNotTakeThemBack() throws ReflectiveOperationException {
+    void aSaturatedNodeShedsAllLeadsButOneAndTakesThemBackOnlyOnceTheyFit() throws ReflectiveOperationException {
         stage.runFor(5_000);
 
         for (int step = 0; step < 140; step++) {
@@ -284,11 +284,19 @@ class SharedNodesTest {
             stage.update(FIRST_NODE, "c.add", 0).result();
             stage.runFor(40);
         }
-        stage.runFor(40_000);
+        for (int second = 0; second < 10; second++) {
+            assertThat(leadingNodes()).containsExactly(FIRST_NODE, FIRST_NODE + 1, FIRST_NODE + 1);
+            stage.runFor(1_000);
+        }
 
-        assertThat(TOPOLOGY.groupNumbers())
-                .extracting(group -> cluster.awaitLeader(group).holder().node())
-                .containsExactly(FIRST_NODE, FIRST_NODE + 1, FIRST_NODE + 1);
+        stage.runFor(20_000);
+        assertThat(leadingNodes()).containsOnly(FIRST_NODE);
+    }
+
+    private List<Integer> leadingNodes() {
+        return TOPOLOGY.groupNumbers().stream()
+                .map(group -> cluster.awaitLeader(group).holder().node())
+                .toList();
     }
 
     @Test

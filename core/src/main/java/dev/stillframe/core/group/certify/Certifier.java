@@ -51,6 +51,18 @@ public final class Certifier {
         return Math.max(node.load().sharedPercent(), pulses.busiestPercent(reproducers));
     }
 
+    /** Whether its shared node's work and that of a node before it in line would together be too much for one thread. */
+    public boolean wouldOverloadHeir() {
+        int voting = node.topology().voting();
+        int earlier = 0;
+        for (int replica = node.topology().preferredLeader(node.group()) % voting;
+                replica != node.settings().replica() && (earlier & 1 << replica) == 0;
+                replica = (replica + 1) % voting) {
+            earlier |= 1 << replica;
+        }
+        return earlier != 0 && node.load().sharedPercent() + pulses.busiestPercent(earlier) >= 100;
+    }
+
     /** Whether its last pulse took long to be echoed by a majority. */
     public boolean isSlow() {
         return pulses.tripMicros() > RoundTrips.SLOW_MICROS;

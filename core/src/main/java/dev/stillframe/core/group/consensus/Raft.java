@@ -264,6 +264,11 @@ public final class Raft {
         member.hung = on;
     }
 
+    /** As {@link #decline}, for a replica whose whole node is overloaded. Its leader will see when that is over. */
+    public void declineBriefly() {
+        member.becomeReluctant(Timing.BRIEF_RELUCTANCE_MICROS);
+    }
+
     /** For a while, declines to be handed the lead, unless no other replica can take it. */
     public void decline() {
         member.becomeReluctant(isLeader() ? Timing.LEADERS_RELUCTANCE_MICROS : Timing.RELUCTANCE_MICROS);

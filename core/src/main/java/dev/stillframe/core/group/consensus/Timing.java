@@ -83,6 +83,9 @@ final class Timing {
     /** The same if it was leading. Keeping up as a follower says little, and each vain return stalls every group's replies. */
     static final long LEADERS_RELUCTANCE_MICROS = 600_000_000;
 
+    /** The same after its shared node was overloaded, as by a bulk load. Leads that stay scattered cost the voters a fifth more. */
+    static final long BRIEF_RELUCTANCE_MICROS = 15_000_000;
+
     /** How long a replica that knows of no other listens before it leads. A peer's dial and its backoff take 1.5 s at most. */
     static final long ALONE_MICROS = 2_000_000;
 

@@ -56,8 +56,12 @@ public final class AppliedBlock {
     Ledger ledger;
 
     private AppliedBlock(Header header, Changes changes, Changes internal) {
+        this(header, header.digest(), changes, internal);
+    }
+
+    private AppliedBlock(Header header, byte[] digest, Changes changes, Changes internal) {
         this.header = header;
-        this.digest = header.digest();
+        this.digest = digest;
         this.changes = changes;
         this.internal = internal;
         this.copiedBytes = (long) changes.bytes() + internal.bytes();
@@ -81,6 +85,14 @@ public final class AppliedBlock {
         var block = new AppliedBlock(header, changes, internal);
         block.state = changes.isEmpty() && internal.isEmpty() ? previous.state : null;
         block.previous = block.state == null ? previous : null;
+        return block;
+    }
+
+    /** The same height, which has yet to be applied again. It counts for as much, since a state that is kept holds some of its copies. */
+    AppliedBlock withoutState(AppliedBlock before) {
+        var block = new AppliedBlock(header, digest, changes, internal);
+        block.previous = before;
+        block.copiedBytes = copiedBytes;
         return block;
     }
 
@@ -209,7 +221,7 @@ public final class AppliedBlock {
         return Math.max(changedBytes(), Math.max(changes.heldBytes(), internal.heldBytes()));
     }
 
-    private long changedBytes() {
+    long changedBytes() {
         return (long) changes.bytes() + internal.bytes();
     }
 }

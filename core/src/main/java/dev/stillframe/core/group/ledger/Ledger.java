@@ -19,9 +19,20 @@ import org.jspecify.annotations.Nullable;
  * <p>A replay runs far ahead of certification, and cannot keep all that it passes. The window then moves on without the
  * certified height, and nothing is served until a height in the window is certified. That height's state would keep all
  * that the replay overwrites, so the ledger can {@linkplain #releaseCertified let go} of it.
+ *
+ * <p>A leader and its reproducer make a state for every block, and few of those are read once they are no longer the newest. So
+ * older heights keep about one state a second, as on any follower, and the collector need not copy the rest.
  */
 public final class Ledger {
     private static final int MOST_UNCERTIFIED = 4096;
+
+    /** Every state is kept for this long, which covers the frames of all reads while no group is late. */
+    private static final long DENSE_MICROS = 250_000;
+
+    /** The most between two older states, so that working out one between them takes a few milliseconds. */
+    private static final long GAP_MICROS = 1_000_000;
+
+    private static final long GAP_BYTES = 128 << 10;
 
     private final Owner owner = Owner.current();
     private final long windowMicros;
@@ -41,6 +52,15 @@ public final class Ledger {
     private long replacedAt;
     private long diskBytes = Long.MAX_VALUE;
     private LongConsumer onDropping = _ -> {};
+
+    /** The last height that has been considered for thinning, and what lies between it and the last state that was kept. */
+    private long thinnedHeight;
+
+    private long gapFromStamp;
+    private long gapBytes;
+
+    /** Age drops nothing until the window begins after this stamp, since the heights before it have no state to go on from. */
+    private long nextStateStamp;
 
     public Ledger(Settings settings, AppliedBlock base) {
         this.windowMicros = settings.limits().micros(Limit.SNAPSHOT_WINDOW_MS);
@@ -97,6 +117,16 @@ public final class Ledger {
             }
         }
         return null;
+    }
+
+    /** The newest certified height whose state has been asked for, as that of each block which changes the deployment is. */
+    public AppliedBlock lastCertifiedInUse() {
+        for (int i = indexOf(certified.height()); i >= 0; i--) {
+            if (blocks.get(i).hasState() || blocks.get(i).isDeferred()) {
+                return blocks.get(i);
+            }
+        }
+        return certified;
     }
 
     public long unappliedHeights() {
@@ -237,7 +267,10 @@ public final class Ledger {
             certified = blocks.get(indexOf(height));
             released = false;
 
-            dropOldest(height, certified.stamp() - windowMicros);
+            thinUpTo(certified.stamp() - DENSE_MICROS);
+            if (certified.stamp() - windowMicros > nextStateStamp || hasExcess()) {
+                dropOldest(height, certified.stamp() - windowMicros);
+            }
         }
     }
 
@@ -256,6 +289,9 @@ public final class Ledger {
         certified = base;
         released = false;
         retainedBytes = 0;
+        thinnedHeight = 0;
+        gapFromStamp = 0;
+        nextStateStamp = 0;
         replacedAt = Math.max(replacedAt, base.stamp());
     }
 
@@ -276,6 +312,7 @@ public final class Ledger {
         }
         overwrittenBytes += copiedBytes;
         damaged |= !block.isSound();
+        nextStateStamp = Math.min(nextStateStamp, block.stamp());
         if (block.height() > applied.height()) {
             findApplied();
         }
@@ -300,12 +337,41 @@ public final class Ledger {
         throw new IllegalStateException("the oldest height has no state");
     }
 
+    /** A height that loses its state becomes another object, since other threads may be using the first. */
+    private void thinUpTo(long stamp) {
+        for (int i = indexOf(Math.max(thinnedHeight, oldest().height()) + 1);
+                blocks.size() > i + 1 && blocks.get(i).stamp() < stamp;
+                i++) {
+            AppliedBlock block = blocks.get(i);
+            thinnedHeight = block.height();
+            gapBytes += block.changedBytes();
+            if (!block.hasState()) {
+                continue;
+            }
+            if (block.stamp() - gapFromStamp < GAP_MICROS
+                    && gapBytes < GAP_BYTES
+                    && blocks.get(i + 1).hasState()
+                    && block.header().format() > 1
+                    && !block.state().hasPagesOnDisk()) {
+                block.ledger = null;
+                blocks.set(i, block.withoutState(blocks.get(i - 1)));
+                blocks.get(i).ledger = this;
+            } else {
+                gapFromStamp = block.stamp();
+                gapBytes = 0;
+            }
+        }
+    }
+
+    private boolean hasExcess() {
+        return retainedBytes > Math.min(diskBytes, settings.heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT));
+    }
+
     /** Drops heights below one, while they take too many bytes or serve no frame from {@code oldestFrame} on. */
     private void dropOldest(long below, long oldestFrame) {
         int dropped = 0;
         while (blocks.get(dropped).height() < below
-                && (retainedBytes > Math.min(diskBytes, settings.heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT))
-                        || blocks.get(dropped + 1).stamp() < oldestFrame)) {
+                && (hasExcess() || blocks.get(dropped + 1).stamp() < oldestFrame)) {
             retainedBytes -= blocks.get(++dropped).retainedBytes();
         }
         // Later states are worked out from the oldest.
@@ -316,6 +382,11 @@ public final class Ledger {
             onDropping.accept(blocks.get(dropped).height());
             blocks.subList(0, dropped).clear();
         }
+        int next = 1;
+        while (next < blocks.size() && !blocks.get(next).hasState()) {
+            next++;
+        }
+        nextStateStamp = next <= indexOf(certified.height()) ? blocks.get(next).stamp() : 0;
     }
 
     private int indexOf(long height) {

@@ -21,6 +21,8 @@ public record Ask(int asker, Kind kind, long stamp, long question) implements Li
         SEAL,
         /** From a node that serves reads: the table whenever a new frame is ready, and an anchor of each kind. */
         LISTEN,
+        /** From a shared node that leaves its reads to readers: the same, but in a crowd the table only now and then. */
+        STAND_BY,
         /** From a follower that serves no reads yet: a round of the timekeepers, so that its first read need not wait for one. */
         DATE,
         /** From a node with a read that waits: a round of the timekeepers, and then another block in every group. */

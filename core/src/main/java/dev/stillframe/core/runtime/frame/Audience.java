@@ -14,14 +14,16 @@ final class Audience {
 
     private static final long DIRECT_MICROS = 100_000;
 
+    private record Lease(long untilMicros, boolean eager) {}
+
     private record Told(long version, long atMicros) {}
 
     private final Node node;
     private final SealTable table;
     private final Leaders leaders;
     private final Pace pace;
-    /** By node, when its lease ends. */
-    private final Map<Integer, Long> listeners = new LinkedHashMap<>();
+    /** By node. */
+    private final Map<Integer, Lease> listeners = new LinkedHashMap<>();
     /** By node, the stamp that it waits for this group to seal. */
     private final Map<Integer, Long> askers = new LinkedHashMap<>();
 
@@ -30,6 +32,7 @@ final class Audience {
     private final Map<Integer, Long> direct = new LinkedHashMap<>();
 
     private long toldHigh;
+    private long toldStep;
     private long toldLeaders;
     private long toldWanted;
 
@@ -41,12 +44,12 @@ final class Audience {
     }
 
     /** Returns whether the listener is new. */
-    boolean listen(int listener) {
-        boolean isNew = listeners.put(listener, node.now() + LEASE_MICROS) == null;
-        if (isNew) {
+    boolean listen(int listener, boolean eager) {
+        Lease last = listeners.put(listener, new Lease(node.now() + LEASE_MICROS, eager));
+        if (last == null || (eager && !last.eager())) {
             node.send(listener, table.whole());
         }
-        return isNew;
+        return last == null;
     }
 
     void await(int asker, long stamp) {
@@ -78,8 +81,7 @@ final class Audience {
         toldHigh = high;
 
         if (!listeners.isEmpty() && pace.take(covered, table.version(), false)) {
-            listeners.values().removeIf(until -> until <= node.now());
-            listeners.keySet().forEach(listener -> node.send(listener, table.whole()));
+            tellListeners();
         }
         // When the updates stop, every node that may be asked soon shows the last of them.
         boolean settled = table.wanted() > toldWanted && covered >= table.wanted();
@@ -93,6 +95,22 @@ final class Audience {
                 node.send(follower, table.whole());
             }
         }
+    }
+
+    /** To wake a node at every tick would cost it more than all its replicas do, if they are outside their quorums. */
+    private void tellListeners() {
+        listeners.values().removeIf(lease -> lease.untilMicros() <= node.now());
+        long step = node.now() / REFRESH_MICROS;
+        boolean all = step != toldStep
+                || leaders.version() > toldLeaders
+                || node.clock().now() >= table.crowdedUntil();
+        toldStep = step;
+        Bulletin whole = table.whole();
+        listeners.forEach((listener, lease) -> {
+            if (all || lease.eager()) {
+                node.send(listener, whole);
+            }
+        });
     }
 
     private boolean needsRefresh(int follower) {

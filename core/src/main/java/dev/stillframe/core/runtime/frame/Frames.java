@@ -241,7 +241,10 @@ public final class Frames {
                 ? Long.MIN_VALUE
                 : Math.max(horizon.inTouchUntil(), questions.answeredAt() + PROMPT_MICROS);
         if (node.settings().isReader() || !node.settings().hasGroup() || horizon.isListenedTo() || isInDemand()) {
-            questions.listen();
+            questions.listen(node.settings().hasGroup()
+                    || node.settings().isReader()
+                    || isInDemand()
+                    || node.topology().readers().isEmpty());
         } else {
             questions.keepDated();
         }

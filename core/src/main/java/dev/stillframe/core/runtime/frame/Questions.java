@@ -47,6 +47,7 @@ final class Questions {
     private boolean awaitsRound;
     private long listenAt = NEVER;
     private long listenedAt = NEVER;
+    private boolean listenedEagerly;
     private int listenedTo = Topology.NO_GROUP;
     private int away = Topology.NO_GROUP;
     private long awayUntil;
@@ -86,14 +87,16 @@ final class Questions {
         return lastAnsweredAt;
     }
 
-    /** Renews this node's place among some leader's listeners, and finds another leader if that one does not answer. */
-    void listen() {
+    /** Renews this node's place among some leader's listeners, and finds another leader if that one does not answer. An {@code eager} one hears of every frame. */
+    void listen(boolean eager) {
         boolean unanswered = listenedTo != Topology.NO_GROUP && answeredAt[listenedTo] < listenedAt;
         boolean deserted = listenedTo != Topology.NO_GROUP
                 && horizon.table.isLate(listenedTo)
                 && node.now() - listenedAt >= UNANSWERED_MICROS
                 && informant() != listenedTo;
-        if (!deserted && !node.timers().isDue(unanswered ? listenedAt + LISTEN_MICROS / 2 : listenAt)) {
+        if (!deserted
+                && (listenedEagerly || !eager)
+                && !node.timers().isDue(unanswered ? listenedAt + LISTEN_MICROS / 2 : listenAt)) {
             return;
         }
         if (unanswered && !deserted) {
@@ -105,9 +108,13 @@ final class Questions {
         }
         listenedTo = informant();
         listenedAt = node.now();
+        listenedEagerly = eager;
         listenAt = node.now() + LISTEN_MICROS;
         node.timers().wakeIn(LISTEN_MICROS / 2);
-        horizon.ask(listenedTo, new Ask(node.self(), Ask.Kind.LISTEN, 0, node.now() + nonce), unanswered);
+        horizon.ask(
+                listenedTo,
+                new Ask(node.self(), eager ? Ask.Kind.LISTEN : Ask.Kind.STAND_BY, 0, node.now() + nonce),
+                unanswered);
     }
 
     /** In place of {@link #listen}: asks its own leader for a round now and then, in a batch that goes there anyway. */

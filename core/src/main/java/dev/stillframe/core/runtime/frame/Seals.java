@@ -182,8 +182,8 @@ public final class Seals {
         table.want(ask.stamp());
         switch (ask.kind()) {
             case SEAL -> audience.await(ask.asker(), ask.stamp());
-            case LISTEN -> {
-                dating.answer(ask, audience.listen(ask.asker()));
+            case LISTEN, STAND_BY -> {
+                dating.answer(ask, audience.listen(ask.asker(), ask.kind() == Ask.Kind.LISTEN));
                 drafts.take(ask);
             }
             case DATE -> dating.answerLater(ask);

@@ -15,6 +15,7 @@ public final class Timers {
     private boolean hurried;
     private long workingSince = -1;
     private final Load load;
+    private final Chores chores = new Chores(this);
 
     public Timers(Host host) {
         this.host = host;
@@ -43,6 +44,10 @@ public final class Timers {
     public Load load() {
         owner.check();
         return load;
+    }
+
+    public Chores chores() {
+        return chores;
     }
 
     public long now() {
@@ -74,6 +79,16 @@ public final class Timers {
             wakeAt(micros);
         }
         return micros <= now;
+    }
+
+    /** Runs a part of a turn, and returns the earliest time at which that part needs another. */
+    long wishOf(Runnable part) {
+        long others = wakeAt;
+        wakeAt = now + LONGEST_WAIT_MICROS;
+        part.run();
+        long wish = wakeAt;
+        wakeAt = Math.min(others, wish);
+        return wish;
     }
 
     /** Whether a turn has been asked for within this long from now. */

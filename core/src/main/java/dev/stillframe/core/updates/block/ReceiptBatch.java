@@ -149,7 +149,8 @@ public final class ReceiptBatch {
     static SequencedMap<ReceiptId, Receipt> byId(byte[] bundle) {
         Decoder in = ids(bundle);
         List<ReceiptId> ids = in.list(ReceiptId::read);
-        Iterator<Receipt> receipts = receipts(in, saltOf(bundle), true, 0, ids.size()).iterator();
+        Iterator<Receipt> receipts =
+                receipts(in, saltOf(bundle), true, 0, ids.size()).iterator();
         SequencedMap<ReceiptId, Receipt> all = new LinkedHashMap<>();
         ids.forEach(id -> all.put(id, receipts.next()));
         return all;
@@ -162,8 +163,9 @@ public final class ReceiptBatch {
     /** Divides a bundle of keys into one for each part that a receipt is in. They keep their time. */
     static <P> SequencedMap<P, byte[]> divide(byte[] bundle, Function<Receipt, P> partOf) {
         SequencedMap<P, SequencedMap<ReceiptId, Receipt>> parts = new LinkedHashMap<>();
-        byId(bundle).forEach((id, receipt) -> parts.computeIfAbsent(partOf.apply(receipt), _ -> new LinkedHashMap<>())
-                .put(id, receipt));
+        byId(bundle)
+                .forEach((id, receipt) -> parts.computeIfAbsent(partOf.apply(receipt), _ -> new LinkedHashMap<>())
+                        .put(id, receipt));
         SequencedMap<P, byte[]> bundles = new LinkedHashMap<>();
         parts.forEach((part, own) -> bundles.put(part, parts.size() == 1 ? bundle : of(own, true, timeOf(bundle))));
         return bundles;

@@ -1,13 +1,13 @@
 package dev.stillframe.core.updates.block;
 
-import dev.stillframe.core.group.ledger.StateKeys;
-import dev.stillframe.core.group.ledger.PlatformRow;
-import java.util.Collections;
-import java.util.ArrayList;
 import dev.stillframe.core.base.wire.Sha256;
+import dev.stillframe.core.group.ledger.PlatformRow;
+import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.WritableRows;
 import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

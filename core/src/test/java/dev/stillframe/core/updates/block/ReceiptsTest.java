@@ -1,7 +1,5 @@
 package dev.stillframe.core.updates.block;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,8 +9,10 @@ import dev.stillframe.core.group.state.Draft;
 import dev.stillframe.core.group.state.Snapshot;
 import dev.stillframe.core.runtime.call.Result;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
