@@ -71,11 +71,7 @@ public final class Changes {
 
     public void applyTo(WritableRows rows) {
         for (Cursor row = cursor(); row.next(); ) {
-            if (row.isDelete()) {
-                rows.delete(row.key());
-            } else {
-                rows.put(row.key(), row.value());
-            }
+            row.applyTo(rows, row.key());
         }
     }
 
@@ -108,6 +104,14 @@ public final class Changes {
 
         public boolean isDelete() {
             return kind == DELETE;
+        }
+
+        void applyTo(WritableRows rows, byte[] key) {
+            if (isDelete()) {
+                rows.delete(key);
+            } else {
+                rows.put(key, value());
+            }
         }
 
         /** What the offsets point into. It must not be changed. */

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Rows. Each change makes a new leaf. */
+/** Rows. Each change makes a new leaf, unless it only overwrites a value in one that a draft still owns. */
 final class Leaf extends Subtree {
     static final int MAX_ROWS = 16;
     static final int MAX_PAGE_BYTES = 512;
@@ -110,6 +110,11 @@ final class Leaf extends Subtree {
     /** A leaf in which the key has the blob, or without one the inline value. */
     Leaf with(byte[] key, byte[] inline, @Nullable Blob blob) {
         int found = Page.search(page(), key);
+        if (found >= 0 && blob == null && blob(found) == null && Page.valueLength(page(), found) == inline.length) {
+            Leaf owned = isHashed() ? new Leaf(page().clone(), blobs()) : this;
+            System.arraycopy(inline, 0, owned.page(), Page.valueStart(owned.page(), found), inline.length);
+            return owned;
+        }
         int from = found < 0 ? ~found : found;
         int to = found < 0 ? from : from + 1;
         @Nullable Blob[] nextBlobs = NO_BLOBS;

@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Sorted rows packed into one array that never changes: a leaf's rows, or an inner node's separators with empty values.
+ * Sorted rows packed into one array, which never changes once its node is hashed: a leaf's rows, or an inner node's separators with empty values.
  * A page is a bare array, because a wrapper would cost a cache miss at each level of the tree.
  *
  * <pre>
@@ -36,6 +36,8 @@ final class Page {
     private static final int START_SHIFT = 12;
     private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private static final VarHandle HEAD = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
     private Page() {}
 
@@ -95,8 +97,7 @@ final class Page {
         }
         while (low < high) {
             int middle = (low + high) >>> 1;
-            order = Arrays.compareUnsigned(
-                    key, prefix, key.length, page, start(page, middle), valueStart(page, middle));
+            order = compare(key, prefix, key.length, page, start(page, middle), valueStart(page, middle));
             if (order == 0) {
                 return middle;
             } else if (order < 0) {
@@ -261,13 +262,35 @@ final class Page {
 
     private static int comparePrefix(byte[] page, byte[] key) {
         int prefix = prefixLength(page);
-        return Arrays.compareUnsigned(key, 0, Math.min(prefix, key.length), page, PREFIX, PREFIX + prefix);
+        return compare(key, 0, Math.min(prefix, key.length), page, PREFIX, PREFIX + prefix);
+    }
+
+    /** As {@link Arrays#compareUnsigned}, whose set-up costs more than comparing the few bytes of a usual key. */
+    private static int compare(byte[] one, int from, int to, byte[] other, int otherFrom, int otherTo) {
+        int length = Math.min(to - from, otherTo - otherFrom);
+        int at = 0;
+        for (; at + Long.BYTES <= length; at += Long.BYTES) {
+            long mine = (long) LONG.get(one, from + at);
+            long theirs = (long) LONG.get(other, otherFrom + at);
+            if (mine != theirs) {
+                return Long.compareUnsigned(Long.reverseBytes(mine), Long.reverseBytes(theirs));
+            }
+        }
+        for (; at < length; at++) {
+            if (one[from + at] != other[otherFrom + at]) {
+                return (one[from + at] & 0xFF) - (other[otherFrom + at] & 0xFF);
+            }
+        }
+        return (to - from) - (otherTo - otherFrom);
     }
 
     private static long head(byte[] bytes, int from, int to) {
+        if (to - from >= Integer.BYTES) {
+            return Integer.toUnsignedLong((int) HEAD.get(bytes, from));
+        }
         long head = 0;
-        for (int i = from; i < from + 4; i++) {
-            head = (head << 8) | (i < to ? bytes[i] & 0xFF : 0);
+        for (int i = from; i < to; i++) {
+            head |= (bytes[i] & 0xFFL) << (Byte.SIZE * (Integer.BYTES - 1 - (i - from)));
         }
         return head;
     }
