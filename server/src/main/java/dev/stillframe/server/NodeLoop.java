@@ -80,7 +80,8 @@ final class NodeLoop {
     private final PolledLoop loop = transport.loop();
     private final Owner owner = Owner.current();
     private final Standby standby = new Standby(this::takeTurns);
-    private final InlineWorker log = new InlineWorker(new ThreadWorker("log", loop), loop, standby, this::isAtEase);
+    private final InlineWorker log =
+            new InlineWorker(new ThreadWorker("log", loop::executeQuietly), loop, standby, this::isAtEase);
     private final CountDownLatch stopped = new CountDownLatch(1);
     private final KnownKeys knownKeys = new KnownKeys();
     private final LargeRuns largeRuns;
@@ -149,7 +150,8 @@ final class NodeLoop {
                 data,
                 new RealSeats.Parts(
                         seat -> folder.replica(newest, seat),
-                        () -> new ServiceRunner(loop, stalls, standby, this::mayKeepServiceJob, largeRuns),
+                        () -> new ServiceRunner(
+                                loop::executeQuietly, stalls, standby, this::mayKeepServiceJob, largeRuns),
                         (disk, service) -> newHost(folder.data(), disk, service),
                         ThreadWorker.unqueued("folder", loop),
                         this::started,
@@ -356,7 +358,7 @@ final class NodeLoop {
             if (!runServiceJobs()) {
                 return false;
             }
-            tasked = loop.run(0) || settings.hasGroup();
+            tasked = loop.run(0);
         } else {
             tasked = awaitEvents(stopping ? Math.min(idleMicros, STOPPING_WAIT_MICROS) : idleMicros);
         }

@@ -374,7 +374,7 @@ final class Applier {
     void turn() {
         disk.turn();
         raft.noteHungDisk(disk.isHung());
-        late.turn(isReplaying());
+        late.turn(isReplaying(), raft.leader() < 0 || raft.leader() != lastLeader);
         upkeep.turn();
         if (!installing) {
             pages.turn(hasState());

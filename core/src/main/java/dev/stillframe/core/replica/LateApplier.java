@@ -15,7 +15,10 @@ import dev.stillframe.core.updates.reproduce.ApplyJob;
  */
 final class LateApplier {
     /** So little that whoever needs a state sooner, such as a new leader, waits a few milliseconds at most. */
-    private static final long DUE_BYTES = 128 << 10;
+    private static final long DUE_BYTES = 512 << 10;
+
+    /** The same if pages may have to be read. */
+    private static final long PAGED_DUE_BYTES = 128 << 10;
 
     private static final long DUE_HEIGHTS = 256;
     private static final long DUE_MICROS = 1_000_000;
@@ -46,8 +49,8 @@ final class LateApplier {
         this.node = node;
         this.ledger = ledger;
         this.jobs = jobs;
-        this.mostBytes =
-                Math.clamp(node.settings().heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT) / 4, DUE_BYTES, MOST_BYTES);
+        this.mostBytes = Math.clamp(
+                node.settings().heapShareBytes(Limit.SNAPSHOT_HEAP_PERCENT) / 4, PAGED_DUE_BYTES, MOST_BYTES);
     }
 
     /** {@code replaying} is whether many blocks have yet to be taken from the log. */
@@ -62,11 +65,13 @@ final class LateApplier {
         return state.hasPagesOnDisk() && ledger.unappliedBytes() > state.bytes() / STATE_PER_BATCH_BYTE;
     }
 
-    void turn(boolean replaying) {
+    /** While it is {@code leaderless}, it catches up, since it may be about to lead or to reproduce. */
+    void turn(boolean replaying, boolean leaderless) {
         if (ledger.unappliedHeights() == 0) {
             currentAt = node.now();
         } else if (!running
-                && (ledger.unappliedBytes() >= DUE_BYTES
+                && (leaderless
+                        || ledger.unappliedBytes() >= dueBytes()
                         || isFull(replaying)
                         || ledger.unappliedHeights() >= DUE_HEIGHTS
                         || ledger.tip().isDeferred()
@@ -74,6 +79,12 @@ final class LateApplier {
                         || node.now() - currentAt >= DUE_MICROS)) {
             start(ledger.tip());
         }
+    }
+
+    private long dueBytes() {
+        return ledger.newestState().hasPagesOnDisk()
+                ? PAGED_DUE_BYTES
+                : Math.clamp(mostBytes / 2, PAGED_DUE_BYTES, DUE_BYTES);
     }
 
     private void start(AppliedBlock block) {

@@ -30,6 +30,13 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
 
     private static final int TASKS_PER_LOOK = 16;
 
+    private record Quiet(Runnable task) implements Runnable {
+        @Override
+        public void run() {
+            task.run();
+        }
+    }
+
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Wait wait = new Wait();
     private final Promise<@Nullable Void> closed = newPromise();
@@ -49,7 +56,7 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
         owner = thread;
     }
 
-    /** Waits this long at most for an event, and then handles those that have come. Returns whether any was a task. */
+    /** Waits this long at most for an event, and then handles those that have come. Returns whether any was a task, other than a {@linkplain #executeQuietly quiet} one. */
     public boolean run(long waitNanos) {
         if (!inEventLoop()) {
             throw new IllegalStateException("only " + owner.getName() + " may poll this loop");
@@ -60,13 +67,15 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
         fetchFromScheduledTaskQueue(tasks);
         long endNanos = System.nanoTime() + LONGEST_RUN_NANOS;
         int count = 0;
+        boolean tasked = false;
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             safeExecute(task);
+            tasked |= !(task instanceof Quiet);
             if (++count % TASKS_PER_LOOK == 0 && System.nanoTime() - endNanos > 0) {
                 break;
             }
         }
-        return count > 0;
+        return tasked;
     }
 
     /** Sleeps through any events. */
@@ -88,6 +97,11 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
     /** Ends the owner's wait, or else its next one. Any thread may call this. */
     public void wake() {
         execute(() -> {});
+    }
+
+    /** For a task that itself tells whomever it concerns. */
+    public void executeQuietly(Runnable task) {
+        execute(new Quiet(task));
     }
 
     @Override

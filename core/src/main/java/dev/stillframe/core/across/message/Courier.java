@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.message;
 
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
@@ -33,6 +34,11 @@ import org.jspecify.annotations.Nullable;
  * those for a removed service until that is back or dropped.
  */
 public final class Courier {
+    // A queue is short within these bounds, and within such a part of its limits.
+    private static final int SHORT_MESSAGES = 64;
+    private static final int SHORT_BYTES = 32 << 10;
+    private static final int SHORT_PARTS = 16;
+
     private static final int WINDOW_MESSAGES = 1024;
     private static final int SEND_BYTES = 1 << 20;
     /** What the channels to one group may have on their way together, though each may have one message. */
@@ -109,6 +115,9 @@ public final class Courier {
     private Homes homes = Homes.NONE;
     private long sentBytes;
 
+    /** Whether a queue with delivered messages is so long that they should go at once. */
+    private boolean pressing;
+
     public Courier(Node node, Ledger ledger, Leaders leaders, Rides rides, Supplier<Voucher> voucher, PageLoads loads) {
         this.loads = loads;
         this.node = node;
@@ -148,7 +157,15 @@ public final class Courier {
 
     /** Hears that a block, not yet certified, has a channel's messages up to a number. */
     public void posted(Channel channel, long sequence) {
-        busy.computeIfAbsent(channel, _ -> new Progress(node.now())).posted = sequence;
+        Progress progress = busy.get(channel);
+        if (progress == null) {
+            progress = new Progress(node.now());
+            busy.put(channel, progress);
+            // The state does not show these as delivered yet, and they would be sent again.
+            Delivered kept = prunable.get(channel);
+            progress.delivered = kept != null && kept.last().sequence() < sequence ? kept.last().sequence() : 0;
+        }
+        progress.posted = sequence;
     }
 
     /** Returns whether it needs a block from the acknowledgement's stamp on, to be sure that it has not sent that message. */
@@ -188,6 +205,7 @@ public final class Courier {
                 progress.cause = null;
                 progress.answeredAt = node.now();
                 prunable.put(channel, new Delivered(channel, name, name, delivered.stamp()));
+                pressing |= !isShort(channel.backlog(committed()));
                 return false;
             }
         }
@@ -195,6 +213,11 @@ public final class Courier {
             progress.unmatched = delivered;
         }
         return ledger.certified().stamp() < progress.unmatched.stamp();
+    }
+
+    private boolean isShort(Channel.Backlog queue) {
+        return queue.count() <= Math.min(SHORT_MESSAGES, node.limits().get(Limit.QUEUED_MESSAGES) / SHORT_PARTS)
+                && queue.bytes() <= Math.min(SHORT_BYTES, node.limits().get(Limit.QUEUED_MESSAGE_BYTES) / SHORT_PARTS);
     }
 
     public void receive(Stalled stalled) {
@@ -213,14 +236,20 @@ public final class Courier {
     /**
      * Hands over what the block with a stamp may forget: only what was handled by then. Otherwise a frame could find a
      * message at neither end, and a backup of that frame would lose it.
+     *
+     * @param mayWait lets short queues gather, since to forget one message costs every replica nearly as much as to forget several
      */
-    public void drainPrunable(long stamp, BiConsumer<Channel, Long> prune) {
+    public void drainPrunable(long stamp, boolean mayWait, BiConsumer<Channel, Long> prune) {
+        if (mayWait && !pressing) {
+            return;
+        }
         prunable.values().removeIf(delivered -> {
             if (delivered.stamp() <= stamp) {
                 prune.accept(delivered.channel(), delivered.last().sequence());
             }
             return delivered.stamp() <= stamp;
         });
+        pressing &= !prunable.isEmpty();
     }
 
     public void turn() {

@@ -28,14 +28,7 @@ public final class AppliedBlock {
         /** {@code roomy} is as in {@link Snapshot#edit(boolean)}. */
         public Outcome run(boolean roomy) {
             Draft draft = base.editInSlices(roomy, height);
-            var ahead = new Lookahead(draft, changes);
-            for (Changes each : changes) {
-                for (Changes.Cursor row = each.cursor(); row.next(); ) {
-                    byte[] key = row.key();
-                    ahead.reach(key);
-                    row.applyTo(draft, key);
-                }
-            }
+            writeTo(draft);
             return new Outcome(draft.commit(), draft.copiedBytes());
         }
 

@@ -71,7 +71,11 @@ public final class Changes {
 
     public void applyTo(WritableRows rows) {
         for (Cursor row = cursor(); row.next(); ) {
-            row.applyTo(rows, row.key());
+            if (row.isDelete()) {
+                rows.delete(row.key());
+            } else {
+                rows.put(row.key(), row.value());
+            }
         }
     }
 
@@ -104,14 +108,6 @@ public final class Changes {
 
         public boolean isDelete() {
             return kind == DELETE;
-        }
-
-        void applyTo(WritableRows rows, byte[] key) {
-            if (isDelete()) {
-                rows.delete(key);
-            } else {
-                rows.put(key, value());
-            }
         }
 
         /** What the offsets point into. It must not be changed. */

@@ -95,11 +95,6 @@ public final class Draft implements WritableRows {
         endSliceIfFull();
     }
 
-    /** Brings the nodes that writes of these keys will need into the processor's cache, all at once. It never misses a page. */
-    public void prepare(List<byte[]> keys) {
-        RowBatch.prefetch(root(), keys);
-    }
-
     /** The state so far. The draft can go on, and does not change the snapshot. */
     public Snapshot commit() {
         Subtree hashed = hasher.hash(root());

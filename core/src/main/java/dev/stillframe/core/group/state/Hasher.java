@@ -79,7 +79,13 @@ final class Hasher {
         Blob blob = leaf.blob(index);
         if (blob == null) {
             byte[] page = leaf.page();
-            out.raw(hashValue(page, Page.valueStart(page, index), Page.valueLength(page, index)));
+            int start = Page.valueStart(page, index);
+            int length = Page.valueLength(page, index);
+            if (length <= ShortValues.MOST_BYTES) {
+                ShortValues.ofThisThread().writeHash(page, start, length, this, out);
+            } else {
+                out.raw(hashValue(page, start, length));
+            }
         } else {
             blob.writeHash(out);
         }

@@ -114,14 +114,6 @@ final class Inner extends Subtree {
         return separators == null || loaded == null ? null : childIn(loaded, Page.countUpTo(separators, key));
     }
 
-    /** The same, without a look at the child, which may be {@link StoredChildren}. */
-    @Nullable
-    Subtree loadedSlotFor(byte[] key) {
-        byte[] separators = loadedPage();
-        Subtree[] loaded = acquired(children);
-        return separators == null || loaded == null ? null : loaded[Page.countUpTo(separators, key)];
-    }
-
     int indexFor(byte[] key) {
         return Page.countUpTo(page(), key);
     }

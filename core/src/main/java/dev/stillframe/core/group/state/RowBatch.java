@@ -1,7 +1,5 @@
 package dev.stillframe.core.group.state;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import dev.stillframe.core.base.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +10,7 @@ import java.util.List;
  */
 public final class RowBatch {
     /** Enough to keep the memory system busy, and few enough that their nodes stay in the nearest cache. */
-    public static final int STRIDE = 32;
+    private static final int STRIDE = 32;
 
     private static final int CACHE_LINE_BYTES = 64;
 
@@ -47,30 +45,6 @@ public final class RowBatch {
         }
         // A search misses only for want of its own pages.
         out.optionalBytes(states.get(number).get(keys.get(number)));
-    }
-
-    /** Takes the same steps for up to {@link #STRIDE} keys that are about to be written, as far as their nodes are loaded. */
-    static void prefetch(Subtree root, List<byte[]> keys) {
-        @Nullable Subtree[] reached = new Subtree[keys.size()];
-        int[] sums = new int[reached.length];
-        Arrays.fill(reached, root);
-        for (boolean moved = true; moved; ) {
-            moved = false;
-            for (int i = 0; i < reached.length; i++) {
-                reached[i] = reached[i] instanceof Inner inner ? inner.loadedSlotFor(keys.get(i)) : null;
-                moved |= reached[i] != null;
-            }
-            for (int i = 0; i < reached.length; i++) {
-                Subtree node = reached[i];
-                byte[] page = node == null ? null : node.loadedPage();
-                sums[i] += page == null ? 0 : page.length;
-            }
-            for (int i = 0; i < reached.length; i++) {
-                Subtree node = reached[i];
-                byte[] page = node == null ? null : node.loadedPage();
-                sums[i] += node == null || page == null ? 0 : touch(page) + node.loadedParts().length;
-            }
-        }
     }
 
     private void copyFromLeaf(int number, Encoder out) {
@@ -121,12 +95,9 @@ public final class RowBatch {
 
     /** Brings a node's arrays into the processor's cache. The result means nothing. */
     private static int touch(Subtree node) {
-        return touch(node.page()) + (node instanceof Inner inner ? inner.count() : 0);
-    }
-
-    private static int touch(byte[] page) {
+        byte[] page = node.page();
         int last = page.length - 1;
-        int sum = 0;
+        int sum = node instanceof Inner inner ? inner.count() : 0;
         for (int line = 1; line <= Leaf.MAX_PAGE_BYTES / CACHE_LINE_BYTES; line++) {
             sum += page[Math.min(last, line * CACHE_LINE_BYTES)];
         }
