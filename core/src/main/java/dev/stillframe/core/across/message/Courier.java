@@ -1,7 +1,7 @@
 package dev.stillframe.core.across.message;
 
-import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Homes;
@@ -163,7 +163,9 @@ public final class Courier {
             busy.put(channel, progress);
             // The state does not show these as delivered yet, and they would be sent again.
             Delivered kept = prunable.get(channel);
-            progress.delivered = kept != null && kept.last().sequence() < sequence ? kept.last().sequence() : 0;
+            progress.delivered = kept != null && kept.last().sequence() < sequence
+                    ? kept.last().sequence()
+                    : 0;
         }
         progress.posted = sequence;
     }

@@ -56,7 +56,7 @@ public final class Certifier {
         int voting = node.topology().voting();
         int earlier = 0;
         for (int replica = node.topology().preferredLeader(node.group()) % voting;
-                replica != node.settings().replica() && (earlier & 1 << replica) == 0;
+                replica != node.settings().replica() && (earlier & (1 << replica)) == 0;
                 replica = (replica + 1) % voting) {
             earlier |= 1 << replica;
         }

@@ -615,7 +615,11 @@ public final class Proposer {
                         leading.seals().stampFor(tick),
                         Objects.requireNonNullElse(loadable, Catalog.EMPTY)),
                 job -> catalog != null || (loadable != null && UntilStopped.unwrapped(job) instanceof DeployJob));
-        leading.courier().drainPrunable(builder.stamp(), horizon.isCrowded() && chores.size() == 0 && !beginsIdleStep(tick, tip), prunes::put);
+        leading.courier()
+                .drainPrunable(
+                        builder.stamp(),
+                        horizon.isCrowded() && chores.size() == 0 && !beginsIdleStep(tick, tip),
+                        prunes::put);
         Map<Channel, Long> due = takePrunes(tip.state());
         Consumer<BlockBuilder> ending = pipeline.ending();
         byte[] witnessed = beginsIdleStep(tick, tip) ? witnessedSeals.newerRow(tip.state()) : null;

@@ -10,10 +10,13 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.checkpoint.PinnedState;
 import dev.stillframe.core.group.state.Snapshot;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LedgerTest {
@@ -156,6 +159,48 @@ class LedgerTest {
         assertThat(ledger.atFrame(700).height()).isEqualTo(70);
         assertThat(ledger.atFrame(699)).isNull();
         assertThat(ledger.retainedBytes()).isZero();
+    }
+
+    @Test
+    void olderHeightsKeepFewStatesAndWorkOutTheOthersAgain() {
+        var settings = new Settings(new Topology(1, 1), 0, Limits.DEFAULTS, new byte[1], new byte[1], 1 << 30);
+        var busy = new Ledger(settings, block(0, 0, 0));
+        List<AppliedBlock> made = new ArrayList<>();
+        for (int height = 1; height <= 1_500; height++) {
+            made.add(writing(busy.tip(), height * 10_000L, new byte[] {-1, (byte) height}));
+            busy.append(made.getLast());
+            busy.certify(height);
+        }
+
+        assertThat(busy.oldest().stamp()).isBetween(3_900_000L, 5_000_000L);
+        List<AppliedBlock> window = LongStream.rangeClosed(busy.oldest().height(), 1_500)
+                .mapToObj(busy::atHeight)
+                .toList();
+        assertThat(window.subList(window.size() - 25, window.size())).allMatch(AppliedBlock::hasState);
+        assertThat(window.stream().filter(AppliedBlock::hasState)).hasSizeBetween(35, 40);
+        assertThat(made).allMatch(AppliedBlock::hasState);
+        assertThat(window.reversed()).allMatch(AppliedBlock::isSound);
+    }
+
+    private static AppliedBlock writing(AppliedBlock before, long stamp, byte[] key) {
+        Changes changes = new Changes.Builder()
+                .put(key, Long.toString(stamp).getBytes(StandardCharsets.UTF_8))
+                .build();
+        long height = before.height() + 1;
+        var outcome = new AppliedBlock.Application(before.state(), List.of(changes), height).run(true);
+        byte[] digest = before.digest();
+        var header = new Header(
+                Header.FORMAT,
+                height,
+                1,
+                stamp,
+                Regime.FIRST,
+                Tally.ZERO,
+                digest,
+                digest,
+                changes.hash(),
+                outcome.state().rootHash());
+        return AppliedBlock.of(header, changes, Changes.NONE, outcome);
     }
 
     private void append(long stamp, long copiedBytes) {
