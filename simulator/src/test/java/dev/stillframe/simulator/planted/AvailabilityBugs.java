@@ -5,10 +5,81 @@ import java.util.List;
 /** The scripted bugs that refuse a call which a healthy group owes an answer, or refuse it late. */
 final class AvailabilityBugs {
     static final List<ScriptedBug> ALL = List.of(
+            bug("a reader that trails declines updates' reads", "reads/read/RelayServer", "work.isOfUpdate() ||", "", "LateFeedTest", "soDoesOneWhoseFeedsTrailSoFarThatItTakesNoPages"),
+            bug(
+                    "a reader says what it waits for only when asked",
+                    "reads/read/InquiryTask",
+                    "lane.toReplica(() -> read.report.run());",
+                    "",
+                    "UnrelatedSilenceTest",
+                    "oneThatNeedsItHoldsUpNoOther"),
+            bug(
+                    "an update's reads give up on a feed as soon as a page does",
+                    "reads/read/LaneSource",
+                    "terms.trail().forUpdate() ?",
+                    "group < 0 ?",
+                    "LateFeedTest",
+                    "norDoesItFetchTheirRowsWhileItsFeedIsOverASecondLate"),
+            bug(
+                    "a leader drops a reader's late answers",
+                    "reads/read/Relays",
+                    " || trip.asker != null) {",
+                    ") {",
+                    "LateFeedTest",
+                    "aReaderThatAnswersLateKeepsThemAll"),
+            bug(
+                    "an update's reads queue behind pages",
+                    "reads/read/Intake",
+                    "? ofUpdates : queued;",
+                    "? queued : queued;",
+                    "UpdatesFirstTest",
+                    "anUpdatesReadsGoBeforeThePagesThatQueueOnAReader"),
+            bug(
+                    "a reader takes a late group for dead",
+                    "reads/read/InquiryTask",
+                    "isUnheard(group, inquiry.frame(), micros)",
+                    "isUnheard(group, inquiry.frame(), 0)",
+                    "LateFeedTest",
+                    "aReaderKeepsUpdatesReadsWhileAGroupIsLate"),
+            bug(
+                    "a group is blamed for a deaf reader",
+                    "reads/read/Inquiries",
+                    "return excused;",
+                    "return true;",
+                    "LateFeedTest",
+                    "p8AGroupThatOnlyTheReaderCannotHearFailsNoUpdate"),
+            bug(
+                    "a reader is blamed for a dead group",
+                    "reads/read/Inquiries",
+                    "return excused;",
+                    "return false;",
+                    "LateFeedTest",
+                    "updatesThatReadADeadGroupFailAtOnceAndCostTheirLeaderNoRun"),
+            bug(
+                    "every update waits for readers that are long silent",
+                    "reads/read/Inquiries",
+                    "node.now() - outSince >= PATIENCE_MICROS ||",
+                    "",
+                    "LateFeedTest",
+                    "aLeaderWhoseReaderStaysAwayRunsThemAllPromptly"),
+            bug(
+                    "a leader waits for readers that are dead",
+                    "reads/read/Inquiries",
+                    "|| reads.targets.areReadersDead()",
+                    "",
+                    "LateFeedTest",
+                    "aLeaderWhoseReadersHaveDiedRunsThemAtOnce"),
+            bug(
+                    "a leader takes its updates' reads from a reader that falters",
+                    "reads/read/Inquiries",
+                    "!gone && !asked.hasLostPatience()",
+                    "!gone && open < 0",
+                    "LateFeedTest",
+                    "aLeaderWhoseReaderFaltersRunsNoneOfItsUpdatesReads"),
             bug(
                     "a read that is ahead of the feed leaves compiled code",
                     "reads/chain/Chain",
-                    "!host.source.awaitsFeed(group, state.terms.frame())",
+                    "!host.source.awaitsFeed(group, state.terms)",
                     "group >= 0",
                     "LateFeedTest",
                     "aReadThatWaitsForTheFeedRunsAgainAsCompiledCode"),
@@ -36,8 +107,8 @@ final class AvailabilityBugs {
             bug(
                     "a moved call gives up on a silent group",
                     "reads/read/Relays",
-                    "trip.silent.isEmpty() ||",
-                    "true ||",
+                    "trip.silent.isEmpty() ?",
+                    "true ?",
                     "LingeringCallsTest",
                     "itOutlastsAPause"),
             bug(
@@ -50,8 +121,8 @@ final class AvailabilityBugs {
             bug(
                     "each round of an update waits for silent readers",
                     "updates/lead/UpdateAttempt",
-                    "lastAsked.hasMetSilentReader()",
-                    "false",
+                    "::of, lastAsked,",
+                    "::of, null,",
                     "FaultyReaderTest",
                     "anUpdateWaitsForReadersThatAreHeardLateInOnlyOneOfItsRounds"),
             bug(

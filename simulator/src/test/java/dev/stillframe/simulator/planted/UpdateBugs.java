@@ -111,10 +111,10 @@ final class UpdateBugs {
                     "eachKeyGoesToOneShardThroughSplitsAndMergesAndKeepsItsTime"),
             new ScriptedBug(
                     new PlantedBug(
-                            "A claimant's reads go to a reader while a group is silent",
-                            "updates/lead/UpdateAttempt.java",
-                            "return claims.areLaid() && leading.inquiries()",
-                            "return deadlineAt < 0 && leading.inquiries()"),
+                            "A claimant's reads at a reader are taken to wait for any group",
+                            "reads/read/Inquiries.java",
+                            ": awaited.groups;",
+                            ": node.topology().groupNumbers();"),
                     "UnrelatedSilenceTest",
                     "updatesInsideOneGroupAreNotStarved"),
             new ScriptedBug(

@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -85,7 +86,7 @@ class LateFeedTest {
     }
 
     @Test
-    void aLeaderWhoseReaderFaltersRunsFewOfItsUpdatesReads() {
+    void aLeaderWhoseReaderFaltersRunsNoneOfItsUpdatesReads() {
         Stage stage = warmShop();
         long fetched = stage.count(Counter.ROWS_FETCHED);
 
@@ -95,7 +96,7 @@ class LateFeedTest {
         stage.cluster.machine(READER).resume();
 
         assertThat(orders).map(order -> stage.await(order).outcome()).containsOnly("0");
-        assertThat(fetchedMeanwhile).isBetween(1L, orders.size() / 3L);
+        assertThat(fetchedMeanwhile).isZero();
     }
 
     @Test
@@ -109,6 +110,98 @@ class LateFeedTest {
         assertThat(first).map(order -> stage.await(order).outcome()).containsOnly("0");
         assertThat(later).map(order -> stage.await(order).outcome()).containsOnly("0");
         assertThat(later).map(Stage.Reply::tookMicros).allMatch(micros -> micros < 100_000);
+    }
+
+    @Test
+    void aLeaderWhoseReadersHaveDiedRunsThemAtOnce() {
+        Stage stage = warmShop();
+        stage.cluster.machine(READER).kill();
+        stage.cluster.group(0).forEach(machine -> machine.replica().linkDown(READER));
+
+        assertThat(order(stage, 300))
+                .map(order -> stage.await(order).tookMicros())
+                .allMatch(micros -> micros < 100_000);
+    }
+
+    @Test
+    void aReaderThatAnswersLateKeepsThemAll() {
+        Stage stage = warmShop();
+        stage.cluster.network().add(LinkFault.lag(Set.of(READER), Set.of(0, 1, 2), 600_000));
+        List<Stage.Reply> orders = new ArrayList<>();
+
+        for (int key = 0; key < 300; key++) {
+            orders.add(stage.startUpdate(0, "front.order", key, null));
+            stage.runFor(10);
+        }
+
+        assertThat(orders).map(order -> stage.await(order).outcome()).containsOnly("0");
+        assertThat(stage.count(Counter.UPDATE_READS_TAKEN_BACK)).isZero();
+    }
+
+    @Test
+    void soDoesOneWhoseFeedsTrailSoFarThatItTakesNoPages() {
+        Stage stage = warmShop();
+        stage.cluster.network().add(LinkFault.lag(Set.of(3, 4, 5), Set.of(READER), 1_000_000));
+        stage.runFor(2_000);
+        List<Stage.Reply> orders = new ArrayList<>();
+
+        for (int key = 0; key < 200; key++) {
+            orders.add(stage.startUpdate(0, "front.order", key, null));
+            stage.runFor(10);
+        }
+
+        assertThat(stage.cluster.machine(READER).replica().isReady()).isFalse();
+        assertThat(orders).map(order -> stage.await(order).outcome()).containsOnly("0");
+        assertThat(stage.count(Counter.UPDATE_READS_TAKEN_BACK)).isZero();
+    }
+
+    @Test
+    void aReaderKeepsUpdatesReadsWhileAGroupIsLate() {
+        Stage stage = warmShop();
+        stage.cluster.group(1).forEach(Machine::pause);
+        List<Stage.Reply> orders = order(stage, 700);
+        stage.cluster.group(1).forEach(Machine::resume);
+
+        assertThat(orders).map(order -> stage.await(order).outcome()).containsOnly("0");
+        assertThat(stage.count(Counter.UPDATE_READS_TAKEN_BACK)).isZero();
+    }
+
+    @Test
+    void norDoesItFetchTheirRowsWhileItsFeedIsOverASecondLate() {
+        Stage stage = warmShop();
+        stage.cluster
+                .network()
+                .add(LinkFault.lag(Set.of(3, 4, 5), stage.cluster.nodes(node -> node / 3 != 1), 1_200_000));
+        stage.runFor(3_000);
+        long fetched = stage.count(Counter.ROWS_FETCHED);
+        List<Stage.Reply> orders = order(stage, 2_000);
+
+        orders.forEach(stage::await);
+        assertThat(stage.count(Counter.ROWS_FETCHED) - fetched).isLessThan(1_500);
+    }
+
+    @Test
+    void updatesThatReadADeadGroupFailAtOnceAndCostTheirLeaderNoRun() {
+        Stage stage = warmShop();
+        stage.cluster.group(1).forEach(Machine::cutPower);
+        List<Stage.Reply> first = order(stage, 2_000);
+        List<Stage.Reply> later = order(stage, 1_000);
+
+        assertThat(first).map(order -> stage.await(order).code()).doesNotContain("ok");
+        assertThat(later).map(order -> stage.await(order).message()).allMatch(why -> why.contains("no replica of g1"));
+        assertThat(later).map(Stage.Reply::tookMicros).allMatch(micros -> micros < 200_000);
+        assertThat(stage.count(Counter.UPDATE_READS_TAKEN_BACK)).isZero();
+    }
+
+    @Test
+    void p8AGroupThatOnlyTheReaderCannotHearFailsNoUpdate() {
+        Stage stage = warmShop();
+        stage.cluster.network().add(LinkFault.cut(Set.of(3, 4, 5), Set.of(READER)));
+
+        assertThat(order(stage, 3_000))
+                .map(order -> stage.await(order).outcome())
+                .containsOnly("0");
+        assertThat(stage.count(Counter.UPDATE_READS_TAKEN_BACK)).isPositive();
     }
 
     private static Stage warmShop() {

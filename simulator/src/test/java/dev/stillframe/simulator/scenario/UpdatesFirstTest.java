@@ -28,6 +28,7 @@ class UpdatesFirstTest {
 
                 @Exposed public static void put(Update cx, String text) { cx.put(NOTES, text.length(), work(900_000)); }
                 @Exposed public static int report(Read cx, int key) { return work(400_000 + key); }
+                @Exposed @ReadsOwnService public static int copy(Update cx, int key) { return cx.call(Notes::get, key); }
                 @Exposed public static int get(Read cx, int key) { return cx.get(NOTES, key).orElse(0); }
             }
             """);
@@ -76,6 +77,18 @@ class UpdatesFirstTest {
         var _ = beside(stage, 1, 3, "notes.report");
 
         assertThat(beside(stage, 1, 3, "notes.report")).containsOnly("ok");
+    }
+
+    @Test
+    void anUpdatesReadsGoBeforeThePagesThatQueueOnAReader() {
+        Stage stage = stage(new Topology(1, 3).withReadersApart(1));
+        assertThat(stage.update(0, "notes.copy", 0).code()).isEqualTo("ok");
+        List<Stage.Reply> pages = IntStream.range(0, 40)
+                .mapToObj(key -> stage.startRead(3, "notes.report", key))
+                .toList();
+
+        assertThat(stage.update(0, "notes.copy", 1).tookMicros()).isLessThan(100_000);
+        assertThat(pages).map(page -> stage.await(page).tookMicros()).anyMatch(micros -> micros > 500_000);
     }
 
     @Test

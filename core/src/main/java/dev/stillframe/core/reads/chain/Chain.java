@@ -122,6 +122,11 @@ public final class Chain {
         return groups.trouble();
     }
 
+    /** Whether it waits for code whose jar is not on this node. */
+    public boolean lacksJar() {
+        return groups.lacksJar();
+    }
+
     public boolean hasEntered(IntPredicate which) {
         return groups.entered().anyMatch(which);
     }
@@ -335,7 +340,7 @@ public final class Chain {
      */
     private boolean awaitFeed(Call first, int group) {
         if (group == Topology.NO_GROUP
-                || !host.source.awaitsFeed(group, state.terms.frame())
+                || !host.source.awaitsFeed(group, state.terms)
                 || tree.lookups.await(group, Lookups.DEPLOYMENT_KEY).isFilled()) {
             return false;
         }

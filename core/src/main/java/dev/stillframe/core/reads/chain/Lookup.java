@@ -39,6 +39,10 @@ public final class Lookup {
         return reading.group();
     }
 
+    public Terms terms() {
+        return chain.terms;
+    }
+
     public long frame() {
         return chain.terms.frame();
     }

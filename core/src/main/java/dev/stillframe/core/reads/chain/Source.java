@@ -53,8 +53,8 @@ public interface Source {
         return 0;
     }
 
-    /** Whether the store lacks a group at a frame, which its feed is about to bring. */
-    default boolean awaitsFeed(int group, long frame) {
+    /** Whether the store lacks a group at a chain's frame, and its feed is worth waiting for. */
+    default boolean awaitsFeed(int group, Terms terms) {
         return false;
     }
 

@@ -246,6 +246,10 @@ final class TouchedGroups {
                 .orElse(null);
     }
 
+    boolean lacksJar() {
+        return lackingJar != Topology.NO_GROUP;
+    }
+
     void callLeft() {
         callsAway = true;
     }

@@ -1,5 +1,7 @@
 package dev.stillframe.core.reads.fetch;
 
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.reads.store.Store;
@@ -141,8 +143,18 @@ public final class Fetches {
 
     /** Any thread: whether a group has gone unheard for longer than a slow one would. */
     public boolean isDown(int group, long now) {
+        return isUnheard(group, DOWN_MICROS, now);
+    }
+
+    /** Any thread: whether a group has answered no fetch for so long. */
+    public boolean isUnheard(int group, long micros, long now) {
         Upstream upstream = upstreams.get(group);
-        return upstream != null && upstream.hasBeenInTroubleFor(DOWN_MICROS, now);
+        return upstream != null && upstream.hasBeenInTroubleFor(micros, now);
+    }
+
+    /** After this long without an answer, a group is taken for dead. */
+    public static long giveUpMicros(Limits limits) {
+        return limits.micros(Limit.STALENESS_MS) / 2;
     }
 
     /** Whether a group's trouble has lasted for longer than a silent group is waited for. */

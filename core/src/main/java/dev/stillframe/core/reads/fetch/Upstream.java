@@ -203,7 +203,7 @@ final class Upstream {
             String window = node.limits().describe(Limit.SNAPSHOT_WINDOW_MS);
             return failed(Code.UNAVAILABLE, "the frame has left the window of " + name + " (" + window + ")");
         }
-        long giveUpMicros = node.limits().micros(Limit.STALENESS_MS) / 2;
+        long giveUpMicros = Fetches.giveUpMicros(node.limits());
         if (troubleSince == 0 || node.now() - lastTroubleAt > 2 * giveUpMicros) {
             troubleSince = node.now();
         }

@@ -1,5 +1,7 @@
 package dev.stillframe.core.reads.read;
 
+import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.run.Budget;
 import dev.stillframe.core.reads.chain.Conclusion;
 import dev.stillframe.core.reads.chain.Question;
@@ -8,74 +10,140 @@ import dev.stillframe.core.reads.chain.Trail;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Has the reads of this node's updates run: by a reader, in one round trip, or else by one of its own lanes. */
+/**
+ * Has the reads of this node's updates run by a reader, in one round trip. Here each would cost a hundred times as much, on cold
+ * code, and mostly to the other groups' replicas. So they run here only if the readers are dead, or have long failed where this node
+ * might not. A late group is never a reason. {@code journal/stalls.md} has the measurements.
+ */
 public final class Inquiries {
-
     /** The questions that one try of one update asked in one turn. */
-    public final class Asked {
+    public final class Asked implements Relays.Asker {
         private final Terms terms;
-        private final boolean watched;
+        private final IntToLongFunction seals;
         private final List<Question> questions = new ArrayList<>();
         private final List<Consumer<Conclusion>> askers = new ArrayList<>();
-
         /** Set once it runs on this node. */
         private @Nullable OpenRead here;
 
+        private final Awaited awaited;
         private final long askedAt = node.now();
-        private boolean concluded;
-        private boolean atReader;
-        private boolean metSilentReader;
 
-        private Asked(Terms terms, boolean watched) {
-            this.watched = watched;
+        /** How much of its update's time has gone to readers that failed it, up to {@link #countedUntil}. */
+        private long lostMicros;
+
+        /** How often a reader has lacked a group that this node hears. Once may be a group that has just come back. */
+        private int strikes;
+
+        private long countedUntil = node.now();
+
+        private Asked(Terms terms, IntToLongFunction seals, @Nullable Asked earlier) {
             this.terms = terms;
+            this.seals = seals;
+            this.lostMicros = earlier == null ? 0 : earlier.lostMicros;
+            this.strikes = earlier == null || earlier.strikes < MOST_STRIKES ? 0 : MOST_STRIKES;
+            this.awaited = earlier == null ? new Awaited() : earlier.awaited;
         }
 
-        /** Whether it has lost time to a reader that did not answer. Its update cannot afford that in every round and try. */
-        public boolean hasMetSilentReader() {
-            return atReader ? reads.targets.hasMetSilence(askedAt) : metSilentReader;
-        }
-
-        /**
-         * Whether it may be waiting for a group that does not answer, or whose seals have stopped. What a reader is slow
-         * with may be waiting for any group.
-         */
+        /** Whether it may be waiting for a group that does not answer, or whose seals have stopped. */
         public boolean mayAwaitSilentGroup(IntPredicate unsealed) {
-            IntPredicate silent = unsealed.or(reads.fetches::isSilent);
-            if (concluded) {
-                return false;
-            }
-            if (here != null) {
-                return here.task instanceof InquiryTask running && running.mayAwait(silent);
-            }
-            return node.now() - askedAt > RelayTargets.LEAST_PATIENCE_MICROS && isAnySilent(unsealed);
+            List<Integer> groups = here != null ? here.awaitedGroups() : awaited.groups;
+            return groups.stream()
+                    .filter(node.topology()::hasGroup)
+                    .anyMatch(unsealed.or(reads.fetches::isSilent)::test);
         }
+
+        @Override
+        public void awaits(List<Integer> groups) {
+            awaited.groups = groups;
+            if (groups.isEmpty() || groups.stream().anyMatch(this::isLate)) {
+                countTime(false);
+                takenByReader();
+            }
+        }
+
+        @Override
+        public boolean excuses(Outcome.Stuck stuck) {
+            boolean excused = stuck.groups().stream().anyMatch(this::isLate);
+            strikes += excused ? 0 : 1;
+            return excused;
+        }
+
+        @Override
+        public long awaitsSilentReaders() {
+            noteFailure(this);
+            return reads.targets.areReadersDead() ? 0 : Math.min(outSince + PATIENCE_MICROS, patientUntil());
+        }
+
+        /** Whether this node has long lacked a group's seal too. Any group takes a moment to seal a new frame. */
+        private boolean isLate(int group) {
+            long lackingMicros = node.topology().hasGroup(group) ? terms.frame() - seals.applyAsLong(group) : 0;
+            return lackingMicros > 0
+                    && lackingMicros + node.now() - askedAt > node.limits().micros(Limit.HOLD_MS);
+        }
+
+        private void countTime(boolean lost) {
+            lostMicros += lost ? node.now() - countedUntil : 0;
+            countedUntil = node.now();
+        }
+
+        private boolean hasLostPatience() {
+            return (lostMicros > 0 || strikes > 0) && node.now() >= patientUntil();
+        }
+
+        /** No update is refused for a reader's sake, so one keeps twice as much time as it loses. */
+        private long patientUntil() {
+            return strikes >= MOST_STRIKES ? 0 : node.now() + (terms.deadlineAt() - node.now() - 2 * lostMicros) / 3;
+        }
+    }
+
+    /**
+     * The groups that a reader last said one update's reads wait for, or all while the readers fail it. Its tries share this, or each
+     * new one would hold its claims until it had heard the same.
+     */
+    private static final class Awaited {
+        List<Integer> groups = List.of();
     }
 
     /** Reads that no reader has done, until they are offered again. */
     private record Resting(Asked asked, Inquiry inquiry, long until) {}
 
-    private static final long REST_MICROS = 100_000;
+    private static final long REST_MICROS = 50_000;
 
-    /** No update is refused for a reader's sake, so one with only this long to go needs no ration to run its reads here. */
-    private static final long URGENT_MICROS = 2_000_000;
+    /** Readers that fail for this long are not merely busy. */
+    private static final long PATIENCE_MICROS = 800_000;
+
+    /** The runs in the readers' stead. If these do not end, more would only make the groups slower. */
+    private static final int MOST_OPEN = 32;
+
+    private static final int MOST_STRIKES = 2;
+    private static final long NEVER = Long.MAX_VALUE;
 
     private final Node node;
     private final Reads reads;
     private final HomeReads homeReads = new HomeReads();
-    private final LocalRuns localRuns = new LocalRuns();
     private final List<Asked> gathered = new ArrayList<>();
 
-    /** Bounded by the leader's backlog. */
+    /** Bounded, with {@link #takenBack}, by the leader's backlog. */
     private final ArrayDeque<Resting> resting = new ArrayDeque<>();
+
+    /** Those that wait for room to run here. */
+    private final ArrayDeque<Resting> takenBack = new ArrayDeque<>();
+
+    /** Since when no reader has taken any. */
+    private long outSince = NEVER;
+
+    private long takenAt;
+    private int open;
 
     Inquiries(Reads reads) {
         this.node = reads.node;
@@ -86,21 +154,22 @@ public final class Inquiries {
      * {@code done} is called in a later turn, by the deadline. What the call spent has then been taken from the budget.
      * Questions in a row that share a budget go together.
      *
-     * @param watched whether it must run on this node, where what it waits for can be seen
+     * @param seals by group, the newest stamp that this leader knows it to have sealed
+     * @param earlier what the same update asked last
      */
-    public Asked ask(Question question, Terms terms, boolean watched, Consumer<Conclusion> done) {
+    public Asked ask(
+            Question question,
+            Terms terms,
+            IntToLongFunction seals,
+            @Nullable Asked earlier,
+            Consumer<Conclusion> done) {
         if (gathered.isEmpty() || gathered.getLast().terms.budget() != terms.budget()) {
-            gathered.add(new Asked(terms, watched));
+            gathered.add(new Asked(terms, seals, earlier));
         }
         Asked asked = gathered.getLast();
         asked.questions.add(question);
         asked.askers.add(done);
         return asked;
-    }
-
-    /** Whether some group does not answer, or is one whose seals have stopped. */
-    public boolean isAnySilent(IntPredicate unsealed) {
-        return node.topology().groupNumbers().stream().anyMatch(unsealed.or(reads.fetches::isSilent)::test);
     }
 
     /** Sends what has gathered, and returns whether there was anything. */
@@ -110,8 +179,19 @@ public final class Inquiries {
             send(gathered.get(i));
         }
         gathered.clear();
-        while (!resting.isEmpty() && node.timers().isDue(resting.element().until())) {
-            Resting rested = resting.remove();
+
+        while (!takenBack.isEmpty() && hasRoom()) {
+            Resting next = takenBack.remove();
+            standIn(next.asked(), next.inquiry());
+        }
+        any |= offerAgain(resting);
+        return offerAgain(takenBack) || any;
+    }
+
+    private boolean offerAgain(ArrayDeque<Resting> line) {
+        boolean any = false;
+        while (!line.isEmpty() && node.timers().isDue(line.element().until())) {
+            Resting rested = line.remove();
             offer(rested.asked(), rested.inquiry());
             any = true;
         }
@@ -122,67 +202,114 @@ public final class Inquiries {
         Terms terms = asked.terms;
         Inquiry inquiry =
                 Inquiry.of(asked.questions, terms.frame(), terms.trail(), terms.budget(), Inquiry.Origin.UPDATE);
-        Request update = nameOf(terms.trail());
         if (node.settings().isReader()
                 || node.topology().readers().isEmpty()
-                || homeReads.staysHome(update)
-                || inquiry.argumentBytes() > Relays.MOST_ARGUMENT_BYTES
-                || (asked.watched && mayWatch(terms))) {
-            runHere(asked, inquiry);
+                || homeReads.staysHome(nameOf(terms.trail()))
+                || inquiry.argumentBytes() > Relays.MOST_ARGUMENT_BYTES) {
+            runHere(asked, inquiry, () -> {});
+        } else if (asked.hasLostPatience() && hasRoom()) {
+            standIn(asked, inquiry);
         } else {
             offer(asked, inquiry);
         }
     }
 
     private void offer(Asked asked, Inquiry inquiry) {
-        if (!reads.mayUseReader(node.now())) {
-            takeBack(asked, inquiry);
+        if (node.now() >= asked.terms.deadlineAt()) {
+            refuse(asked, "ran out of time", asked.awaited.groups);
+        } else if (reads.mayUseReader(node.now())) {
+            reads.relays.sendToReader(
+                    inquiry, asked.terms.deadlineAt(), asked, outcome -> returned(asked, inquiry, outcome));
+        } else {
+            failedByReaders(asked, inquiry);
+        }
+    }
+
+    private void returned(Asked asked, Inquiry inquiry, Outcome outcome) {
+        if (outcome instanceof Outcome.Declined
+                || (outcome instanceof Outcome.Replied(Failure failure, int _) && failure.code() == Code.OVERLOADED)) {
+            failedByReaders(asked, inquiry);
             return;
         }
-        asked.atReader = true;
-        reads.toReader(inquiry, asked.terms.deadlineAt(), outcome -> {
-            asked.metSilentReader = asked.hasMetSilentReader();
-            asked.atReader = false;
-            if (outcome instanceof Outcome.Declined
-                    || (outcome instanceof Outcome.Replied(Failure failure, int _)
-                            && failure.code() == Code.OVERLOADED)) {
-                takeBack(asked, inquiry);
-            } else {
-                localRuns.servedByReader();
-                conclude(asked, outcome);
-            }
-        });
-    }
 
-    private boolean mayWatch(Terms terms) {
-        return needsNoRation(terms) || localRuns.takeRation(node.now());
-    }
-
-    /** Reads of a silent group fail at once here. Held back, their updates would fill the backlog and crowd out all others. */
-    private boolean needsNoRation(Terms terms) {
-        return terms.deadlineAt() - node.now() <= URGENT_MICROS || isAnySilent(_ -> false);
-    }
-
-    private void takeBack(Asked asked, Inquiry inquiry) {
-        long now = node.now();
-        if (localRuns.takeBack(now) || needsNoRation(asked.terms)) {
-            runHere(asked, inquiry);
+        takenByReader();
+        // A reader that was silent before this one answered may be so again in the update's next round.
+        asked.countTime(reads.targets.hasMetSilence(asked.countedUntil));
+        if (!(outcome instanceof Outcome.Stuck(List<Integer> groups, boolean dead))) {
+            conclude(asked, outcome);
+        } else if (dead) {
+            refuse(asked, "cannot go on", groups);
         } else {
-            resting.add(new Resting(asked, inquiry, now + REST_MICROS));
-            node.timers().wakeAt(resting.element().until());
+            asked.awaited.groups = groups;
+            rest(resting, asked, inquiry);
         }
     }
 
-    private void runHere(Asked asked, Inquiry inquiry) {
-        localRuns.began();
+    private void takenByReader() {
+        takenAt = node.now();
+        outSince = NEVER;
+    }
+
+    private void noteFailure(Asked asked) {
+        outSince = Math.min(outSince, Math.max(takenAt, asked.countedUntil));
+        asked.countTime(true);
+        asked.awaited.groups = node.topology().groupNumbers();
+    }
+
+    private void failedByReaders(Asked asked, Inquiry inquiry) {
+        noteFailure(asked);
+        boolean gone = node.now() - outSince >= PATIENCE_MICROS || reads.targets.areReadersDead();
+        if (!gone && !asked.hasLostPatience()) {
+            rest(resting, asked, inquiry);
+        } else if (hasRoom()) {
+            standIn(asked, inquiry);
+        } else {
+            rest(takenBack, asked, inquiry);
+        }
+    }
+
+    /** Runs that wait for a silent group would otherwise keep all the room, and their updates would fill the backlog. */
+    private boolean hasRoom() {
+        return open < MOST_OPEN
+                || node.topology().groupNumbers().stream().anyMatch(group -> reads.fetches.isDown(group, node.now()));
+    }
+
+    private void rest(ArrayDeque<Resting> line, Asked asked, Inquiry inquiry) {
+        line.add(new Resting(asked, inquiry, node.now() + REST_MICROS));
+        node.timers().wakeAt(line.element().until());
+    }
+
+    private void standIn(Asked asked, Inquiry inquiry) {
+        node.counters().increment(Counter.UPDATE_READS_TAKEN_BACK);
+        open++;
+        runHere(asked, inquiry, () -> open--);
+    }
+
+    private void runHere(Asked asked, Inquiry inquiry, Runnable ended) {
+        if (asked.here != null) {
+            throw new IllegalStateException("an update's reads have begun twice on its leader");
+        }
         asked.here = reads.assignments.assign(inquiry, Task.Sender.LOCAL, asked.terms.deadlineAt(), outcome -> {
-            localRuns.ended();
+            ended.run();
             conclude(asked, outcome);
         });
     }
 
+    private void refuse(Asked asked, String how, List<Integer> awaited) {
+        String cause = awaited.stream()
+                .filter(asked::isLate)
+                .map(group ->
+                        "no replica of " + Topology.groupName(group) + " that can be reached has sealed the frame")
+                .findFirst()
+                .orElse("no reader has run it");
+        conclude(
+                asked,
+                Outcome.refused(new Failure(Code.UNAVAILABLE, asked.questions.getFirst() + " " + how + ": " + cause)));
+    }
+
     private void conclude(Asked asked, Outcome outcome) {
-        asked.concluded = true;
+        asked.here = null;
+        asked.awaited.groups = List.of();
         List<Conclusion> conclusions = Inquiry.conclusionsOf(outcome, asked.questions.size());
         if (outcome instanceof Outcome.Concluded) {
             homeReads.learn(

@@ -10,14 +10,13 @@ import dev.stillframe.core.reads.chain.OwnReadings;
 import dev.stillframe.core.reads.chain.Question;
 import dev.stillframe.core.reads.chain.Reservation;
 import dev.stillframe.core.reads.chain.Terms;
+import dev.stillframe.core.reads.fetch.Fetches;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +32,10 @@ final class InquiryTask extends Task {
     private final Reservation answerMemory;
     private long answerBytes;
     private int concluded;
+    private boolean reported;
 
-    /** The groups that its calls had entered when they last waited, or null if they may be in any. */
-    private volatile @Nullable BitSet entered = new BitSet();
+    /** The groups that its calls had entered when they last waited, or all if a call has moved. */
+    private volatile List<Integer> awaited = List.of();
 
     /** The replica's thread owns this. */
     private @Nullable OpenRead successor;
@@ -47,15 +47,9 @@ final class InquiryTask extends Task {
         this.conclusions = new Conclusion[inquiry.questions().size()];
     }
 
-    /** On the replica's thread: whether it may be waiting for any of these groups. */
-    boolean mayAwait(IntPredicate groups) {
-        if (successor != null) {
-            return successor.task instanceof InquiryTask next && next.mayAwait(groups);
-        }
-        BitSet known = entered;
-        return known == null
-                ? lane.reads.node.topology().groupNumbers().stream().anyMatch(groups::test)
-                : known.stream().anyMatch(groups);
+    /** On the replica's thread. */
+    List<Integer> awaitedGroups() {
+        return successor != null ? successor.awaitedGroups() : awaited;
     }
 
     @Override
@@ -83,7 +77,11 @@ final class InquiryTask extends Task {
             end(new Outcome.Concluded(
                     Stream.of(conclusions).flatMap(Stream::ofNullable).toList()));
         } else {
-            publishGroups();
+            awaited = waiting().anyMatch(Chain::hasCallsAway)
+                    ? lane.reads.node.topology().groupNumbers()
+                    : enteredGroups();
+            handBackIfSilent();
+            reportIfLate();
         }
     }
 
@@ -102,14 +100,19 @@ final class InquiryTask extends Task {
 
     private void conclude(int index, Chain chain) {
         Conclusion conclusion = chain.conclusion();
+        Failure failure = conclusion.refusal();
+        if (failure != null && failure.code() == Code.UNAVAILABLE && isGuest()) {
+            handBackIfSilent();
+            end(new Outcome.Declined());
+            return;
+        }
         chain.close();
         chains.set(index, null);
         conclusions[index] = inquiry.hasMoved() ? conclusion : gatherReadings(conclusion);
         answerBytes += conclusion.result().size();
         Limits limits = lane.reads.node.limits();
-        Failure failure = conclusion.refusal();
         if (failure != null) {
-            end(failure.code() == Code.UNAVAILABLE && isGuest() ? new Outcome.Declined() : Outcome.refused(failure));
+            refuse(failure);
         } else if (answerBytes > MOST_ANSWER_VALUES * limits.get(Limit.VALUE_BYTES)) {
             String why = "the answers that " + inquiry.trail().hops().getFirst() + " read come to more than "
                     + MOST_ANSWER_VALUES + " times " + limits.describe(Limit.VALUE_BYTES);
@@ -130,16 +133,46 @@ final class InquiryTask extends Task {
         return sender == Sender.PEER && !inquiry.hasMoved();
     }
 
-    private void publishGroups() {
-        BitSet groups = new BitSet();
-        waiting().flatMapToInt(Chain::enteredGroups).forEach(groups::set);
-        entered = waiting().anyMatch(Chain::hasCallsAway) ? null : groups;
+    private List<Integer> enteredGroups() {
+        return waiting().flatMapToInt(Chain::enteredGroups).distinct().boxed().toList();
     }
 
+    /** The update holds its claims until its leader knows. */
+    private void reportIfLate() {
+        long dueAt = inquiry.frame() - lane.reads.node.limits().micros(Limit.HOLD_MS);
+        if (isGuest()
+                && !reported
+                && !hasEnded()
+                && awaited.stream().anyMatch(group -> lane.source.cursor().sealed(group) < dueAt)) {
+            reported = true;
+            lane.toReplica(() -> read.report.run());
+        }
+    }
+
+    private void handBackIfSilent() {
+        if (isGuest()) {
+            List<Integer> silent = unheardFor(lane.reads.node.limits().micros(Limit.HOLD_MS));
+            List<Integer> dead = silent.isEmpty() ? silent : unheardFor(Fetches.giveUpMicros(lane.reads.node.limits()));
+            if (!silent.isEmpty()) {
+                end(new Outcome.Stuck(dead.isEmpty() ? silent : dead, !dead.isEmpty()));
+            }
+        }
+    }
+
+    private List<Integer> unheardFor(long micros) {
+        return enteredGroups().stream()
+                .filter(group -> lane.source.isUnheard(group, inquiry.frame(), micros))
+                .toList();
+    }
+
+    /** A group that is only late is waited for here. The leader would wait as long, on cold code, and make it later still. */
     @Override
     void review() {
-        if (isGuest() && waiting().anyMatch(this::isStuck)) {
+        handBackIfSilent();
+        if (isGuest() && waiting().anyMatch(Chain::lacksJar)) {
             end(new Outcome.Declined());
+        } else if (isGuest() && isDueBack() && waiting().anyMatch(chain -> !chain.hasCallsAway())) {
+            end(new Outcome.Stuck(enteredGroups(), false));
         }
     }
 

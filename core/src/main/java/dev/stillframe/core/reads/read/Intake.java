@@ -56,6 +56,9 @@ public final class Intake {
     private final Mailbox inbox = new Mailbox(() -> lane().thread().wake());
     private final QueueDelay delay = new QueueDelay();
     private final ArrayDeque<OpenRead> queued = new ArrayDeque<>();
+    /** Updates' reads go before pages. Each round of them would otherwise wait out the queue, with its leader's memory and claims held. */
+    private final ArrayDeque<OpenRead> ofUpdates = new ArrayDeque<>();
+
     private final SequencedSet<OpenRead> begun = new LinkedHashSet<>();
 
     /** Those that are held, or alone. */
@@ -115,7 +118,7 @@ public final class Intake {
     }
 
     public boolean hasQueue() {
-        return !queued.isEmpty();
+        return !queued.isEmpty() || !ofUpdates.isEmpty();
     }
 
     /** Any thread. */
@@ -133,9 +136,9 @@ public final class Intake {
         return open.getOpaque();
     }
 
-    /** Any thread, for a gauge. */
+    /** Any thread may ask, for a gauge. */
     int queuedCount() {
-        return queued.size();
+        return queued.size() + ofUpdates.size();
     }
 
     /** Any thread. */
@@ -191,7 +194,7 @@ public final class Intake {
     /** Takes the first of the queue, and returns it unless it is shed after all, or held back. */
     @Nullable
     OpenRead take(long now) {
-        OpenRead read = queued.remove();
+        OpenRead read = (ofUpdates.isEmpty() ? queued : ofUpdates).remove();
         if (hasWaitedTooLong(read, now)) {
             shed(read, now);
             return null;
@@ -245,8 +248,12 @@ public final class Intake {
         } else if (others >= most || (!inquiry && isFull(read, now))) {
             shed(read, now);
         } else {
-            queued.add(read);
+            lineOf(read).add(read);
         }
+    }
+
+    private ArrayDeque<OpenRead> lineOf(OpenRead read) {
+        return read.work.isOfUpdate() ? ofUpdates : queued;
     }
 
     /** Its stream will ask again, and its refusal is no reason to keep clients' queue short. */
@@ -259,7 +266,7 @@ public final class Intake {
     }
 
     private boolean isFull(OpenRead read, long now) {
-        return delay.isFull(read.sender, queued.size(), read.deadlineAt - now, now);
+        return delay.isFull(read.sender, queuedCount(), read.deadlineAt - now, now);
     }
 
     private boolean mustGiveWay(OpenRead read, long now) {
@@ -303,6 +310,6 @@ public final class Intake {
 
     private void requeue(OpenRead read) {
         read.state = State.QUEUED;
-        queued.addFirst(read);
+        lineOf(read).addFirst(read);
     }
 }

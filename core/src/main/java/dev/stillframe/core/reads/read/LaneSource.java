@@ -51,6 +51,9 @@ final class LaneSource implements Source {
 
     private record Known(long frame, GroupState state) {}
 
+    /** When a group's feed was first seen at a stamp. */
+    private record Standstill(long sealed, long seenAt) {}
+
     private final Lane lane;
     private final Reads reads;
     private final Settings settings;
@@ -60,6 +63,7 @@ final class LaneSource implements Source {
     /** By group, what was last found of it. Reads that follow one another mostly share a frame. */
     private final @Nullable Known[] known;
 
+    private final @Nullable Standstill[] standstills;
     private final ArrayDeque<Loan> loans = new ArrayDeque<>();
     private @Nullable Catalog lastCatalog;
     private long forgetAt = Long.MAX_VALUE;
@@ -74,6 +78,7 @@ final class LaneSource implements Source {
         this.cursor = cursor;
         this.disk = new DiskReads(lane);
         this.known = new Known[settings.groupRoom()];
+        this.standstills = new Standstill[known.length];
     }
 
     @Override
@@ -157,15 +162,28 @@ final class LaneSource implements Source {
         if (settings.isReader() && awaitsDisk(lookup, null, () -> lookWithoutTaking(lookup))) {
             return;
         }
-        boolean awaitsFeed = awaitsFeed(lookup.group(), lookup.frame());
+        boolean awaitsFeed = awaitsFeed(lookup.group(), lookup.terms());
         remoteLookups += awaitsFeed || lookup.group() == settings.group() ? 0 : 1;
         gather(lookup, awaitsFeed);
     }
 
+    /** An update's reads have longer, and no budget would limit their fetches. */
     @Override
-    public boolean awaitsFeed(int group, long frame) {
+    public boolean awaitsFeed(int group, Terms terms) {
+        long lagMicros = terms.frame() - cursor.sealed(group);
+        long mostMicros = terms.trail().forUpdate() ? reads.node.limits().longestDeadlineMicros() : LIVE_FEED_MICROS;
+        return settings.isReader() && lagMicros > 0 && lagMicros < mostMicros;
+    }
+
+    /** Whether a group's feed has stood short of a frame for so long, and its replicas have answered no fetch. */
+    boolean isUnheard(int group, long frame, long micros) {
         long sealed = cursor.sealed(group);
-        return settings.isReader() && sealed < frame && frame - sealed < LIVE_FEED_MICROS;
+        Standstill since = standstills[group];
+        if (since == null || since.sealed() != sealed) {
+            standstills[group] = new Standstill(sealed, lane.now());
+            return false;
+        }
+        return sealed < frame && lane.now() - since.seenAt() >= micros && reads.fetches.isUnheard(group, micros, lane.now());
     }
 
     /** How many lookups it has had that only another group could answer. */

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.read;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class OpenRead {
     /** The thread that has the intake owns this. */
     State state = State.QUEUED;
 
+    /** Tells a peer that has sent it what it waits for. The replica's thread owns this. */
+    Runnable report = () -> {};
+
     /** Its latest run. */
     volatile @Nullable Task task;
 
@@ -35,6 +39,11 @@ final class OpenRead {
         this.arrivedAt = arrivedAt;
         this.deadlineAt = deadlineAt;
         this.done = done;
+    }
+
+    /** On the replica's thread: the groups that an inquiry may be waiting for. */
+    List<Integer> awaitedGroups() {
+        return task instanceof InquiryTask inquiry ? inquiry.awaitedGroups() : List.of();
     }
 
     String name() {

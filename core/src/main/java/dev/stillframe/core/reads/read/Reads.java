@@ -125,7 +125,8 @@ public final class Reads {
                 node,
                 parts.own(),
                 assignments,
-                () -> frames.isPrompt() && parts.isFilled().getAsBoolean() && !rehearsal.isUnderWay(),
+                frames::isPrompt,
+() -> parts.isFilled().getAsBoolean() && !rehearsal.isUnderWay(),
                 parts.isLeaderless());
         this.inquiries = new Inquiries(this);
     }

@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.read;
 import dev.stillframe.core.reads.fetch.OwnRows;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,20 +15,22 @@ final class RelayServer {
     private final Node node;
     private final @Nullable OwnRows own;
     private final Assignments assignments;
-    private final BooleanSupplier isReady;
+    private final BooleanSupplier isPrompt;
+    private final BooleanSupplier isWarm;
     private final BooleanSupplier isLeaderless;
 
     /** Bounded by what the intakes admit. */
-    private final Map<Key, Work> open = new HashMap<>();
+    private final Map<Key, OpenRead> open = new HashMap<>();
 
     RelayServer(
             Node node,
             @Nullable OwnRows own,
             Assignments assignments,
-            BooleanSupplier isReady,
+BooleanSupplier isPrompt, BooleanSupplier isWarm,
             BooleanSupplier isLeaderless) {
         this.isLeaderless = isLeaderless;
-        this.isReady = isReady;
+        this.isPrompt = isPrompt;
+this.isWarm = isWarm;
         this.node = node;
         this.own = own;
         this.assignments = assignments;
@@ -36,21 +39,28 @@ final class RelayServer {
     void receive(int from, Relay relay) {
         Key key = new Key(from, relay.id());
         Work work = relay.work();
-        if (open.get(key) instanceof Work.Read read && read.request().proof() && isLeaderless.getAsBoolean()) {
+        OpenRead known = open.get(key);
+        if (known != null
+                && known.work instanceof Work.Read read
+                && read.request().proof()
+                && isLeaderless.getAsBoolean()) {
             // It may have lost the links to its group's signers, and would go on asking them until the deadline.
             answer(key, new Outcome.Declined());
-        } else if (open.containsKey(key) || (relay.isProbe() && isReady.getAsBoolean())) {
+        } else if (known != null) {
+            known.report.run();
+        } else if (relay.isProbe() && isWarm.getAsBoolean()) {
             answer(key, null);
         } else if (work == null || !isFitFor(work)) {
             answer(key, new Outcome.Declined());
         } else {
-            open.put(key, work);
             long longestMicros = node.limits().longestDeadlineMicros();
             long deadlineAt = node.now() + Math.clamp(relay.allowedMicros(), 0, longestMicros);
-            assignments.assign(work, Task.Sender.PEER, deadlineAt, outcome -> {
+            OpenRead read = assignments.assign(work, Task.Sender.PEER, deadlineAt, outcome -> {
                 open.remove(key);
                 answer(key, outcome);
             });
+            read.report = () -> node.send(from, new Relayed(key.id(), null, read.awaitedGroups()));
+            open.put(key, read);
         }
     }
 
@@ -58,10 +68,11 @@ final class RelayServer {
         if (work instanceof Inquiry inquiry && inquiry.hasMoved()) {
             return own != null && own.expects(inquiry.frame());
         }
-        return isReady.getAsBoolean();
+        // An update's reads bring their own frame, and can wait for a feed that trails.
+        return isWarm.getAsBoolean() && (work.isOfUpdate() || isPrompt.getAsBoolean());
     }
 
     private void answer(Key key, @Nullable Outcome outcome) {
-        node.send(key.from(), new Relayed(key.id(), outcome));
+        node.send(key.from(), new Relayed(key.id(), outcome, List.of()));
     }
 }

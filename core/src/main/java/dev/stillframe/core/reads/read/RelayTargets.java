@@ -58,6 +58,9 @@ final class RelayTargets {
     /** The silent readers that some work would have gone to. */
     private final BitSet missed = new BitSet();
 
+    /** The nodes whose links have gone down, and which have not been ready since. */
+    private final BitSet unlinked = new BitSet();
+
     private final int[] declines;
 
     /** When each was last taken for silent though its link was up. */
@@ -114,7 +117,17 @@ final class RelayTargets {
         }
     }
 
+    boolean hasReaderBesides(List<Integer> silent) {
+        return node.topology().readers().stream()
+                .anyMatch(reader -> !silent.contains(reader) && node.peers().isWell(reader));
+    }
+
+    boolean areReadersDead() {
+        return node.topology().readers().stream().allMatch(unlinked::get);
+    }
+
     void heard(int peer) {
+        unlinked.clear(peer);
         if (!node.peers().isWell(peer) && node.topology().isReader(peer)) {
             node.peers().recovered(peer);
             restsUntil[peer] = 0;
@@ -146,6 +159,9 @@ final class RelayTargets {
         }
         if (mayBeAlive && node.topology().isReader(peer)) {
             readerFellSilentAt = node.now();
+        }
+        if (!mayBeAlive) {
+            unlinked.set(peer);
         }
         node.peers().failed(peer);
         rest(peer);

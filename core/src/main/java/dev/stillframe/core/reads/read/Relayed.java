@@ -4,12 +4,13 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The answer to a {@link Relay}. With no outcome, it says that the work goes on. */
-public record Relayed(long id, @Nullable Outcome outcome) implements LinkMessage {
+/** The answer to a {@link Relay}. With no outcome, it says that the work goes on, and which groups an update's reads may be waiting for. */
+public record Relayed(long id, @Nullable Outcome outcome, List<Integer> awaited) implements LinkMessage {
     public static Relayed read(Decoder in) {
-        return new Relayed(in.i64(), in.bool() ? Outcome.read(in) : null);
+        return new Relayed(in.i64(), in.bool() ? Outcome.read(in) : null, Outcome.readGroups(in));
     }
 
     @Override
@@ -23,5 +24,6 @@ public record Relayed(long id, @Nullable Outcome outcome) implements LinkMessage
         if (outcome != null) {
             Outcome.write(outcome, out);
         }
+        Outcome.writeGroups(awaited, out);
     }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends work to other nodes, one after another, until one does it. A node that takes long is asked whether it is still
@@ -20,7 +21,8 @@ import java.util.function.Consumer;
  * the same to the next node.
  *
  * <p>Work that only one group can do is given up early only if all its replicas decline. Otherwise it <em>lingers</em> until one
- * of the silent ones speaks, or its deadline comes.
+ * of the silent ones speaks, or its deadline comes. An update's reads linger too, for as long as their {@link Asker} says. A
+ * reader that is short of processor answers late, and to have dropped the work by then would only make it do that again.
  */
 final class Relays {
 
@@ -35,6 +37,18 @@ final class Relays {
     /** How often the silent replicas are asked about work that lingers. */
     private static final long LINGER_MICROS = 200_000;
 
+    /** The sender of an update's reads, which follows what they wait for. */
+    interface Asker {
+        /** Hears the groups that the target has named. */
+        void awaits(List<Integer> groups);
+
+        /** Whether the groups are at fault, so that no other node would do better. */
+        boolean excuses(Outcome.Stuck stuck);
+
+        /** Hears that no reader answers, and returns until when it would rather wait for them than have the work back. */
+        long awaitsSilentReaders();
+    }
+
     private static final class Trip {
         final Work work;
         final long deadlineAt;
@@ -45,6 +59,10 @@ final class Relays {
         int group = Topology.NO_GROUP;
 
         List<Integer> silent = List.of();
+
+        @Nullable
+        Asker asker;
+
         boolean lingers;
         int target = Topology.NO_NODE;
         long startedAt;
@@ -87,6 +105,14 @@ final class Relays {
         start(new Trip(work, deadlineAt, line, done));
     }
 
+    /** As {@link #send}, for an update's reads. */
+    void sendToReader(Inquiry inquiry, long deadlineAt, Asker asker, Consumer<Outcome> done) {
+        var trip = new Trip(inquiry, deadlineAt, targets.readers(), done);
+        trip.asker = asker;
+        trip.silent = new ArrayList<>(0);
+        start(trip);
+    }
+
     /** As {@link #send}, for work that only the replicas of one group can do. */
     void sendToGroup(int group, Work work, long deadlineAt, RelayTargets.Line replicas, Consumer<Outcome> done) {
         var trip = new Trip(work, deadlineAt, replicas, done);
@@ -119,7 +145,9 @@ final class Relays {
         if (trip == null) {
             return;
         }
-        if (outcome != null && !(outcome instanceof Outcome.Declined)) {
+        boolean declined = outcome instanceof Outcome.Declined
+                || (outcome instanceof Outcome.Stuck stuck && (trip.asker == null || !trip.asker.excuses(stuck)));
+        if (outcome != null && !declined) {
             nextBatchAt = 0;
             targets.served(from);
             end(relayed.id(), trip, outcome);
@@ -127,6 +155,9 @@ final class Relays {
             resume(relayed.id(), trip, from, outcome == null);
         } else if (outcome == null) {
             trip.doubted &= from != trip.target;
+            if (trip.asker != null && from == trip.target) {
+                trip.asker.awaits(relayed.awaited());
+            }
         } else if (from == trip.target) {
             targets.declined(from);
             tryNext(relayed.id(), trip);
@@ -186,7 +217,7 @@ final class Relays {
             end(id, trip, Outcome.refused(new Failure(Code.DEADLINE, why)));
         } else if (trip.doubted) {
             targets.fellSilent(trip.target, true);
-            if (trip.group != Topology.NO_GROUP) {
+            if (trip.group != Topology.NO_GROUP || trip.asker != null) {
                 trip.silent.add(trip.target);
             }
             tryNext(id, trip);
@@ -207,9 +238,8 @@ final class Relays {
     }
 
     private void linger(long id, Trip trip) {
-        if (trip.silent.isEmpty()
-                || node.now() >= trip.deadlineAt
-                || !node.topology().hasGroup(trip.group)) {
+        long untilMicros = trip.silent.isEmpty() ? 0 : Math.min(trip.deadlineAt, lingersUntil(trip));
+        if (node.now() >= untilMicros) {
             end(id, trip, new Outcome.Declined());
             return;
         }
@@ -218,7 +248,14 @@ final class Relays {
             lingering.merge(trip.group, 1, Integer::sum);
         }
         trip.silent.forEach(replica -> node.send(replica, new Relay(id, 0, null)));
-        dueAt(trip, node.now() + LINGER_MICROS);
+        dueAt(trip, Math.min(untilMicros, node.now() + LINGER_MICROS));
+    }
+
+    private long lingersUntil(Trip trip) {
+        if (trip.asker == null) {
+            return node.topology().hasGroup(trip.group) ? trip.deadlineAt : 0;
+        }
+        return targets.hasReaderBesides(trip.silent) ? 0 : trip.asker.awaitsSilentReaders();
     }
 
     private void resume(long id, Trip trip, int replica, boolean hasTheWork) {

@@ -10,6 +10,7 @@ public enum Counter {
 
     PROOFS("reads answered with a proof"),
     READS_REHEARSED("other nodes' reads that this one ran before it was ready, only to warm its code"),
+    UPDATE_READS_TAKEN_BACK("rounds of updates' reads that their leader ran because the readers had failed"),
     READS_RELAYED("reads passed whole to another node"),
     FALLBACKS_REFUSED("reads turned away because too many others were fetching rows, or waiting for a frame"),
     LONG_READS("reads that ran so long that they began again on a slow lane"),

@@ -77,9 +77,8 @@ public final class UpdateAttempt {
     /** Whether its last run was plain, and counted for nothing because of a lent row. */
     private boolean readLentRow;
 
-    // The replica's thread owns these two.
+    // The replica's thread owns this.
     private Inquiries.@Nullable Asked lastAsked;
-    private boolean shunsReaders;
 
     public UpdateAttempt(LeaderContext leading, long after, long deadlineAt) {
         this.leading = leading;
@@ -460,17 +459,8 @@ public final class UpdateAttempt {
     }
 
     private Inquiries.Asked ask(Question question, Trail trail, long frame, Budget budget, Consumer<Conclusion> done) {
-        shunsReaders |= lastAsked != null && lastAsked.hasMetSilentReader();
         var terms = new Terms(frame, deadlineAt, trail, budget);
-        lastAsked = leading.inquiries().ask(question, terms, shunsReaders || mustWatchReads(), done);
+        lastAsked = leading.inquiries().ask(question, terms, leading.seals()::of, lastAsked, done);
         return lastAsked;
-    }
-
-    /**
-     * A claim holds only while its reads are known not to wait for a silent group, and what a reader waits for is not known.
-     * For the replica's thread.
-     */
-    private boolean mustWatchReads() {
-        return claims.areLaid() && leading.inquiries().isAnySilent(leading.seals()::isSilent);
     }
 }
