@@ -5,7 +5,13 @@ import java.util.List;
 /** The scripted bugs that refuse a call which a healthy group owes an answer, or refuse it late. */
 final class AvailabilityBugs {
     static final List<ScriptedBug> ALL = List.of(
-            bug("a reader that trails declines updates' reads", "reads/read/RelayServer", "work.isOfUpdate() ||", "", "LateFeedTest", "soDoesOneWhoseFeedsTrailSoFarThatItTakesNoPages"),
+            bug(
+                    "a reader that trails declines updates' reads",
+                    "reads/read/RelayServer",
+                    "work.isOfUpdate() ||",
+                    "",
+                    "LateFeedTest",
+                    "soDoesOneWhoseFeedsTrailSoFarThatItTakesNoPages"),
             bug(
                     "a reader says what it waits for only when asked",
                     "reads/read/InquiryTask",
@@ -86,15 +92,15 @@ final class AvailabilityBugs {
             bug(
                     "a late block never goes to a third follower",
                     "updates/reproduce/Panel",
-                    "int left = hearing.rounds;",
-                    "int left = Math.min(1, hearing.rounds);",
+                    ".limit(hearing.rounds)",
+                    ".limit(1)",
                     "LateReproducerTest",
                     "itGetsPastAWholeMinorityBeforeAnElectionWouldEnd"),
             bug(
                     "a late block goes to every follower",
                     "updates/reproduce/Panel",
-                    "int left = hearing.rounds;",
-                    "int left = hearing.rounds * voting;",
+                    ".limit(hearing.rounds)",
+                    ".limit(voting)",
                     "LateReproducerTest",
                     "aLateBlockGoesToOneMoreFollower"),
             bug(

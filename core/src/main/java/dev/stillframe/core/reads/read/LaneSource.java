@@ -183,7 +183,9 @@ final class LaneSource implements Source {
             standstills[group] = new Standstill(sealed, lane.now());
             return false;
         }
-        return sealed < frame && lane.now() - since.seenAt() >= micros && reads.fetches.isUnheard(group, micros, lane.now());
+        return sealed < frame
+                && lane.now() - since.seenAt() >= micros
+                && reads.fetches.isUnheard(group, micros, lane.now());
     }
 
     /** How many lookups it has had that only another group could answer. */

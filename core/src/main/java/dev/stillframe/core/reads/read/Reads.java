@@ -126,7 +126,7 @@ public final class Reads {
                 parts.own(),
                 assignments,
                 frames::isPrompt,
-() -> parts.isFilled().getAsBoolean() && !rehearsal.isUnderWay(),
+                () -> parts.isFilled().getAsBoolean() && !rehearsal.isUnderWay(),
                 parts.isLeaderless());
         this.inquiries = new Inquiries(this);
     }

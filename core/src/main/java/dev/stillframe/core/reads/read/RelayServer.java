@@ -26,11 +26,12 @@ final class RelayServer {
             Node node,
             @Nullable OwnRows own,
             Assignments assignments,
-BooleanSupplier isPrompt, BooleanSupplier isWarm,
+            BooleanSupplier isPrompt,
+            BooleanSupplier isWarm,
             BooleanSupplier isLeaderless) {
         this.isLeaderless = isLeaderless;
         this.isPrompt = isPrompt;
-this.isWarm = isWarm;
+        this.isWarm = isWarm;
         this.node = node;
         this.own = own;
         this.assignments = assignments;

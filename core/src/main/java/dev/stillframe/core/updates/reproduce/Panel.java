@@ -5,6 +5,7 @@ import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -229,18 +230,17 @@ public final class Panel {
         if (!hearing.against.isEmpty()) {
             return -1;
         }
-        int voting = node.topology().voting();
-        int panel = 1 << usual;
-        int left = hearing.rounds;
-        for (int place = 1; place < 2 * voting && left > 0; place++) {
-            // Readers have their turn in the second lap.
-            int replica = (usual + place) % voting;
-            if (replica != usual && replica != node.settings().replica() && isReader(replica) == place > voting) {
-                panel |= 1 << replica;
-                left--;
-            }
+        if (hearing.rounds == 0) {
+            return 1 << usual;
         }
-        return panel;
+        int voting = node.topology().voting();
+        return IntStream.rangeClosed(1, voting)
+                .mapToObj(step -> (usual + step) % voting)
+                .filter(replica ->
+                        replica != usual && replica != node.settings().replica())
+                .sorted(Comparator.comparing(this::isReader))
+                .limit(hearing.rounds)
+                .reduce(1 << usual, (panel, replica) -> panel | 1 << replica);
     }
 
     /** Sends the later blocks too, or each would wait out its own patience in turn. */
