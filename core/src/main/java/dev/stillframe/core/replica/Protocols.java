@@ -89,6 +89,7 @@ final class Protocols {
                         store,
                         frames,
                         fetches,
+                        feeds.acting(),
                         catalogs,
                         submissions::barrier,
                         proofs,

@@ -6,6 +6,34 @@ import java.util.List;
 final class AvailabilityBugs {
     static final List<ScriptedBug> ALL = List.of(
             bug(
+                    "a voter copies every table for a few reads",
+                    "reads/feed/ActingReader",
+                    "refusedAt >= now - GAP_MICROS &&",
+                    "",
+                    "FallbackBudgetTest",
+                    "aVoterThatCanFetchForAllItsReadsCopiesNothing"),
+            bug(
+                    "a voter takes the readers' place at once",
+                    "reads/feed/ActingReader",
+                    "now - absentSince < ABSENCE_MICROS",
+                    "now < 0",
+                    "FallbackBudgetTest",
+                    "p11AVoterStandsInForReadersWithinABudgetAndFollowsFewGroups"),
+            bug(
+                    "a voter keeps the readers' place for good",
+                    "reads/feed/ActingReader",
+                    "return now < activeUntil;",
+                    "return activeUntil > 0;",
+                    "FallbackBudgetTest",
+                    "onceTheReadersStayAwayAVoterServesAllFromItsOwnStoreUntilTheyAreBack"),
+            bug(
+                    "a voter never takes the readers' place",
+                    "reads/feed/ActingReader",
+                    "&& isAmongTheFirst()",
+                    "&& now < 0",
+                    "FallbackBudgetTest",
+                    "onceTheReadersStayAwayAVoterServesAllFromItsOwnStoreUntilTheyAreBack"),
+            bug(
                     "a reader that trails declines updates' reads",
                     "reads/read/RelayServer",
                     "work.isOfUpdate() ||",

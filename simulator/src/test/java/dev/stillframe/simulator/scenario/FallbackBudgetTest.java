@@ -93,6 +93,39 @@ class FallbackBudgetTest {
     }
 
     @Test
+    void onceTheReadersStayAwayAVoterServesAllFromItsOwnStoreUntilTheyAreBack() {
+        Machine voter = stage.cluster.machine(VOTER);
+        reader.kill();
+        assertThat(flood(VOTER, "front.page", 5_000, 1))
+                .extracting(Stage.Reply::code)
+                .contains("overloaded");
+        long fetched = stage.count(Counter.ROWS_FETCHED);
+
+        assertThat(flood(VOTER, "front.page", 500, 1))
+                .extracting(Stage.Reply::code)
+                .containsOnly("ok");
+        assertThat(stage.count(Counter.ROWS_FETCHED)).isEqualTo(fetched);
+        assertThat(gauge(voter, "acting_reader")).isOne();
+
+        reader.start();
+        stage.runFor(12_000);
+        assertThat(gauge(voter, "acting_reader")).isZero();
+        assertThat(gauge(voter, "feed_groups")).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void aVoterThatCanFetchForAllItsReadsCopiesNothing() {
+        reader.kill();
+
+        for (int i = 0; i < 50; i++) {
+            assertThat(stage.read(VOTER, "front.page", key++).code()).isEqualTo("ok");
+            stage.runFor(100);
+        }
+
+        assertThat(gauge(stage.cluster.machine(VOTER), "acting_reader")).isZero();
+    }
+
+    @Test
     void p11AVoterStandsInForFewReadsWhileTheGroupsAreSlowToAnswer() {
         reader.kill();
         slowTheOtherGroups();
@@ -180,9 +213,13 @@ class FallbackBudgetTest {
 
     /** Sends five reads a millisecond, and waits for their answers. */
     private List<Stage.Reply> flood(int node, String call, int millis) {
+        return flood(node, call, millis, 5);
+    }
+
+    private List<Stage.Reply> flood(int node, String call, int millis, int perMilli) {
         List<Stage.Reply> replies = new ArrayList<>();
         for (int ms = 0; ms < millis; ms++) {
-            for (int i = 0; i < 5; i++) {
+            for (int i = 0; i < perMilli; i++) {
                 replies.add(stage.startRead(node, call, key++));
             }
             stage.runFor(1);

@@ -38,6 +38,9 @@ public final class Feeds {
     /** Where there are readers, another node follows no more groups than this: each is work for that group's followers too. */
     private static final int MOST_FOR_A_STAND_IN = 2;
 
+    /** An acting reader begins to follow this many groups in one plan, since each may need a new link. */
+    private static final int MOST_NEW_FEEDS = 6;
+
     /** Between the steps of building a hash index on a voter, so that they take about a quarter of its thread. */
     private static final long HASH_PAUSE_MICROS = 4_000;
 
@@ -55,6 +58,7 @@ public final class Feeds {
     private final Store store;
     private final Frames frames;
     private final FeedRelay relay;
+    private final ActingReader acting;
     private final @Nullable Feed[] byGroup;
     private final @Nullable Interest[] interests;
     private final List<Feed> followed = new ArrayList<>();
@@ -66,6 +70,9 @@ public final class Feeds {
     private long watchedAt;
     private long hashAt;
     private long missingBytes;
+    /** By an acting reader, until the next plan. */
+    private int mostFollowed;
+
     private boolean beingRead;
     private boolean warm;
 
@@ -74,10 +81,15 @@ public final class Feeds {
         this.store = store;
         this.frames = frames;
         this.relay = new FeedRelay(node);
+        this.acting = new ActingReader(node);
         this.byGroup = new Feed[node.settings().groupRoom()];
         this.interests = new Interest[byGroup.length];
         this.startedAt = node.now();
         this.plannedAt = node.now();
+    }
+
+    public ActingReader acting() {
+        return acting;
     }
 
     /** Whether a reader has once held its full share. Any other node has nothing to wait for. */
@@ -180,6 +192,7 @@ public final class Feeds {
                 tables.stream().filter(table -> table.unfilledFrom() == null).count();
         gauge.accept("store_whole_tables", whole);
         gauge.accept("store_other_tables", tables.size() - whole);
+        gauge.accept("acting_reader", isActing() ? 1 : 0);
         gauge.accept("feed_groups", followed.size());
         gauge.accept("feed_relayed", relay.subscriptions());
         gauge.accept(
@@ -264,7 +277,7 @@ public final class Feeds {
     /** Keeps a few pieces under way, of the tables that rank highest. */
     private void fill() {
         long busy = followed.stream().filter(feed -> feed.filler.isBusy()).count();
-        for (; busy < MOST_PIECES; busy++) {
+        for (int most = mostPieces(); busy < most; busy++) {
             Filler best = followed.stream()
                     .filter(feed -> node.topology().hasGroup(feed.group) && feed.filler.mayAsk())
                     .map(feed -> feed.filler)
@@ -281,6 +294,18 @@ public final class Feeds {
         }
     }
 
+    /** An acting reader copies in the time that its replicas leave. */
+    private int mostPieces() {
+        if (!isActing() || node.load().isAtEase()) {
+            return MOST_PIECES;
+        }
+        return node.load().isSaturated() ? 0 : 1;
+    }
+
+    private boolean isActing() {
+        return acting.isActive(node.now());
+    }
+
     /** Chooses the groups to follow and the tables to hold, by the reads since the last time. */
     private void plan() {
         long elapsedMicros = node.now() - plannedAt;
@@ -293,6 +318,7 @@ public final class Feeds {
         List.copyOf(followed).stream()
                 .filter(feed -> !node.topology().hasGroup(feed.group))
                 .forEach(this::unfollow);
+        mostFollowed = followed.size() + (node.load().isSaturated() ? 0 : MOST_NEW_FEEDS);
         long reads = 0;
         for (int group : node.topology().groupNumbers()) {
             reads += review(group, elapsedMicros, tables);
@@ -300,7 +326,7 @@ public final class Feeds {
         if (reads * BUSY_LOOKUP_MICROS > elapsedMicros) {
             tables.forEach(table -> table.othersWereRead(elapsedMicros));
         }
-        List<Holding> chosen = Share.choose(tables, store, node.settings().isReader(), node.now());
+        List<Holding> chosen = Share.choose(tables, store, node.settings().isReader() || isActing(), node.now());
         Set<Holding> kept = new HashSet<>(chosen);
         tables.stream()
                 .filter(table -> table.isBegun() && !kept.contains(table))
@@ -336,6 +362,7 @@ public final class Feeds {
         boolean room =
                 node.topology().readers().isEmpty() || followed.size() - (feed == null ? 0 : 1) < MOST_FOR_A_STAND_IN;
         boolean follows = node.settings().isReader()
+                || (isActing() && (feed != null || followed.size() < mostFollowed))
                 || (room && (asked || feed != null) && interestIn(group).follows(reads, node.now()));
         if (feed == null && follows) {
             follow(group);

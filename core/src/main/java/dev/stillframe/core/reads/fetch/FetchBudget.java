@@ -67,6 +67,7 @@ public final class FetchBudget {
     private final Ration offers = new Ration(2_000_000);
     private final Ration secondTries;
     private volatile boolean lastWasPrompt;
+    private volatile long refusedAt = Long.MIN_VALUE;
 
     FetchBudget(Node node, BooleanSupplier keepsUp) {
         this.node = node;
@@ -87,7 +88,16 @@ public final class FetchBudget {
             time.spend(deposit, now);
             return deposit;
         }
-        return takeFrom(trickle, now) ? TRICKLED : REFUSED;
+        long deposit = takeFrom(trickle, now) ? TRICKLED : REFUSED;
+        if (deposit == REFUSED) {
+            refusedAt = now;
+        }
+        return deposit;
+    }
+
+    /** When it last had no room for a read. */
+    public long refusedAt() {
+        return refusedAt;
     }
 
     /** Hears that a read which was let in has ended. */

@@ -172,7 +172,7 @@ final class LaneSource implements Source {
     public boolean awaitsFeed(int group, Terms terms) {
         long lagMicros = terms.frame() - cursor.sealed(group);
         long mostMicros = terms.trail().forUpdate() ? reads.node.limits().longestDeadlineMicros() : LIVE_FEED_MICROS;
-        return settings.isReader() && lagMicros > 0 && lagMicros < mostMicros;
+        return lagMicros > 0 && lagMicros < mostMicros && (settings.isReader() || reads.acting.isActive(lane.now()));
     }
 
     /** Whether a group's feed has stood short of a frame for so long, and its replicas have answered no fetch. */

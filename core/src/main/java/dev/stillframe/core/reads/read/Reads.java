@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.read;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.reads.feed.ActingReader;
 import dev.stillframe.core.reads.fetch.FetchBatch;
 import dev.stillframe.core.reads.fetch.Fetches;
 import dev.stillframe.core.reads.fetch.OwnRows;
@@ -42,6 +43,7 @@ public final class Reads {
             Store store,
             Frames frames,
             Fetches fetches,
+            ActingReader acting,
             Catalogs catalogs,
             Barriers barriers,
             Proofs proofs,
@@ -78,6 +80,7 @@ public final class Reads {
     final Reuse reuse;
     final Frames frames;
     final Fetches fetches;
+    final ActingReader acting;
     final Catalogs catalogs;
     final StalledCalls stalls = new StalledCalls();
     final RowsBeingProved beingProved = new RowsBeingProved();
@@ -111,6 +114,7 @@ public final class Reads {
         this.reuse = new Reuse(store);
         this.frames = parts.frames();
         this.fetches = parts.fetches();
+        this.acting = parts.acting();
         this.catalogs = parts.catalogs();
         this.proofs = parts.proofs();
         this.barriers = parts.barriers();
@@ -258,7 +262,14 @@ public final class Reads {
 
     void toReader(Work work, long deadlineAt, Consumer<Outcome> done) {
         if (work instanceof Work.Read) {
-            relays.sendSoon(work, deadlineAt, targets.readers(), done);
+            relays.sendSoon(work, deadlineAt, targets.readers(), outcome -> {
+                if (outcome instanceof Outcome.Declined) {
+                    acting.readersFailed(fetches.budget().refusedAt());
+                } else {
+                    acting.readerServed();
+                }
+                done.accept(outcome);
+            });
         } else {
             relays.send(work, deadlineAt, targets.readers(), done);
         }
