@@ -50,6 +50,23 @@
           </execution>
         </executions>
       </plugin>
+      <!-- A reader writes strings in another way than other nodes do, since its JVM opens java.lang. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>as-a-reader</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <test>JsonOutputTest</test>
+              <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED</argLine>
+              <reportNameSuffix>reader</reportNameSuffix>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
 </project>

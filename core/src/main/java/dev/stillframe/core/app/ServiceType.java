@@ -191,7 +191,9 @@ public final class ServiceType {
         long hash = shardHash + salt;
         hash = (hash ^ (hash >>> 30)) * 0xBF58476D1CE4E5B9L;
         hash = (hash ^ (hash >>> 27)) * 0x94D049BB133111EBL;
-        return Math.floorMod(hash ^ (hash >>> 31), count);
+        // This is Math.floorMod, without its jump on the sign, which no processor can foresee.
+        int rest = (int) ((hash ^ (hash >>> 31)) % count);
+        return rest + (count & (rest >> 31));
     }
 
     @Override

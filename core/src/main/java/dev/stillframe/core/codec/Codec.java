@@ -53,6 +53,7 @@ public abstract class Codec extends Part {
 
     private Copying copying = Copying.NEVER;
     private @Nullable Shortcuts shortcuts;
+    private @Nullable FlatReader flatReader;
     private volatile @Nullable KeyCodec key;
 
     Codec(Class<?> declared, String kind) {
@@ -120,7 +121,8 @@ public abstract class Codec extends Part {
 
     /** The same, for an argument whose shard key no constructor may alter. */
     public final @Nullable Object fromJson(byte[] json, KeptKey keptKey) {
-        return JsonInput.read(json, this, keptKey);
+        Object plain = this instanceof RecordCodec record ? record.parsePlain(json, keptKey) : null;
+        return plain != null ? plain : JsonInput.read(json, this, keptKey);
     }
 
     /**
@@ -145,6 +147,16 @@ public abstract class Codec extends Part {
         if (known == null) {
             known = new Shortcuts(type, span < NOT_PLAIN, maxWeight, asPart());
             shortcuts = known;
+        }
+        return known;
+    }
+
+    /** For a codec that is whole. It is generated at its first use, and threads that race here make ones that do the same. */
+    public final FlatReader flatReader() {
+        FlatReader known = flatReader;
+        if (known == null) {
+            known = new FlatReader(shortcuts(), new FlatBodies().of(this));
+            flatReader = known;
         }
         return known;
     }
@@ -282,6 +294,11 @@ public abstract class Codec extends Part {
             }
             return null;
         }
+        return decodePresent(in, length, depth);
+    }
+
+    /** {@link #decode}, once the length has been read. */
+    final Object decodePresent(Decoder in, int length, int depth) {
         int end = in.position() + length;
         countBuilt(length);
         Object value = decodeBody(in, length, depth);
@@ -327,7 +344,10 @@ public abstract class Codec extends Part {
         if (in.token() == JsonToken.VALUE_NULL && !primitive) {
             return null;
         }
-        Object value = parseBody(in, depth);
+        return countParsed(parseBody(in, depth));
+    }
+
+    final Object countParsed(Object value) {
         countBuilt(value instanceof String text ? text.length() : value instanceof byte[] bytes ? bytes.length : 0);
         return value;
     }

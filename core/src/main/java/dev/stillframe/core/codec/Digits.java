@@ -5,21 +5,24 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** Writes whole numbers as text, three digits at a store. Each may overwrite a few bytes beyond its end. */
+/** Writes whole numbers as text, up to eight digits at a store. Each may overwrite a few bytes beyond its end. */
 final class Digits {
     /** What a number may touch. */
     static final int MOST_BYTES = 24;
 
-    private static final int GROUP = 1000;
-    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int SMALL_LIMIT = 1000;
+    private static final int GROUP = 10_000;
+    private static final long ZEROS = 0x3030_3030_3030_3030L;
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    /** Three digits from the lowest byte up, and in the highest byte how many of their bits are leading zeros. */
-    private static final int[] GROUPS = new int[1024];
+    /** Up to three digits from the lowest byte up, and in the highest byte how many they are. */
+    private static final int[] SMALL = new int[SMALL_LIMIT];
 
     static {
-        for (int i = 0; i < GROUP; i++) {
-            int zeros = i < 10 ? 2 : i < 100 ? 1 : 0;
-            GROUPS[i] = ('0' + i / 100) | ('0' + i / 10 % 10) << 8 | ('0' + i % 10) << 16 | (zeros * Byte.SIZE) << 24;
+        for (int i = 0; i < SMALL_LIMIT; i++) {
+            int length = i < 10 ? 1 : i < 100 ? 2 : 3;
+            int digits = ('0' + i / 100) | ('0' + i / 10 % 10) << 8 | ('0' + i % 10) << 16;
+            SMALL[i] = digits >>> (Byte.SIZE * (3 - length)) | length << 24;
         }
     }
 
@@ -27,40 +30,33 @@ final class Digits {
 
     /** Returns where the text ends. */
     static int write(long value, byte[] into, int at) {
-        if (value >= 0 && value < GROUP) {
-            return leading((int) value, into, at);
+        if (value < 0 || value >= SMALL_LIMIT) {
+            return writeLarge(value, into, at);
         }
-        return value > 0 && value < GROUP * GROUP * GROUP
-                ? several(value, into, at)
-                : NumberOutput.outputLong(value, into, at);
+        int small = SMALL[(int) value];
+        WORD.set(into, at, (long) small);
+        return at + (small >>> 24);
     }
 
-    private static int several(long value, byte[] into, int start) {
-        long thousands = divided(value);
-        int at;
-        if (thousands < GROUP) {
-            at = leading((int) thousands, into, start);
-        } else {
-            long millions = divided(thousands);
-            at = whole((int) (thousands - millions * GROUP), into, leading((int) millions, into, start));
+    /** A reader does not inline this, so that the code for a record stays small. */
+    private static int writeLarge(long value, byte[] into, int at) {
+        return writeAny(value, into, at);
+    }
+
+    /** For a loop. No jump depends on how many digits a usual number has, which no processor could foresee. */
+    static int writeAny(long value, byte[] into, int at) {
+        if (value < 0 || value >= GROUP * GROUP) {
+            return NumberOutput.outputLong(value, into, at);
         }
-        return whole((int) (value - thousands * GROUP), into, at);
-    }
-
-    /** By a thousand, exactly, for any int that is not negative. */
-    private static long divided(long value) {
-        return (value * 274_877_907L) >>> 38;
-    }
-
-    private static int leading(int group, byte[] into, int at) {
-        int digits = GROUPS[group & (GROUPS.length - 1)];
-        int zeroBits = digits >>> 24;
-        INT.set(into, at, digits >>> zeroBits);
-        return at + 3 - (zeroBits >>> 3);
-    }
-
-    private static int whole(int group, byte[] into, int at) {
-        INT.set(into, at, GROUPS[group & (GROUPS.length - 1)]);
-        return at + 3;
+        // Each step halves every group of digits. Its product and shift divide exactly, by 10,000, by 100 and by 10.
+        long firstFour = (value * 109_951_163L) >>> 40;
+        long fours = firstFour | (value - firstFour * GROUP) << 32;
+        long firstTwos = ((fours * 10_486) >>> 20) & 0x7F_0000_007FL;
+        long twos = firstTwos | (fours - firstTwos * 100) << 16;
+        long tens = ((twos * 103) >>> 10) & 0x000F_000F_000F_000FL;
+        long digits = tens | (twos - tens * 10) << 8;
+        int leadingBits = Long.numberOfTrailingZeros(digits | 1L << 56) & -Byte.SIZE;
+        WORD.set(into, at, (digits | ZEROS) >>> leadingBits);
+        return at + Long.BYTES - (leadingBits >>> 3);
     }
 }

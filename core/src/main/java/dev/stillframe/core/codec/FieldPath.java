@@ -7,17 +7,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The way through nested records to one plain value that could be part of a key. Following it runs no service code. */
 public final class FieldPath {
+    /** What {@link #numberIn} gives if only {@link #follow} knows. */
+    public static final long NO_NUMBER = Long.MIN_VALUE;
+
     private static final int MOST_DEPTH = 3;
     private static final int MOST_PATHS = 32;
 
     private final RecordCodec[] records;
     private final Component[] fields;
     private final KeyCodec leaf;
+    private final boolean endsInNumber;
 
     private FieldPath(List<RecordCodec> records, List<Component> fields, KeyCodec leaf) {
         this.records = records.toArray(new RecordCodec[0]);
         this.fields = fields.toArray(new Component[0]);
         this.leaf = leaf;
+        this.endsInNumber = leaf.value.type == Integer.class || leaf.value.type == Long.class;
     }
 
     /** The first few in a type, in the order of their declaration. A plain type has one, which is empty. */
@@ -76,8 +81,12 @@ public final class FieldPath {
 
     /** Null if anything on the way is. */
     public @Nullable Object follow(@Nullable Object value) {
+        return follow(value, fields.length);
+    }
+
+    private @Nullable Object follow(@Nullable Object value, int steps) {
         Object at = value;
-        for (int i = 0; i < fields.length && at != null; i++) {
+        for (int i = 0; i < steps && at != null; i++) {
             at = records[i].access.get(at, fields[i].index());
         }
         return at;
@@ -96,6 +105,49 @@ public final class FieldPath {
         } catch (RuntimeException _) {
             return null;
         }
+    }
+
+    /** A quicker {@link #follow(Object)} to a whole number. */
+    public long numberIn(@Nullable Object value) {
+        if (!endsInNumber) {
+            return NO_NUMBER;
+        }
+        int last = fields.length - 1;
+        if (last < 0 || !leaf.value.isPrimitive()) {
+            return follow(value) instanceof Number number ? number.longValue() : NO_NUMBER;
+        }
+        Object holder = last == 0 ? value : follow(value, last);
+        return holder == null ? NO_NUMBER : records[last].access.number(holder, fields[last].index());
+    }
+
+    /** The same in a value's bytes. */
+    public long numberIn(byte[] bytes, int offset, int length) {
+        int at = offset;
+        int end = offset + length;
+        if (!endsInNumber || end > bytes.length - FlatReader.PADDING) {
+            return NO_NUMBER;
+        }
+        for (int i = 0; i < fields.length; i++) {
+            int size = FlatReader.bodyLength(bytes, at);
+            if (size < 0) {
+                return NO_NUMBER;
+            }
+            at = FlatReader.bodyStart(bytes, at);
+            end = Math.min(end, at + size);
+            while (at < end && Fields.headAt(bytes, at) >>> Byte.SIZE != fields[i].tag()) {
+                size = FlatReader.bodyLength(bytes, at + Component.TAG_BYTES);
+                if (size < -1) {
+                    return NO_NUMBER;
+                }
+                at = FlatReader.bodyStart(bytes, at + Component.TAG_BYTES) + Math.max(size, 0);
+            }
+            if (at >= end) {
+                return i == fields.length - 1 && leaf.value.isPrimitive() ? 0 : NO_NUMBER;
+            }
+            at += Component.TAG_BYTES;
+        }
+        int size = bytes[at] - 1;
+        return size >= 0 && size <= Long.BYTES ? FlatReader.numberAt(bytes, at + 1, size) : NO_NUMBER;
     }
 
     /** Moves from the start of a record to that of one of its fields, and returns false if it has none such. */

@@ -1,17 +1,17 @@
 package dev.stillframe.core.codec;
 
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
-/** The steps of reading a record's body, which {@link ReaderGenerator} strings together in the order of the tags. */
+/** The steps of reading and writing a record's body, which generated code strings together in the order of the tags. */
 final class Fields {
     /** A number above every tag. */
     static final int PAST_THE_LAST = 1 << (8 * Component.TAG_BYTES);
 
-    /** A tag, and the first byte of a length. */
     private static final VarHandle HEAD = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
     private Fields() {}
@@ -43,7 +43,7 @@ final class Fields {
         if (room < 0) {
             return -1;
         }
-        int length = (int) HEAD.get(in.buffer(), at) - (tag << Byte.SIZE) - 1;
+        int length = headAt(in.buffer(), at) - (tag << Byte.SIZE) - 1;
         return length >= 0 && length <= mostBytes && length <= room ? length : -1;
     }
 
@@ -71,6 +71,20 @@ final class Fields {
         return IntegerCodec.signedAt(bytes, start + 1, length);
     }
 
+    /** As {@link Component#encode}, for a primitive whole number. */
+    static void writeNumber(int tag, long number, Encoder out) {
+        if (number != 0) {
+            int length = IntegerCodec.lengthOf(number);
+            IntegerCodec.writeLowBytes((long) tag << Byte.SIZE | (length + 1), Component.TAG_BYTES + 1, out);
+            IntegerCodec.writeLowBytes(number, length, out);
+        }
+    }
+
+    /** A tag, and below it the first byte of a length. */
+    static int headAt(byte[] bytes, int at) {
+        return (int) HEAD.get(bytes, at);
+    }
+
     private static int peek(Decoder in, int end) {
         int at = in.position();
         if (at + Component.TAG_BYTES > end) {
@@ -79,7 +93,7 @@ final class Fields {
         }
         byte[] bytes = in.buffer();
         if (at + Integer.BYTES <= end) {
-            return (int) HEAD.get(bytes, at) >>> Byte.SIZE;
+            return headAt(bytes, at) >>> Byte.SIZE;
         }
         return (bytes[at] & 0xFF) << 16 | (bytes[at + 1] & 0xFF) << 8 | (bytes[at + 2] & 0xFF);
     }

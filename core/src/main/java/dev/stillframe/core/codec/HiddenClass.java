@@ -5,9 +5,11 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.ConstantDynamic;
 import org.objectweb.asm.Handle;
@@ -48,10 +50,18 @@ final class HiddenClass<T> {
     }
 
     GeneratorAdapter method(String signature) {
-        return new GeneratorAdapter(0, Method.getMethod(signature), null, null, writer);
+        return method(Method.getMethod(signature));
     }
 
-    void pushConstant(Object constant, Class<?> type, GeneratorAdapter code) {
+    GeneratorAdapter method(Method method) {
+        return new GeneratorAdapter(Opcodes.ACC_PUBLIC, method, null, null, writer);
+    }
+
+    void pushConstant(@Nullable Object constant, Class<?> type, GeneratorAdapter code) {
+        if (constant == null) {
+            code.visitInsn(Opcodes.ACONST_NULL);
+            return;
+        }
         code.push(new ConstantDynamic("_", Type.getDescriptor(type), CLASS_DATA_AT, constants.size()));
         constants.add(constant);
     }
@@ -63,7 +73,8 @@ final class HiddenClass<T> {
 
     Type pushField(RecordComponent component, GeneratorAdapter code, Runnable pushRecord) {
         try {
-            MethodHandle getter = inside().findGetter(record, component.getName(), component.getType());
+            Class<?> owner = component.getDeclaringRecord();
+            MethodHandle getter = inside(owner).findGetter(owner, component.getName(), component.getType());
             return Type.getType(invoke(getter, code, _ -> pushRecord.run()).returnType());
         } catch (ReflectiveOperationException e) {
             throw lacking(e);
@@ -71,9 +82,12 @@ final class HiddenClass<T> {
     }
 
     /** Calls the canonical constructor with what is pushed for each index and erased type. */
-    void pushNew(List<Class<?>> components, GeneratorAdapter code, BiConsumer<Integer, Type> pushComponent) {
+    void pushNew(Class<?> made, GeneratorAdapter code, BiConsumer<Integer, Type> pushComponent) {
+        List<Class<?>> components = Arrays.stream(made.getRecordComponents())
+                .<Class<?>>map(RecordComponent::getType)
+                .toList();
         try {
-            invoke(inside().findConstructor(record, MethodType.methodType(void.class, components)), code, erased -> {
+            invoke(inside(made).findConstructor(made, MethodType.methodType(void.class, components)), code, erased -> {
                 for (int i = 0; i < erased.parameterCount(); i++) {
                     pushComponent.accept(i, Type.getType(erased.parameterType(i)));
                 }
@@ -103,8 +117,8 @@ final class HiddenClass<T> {
         return erased;
     }
 
-    private MethodHandles.Lookup inside() throws IllegalAccessException {
-        return MethodHandles.privateLookupIn(record, MethodHandles.lookup());
+    private static MethodHandles.Lookup inside(Class<?> type) throws IllegalAccessException {
+        return MethodHandles.privateLookupIn(type, MethodHandles.lookup());
     }
 
     private LinkageError lacking(ReflectiveOperationException cause) {

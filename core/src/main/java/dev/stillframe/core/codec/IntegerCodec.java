@@ -61,8 +61,13 @@ final class IntegerCodec extends ScalarCodec implements Textual {
         if (start > bytes.length - Long.BYTES) {
             return signedAtEnd(bytes, start, length);
         }
+        return signedIn((long) WORD.get(bytes, start), length);
+    }
+
+    /** The number in the high bytes of a word. */
+    static long signedIn(long word, int length) {
         // Java shifts by 64 as it does by 0, so an empty number is masked.
-        return ((long) WORD.get(bytes, start) >> (Long.SIZE - 8 * length)) & (-length >> 31);
+        return (word >> (Long.SIZE - 8 * length)) & (-length >> 31);
     }
 
     private static long signedAtEnd(byte[] bytes, int start, int length) {
@@ -114,7 +119,7 @@ final class IntegerCodec extends ScalarCodec implements Textual {
         return boxes;
     }
 
-    private boolean fits(long number) {
+    boolean fits(long number) {
         return number <= max && number >= ~max;
     }
 

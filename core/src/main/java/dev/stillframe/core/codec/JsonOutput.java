@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * no state but a position. Text is escaped as Jackson escapes it.
  */
 public final class JsonOutput extends OutputStream {
-    /** The most that {@link #literal} takes. */
+    /** So much of the buffer lies beyond the point where it counts as full. Generated code writes there without asking. */
+    static final int SLACK_BYTES = 2 << 10;
+
+    /** The most that {@link #store} takes. */
     static final int LITERAL_BYTES = 2 * Long.BYTES;
 
     private static final int BUFFER_BYTES = 32 << 10;
@@ -25,6 +29,8 @@ public final class JsonOutput extends OutputStream {
     private static final int CHARS_AT_ONCE = 1024;
 
     private static final long ONES = 0x0101_0101_0101_0101L;
+    private static final long TRUE = 't' | 'r' << 8 | 'u' << 16 | 'e' << 24;
+    private static final long FALSE = 'f' | 'a' << 8 | 'l' << 16 | 's' << 24 | (long) 'e' << 32;
     private static final byte[] HEX = "0123456789ABCDEF".getBytes(ISO_8859_1);
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -42,6 +48,15 @@ public final class JsonOutput extends OutputStream {
         void write(JsonOutput out);
     }
 
+    /** A few bytes of JSON, ready to be stored as two words. */
+    public record Literal(long first, long second, int length) {
+        public static Literal of(String ascii) {
+            byte[] bytes = ascii.getBytes(ISO_8859_1);
+            return new Literal(
+                    wordOf(bytes, 0), wordOf(bytes, Long.BYTES), Objects.checkIndex(bytes.length, LITERAL_BYTES + 1));
+        }
+    }
+
     private JsonOutput(byte[] buffer, long mostBytes) {
         this.buffer = buffer;
         this.mostBytes = mostBytes;
@@ -50,7 +65,7 @@ public final class JsonOutput extends OutputStream {
     /** Null if the text is longer. A text that fits the buffer is copied once, and nothing else is allocated for it. */
     public static byte @Nullable [] within(long mostBytes, Text text) {
         byte[][] spare = SPARE.get();
-        byte[] buffer = spare[0] != null ? spare[0] : new byte[BUFFER_BYTES];
+        byte[] buffer = spare[0] != null ? spare[0] : new byte[BUFFER_BYTES + SLACK_BYTES];
         spare[0] = null;
         try {
             var out = new JsonOutput(buffer, mostBytes);
@@ -95,14 +110,34 @@ public final class JsonOutput extends OutputStream {
         return earlier == null;
     }
 
+    public void write(Literal text) {
+        store(text.first, text.second, buffer, positionBeforeSlack());
+        size += text.length;
+    }
+
+    byte[] buffer() {
+        return buffer;
+    }
+
+    /** Where the next byte goes in the {@link #buffer}, which has {@link #SLACK_BYTES} free from there. */
+    int positionBeforeSlack() {
+        reserve(0);
+        return size;
+    }
+
+    /** Takes what has been written into the slack. */
+    void moveTo(int position) {
+        size = position;
+    }
+
     /** A few bytes, which {@link #wordOf} has packed. */
-    void literal(long first, long second, int length) {
-        reserve(LITERAL_BYTES);
-        WORD.set(buffer, size, first);
-        if (length > Long.BYTES) {
-            WORD.set(buffer, size + Long.BYTES, second);
-        }
-        size += length;
+    static void store(long word, byte[] into, int at) {
+        WORD.set(into, at, word);
+    }
+
+    static void store(long first, long second, byte[] into, int at) {
+        WORD.set(into, at + Long.BYTES, second);
+        WORD.set(into, at, first);
     }
 
     static long wordOf(byte[] bytes, int offset) {
@@ -115,15 +150,40 @@ public final class JsonOutput extends OutputStream {
     }
 
     void nothing() {
-        literal('n' | 'u' << 8 | 'l' << 16 | 'l' << 24, 0, 4);
+        store('n' | 'u' << 8 | 'l' << 16 | 'l' << 24, buffer, positionBeforeSlack());
+        size += 4;
     }
 
     void bool(boolean value) {
-        if (value) {
-            literal('t' | 'r' << 8 | 'u' << 16 | 'e' << 24, 0, 4);
-        } else {
-            literal('f' | 'a' << 8 | 'l' << 16 | 's' << 24 | (long) 'e' << 32, 0, 5);
+        size = bool(value, buffer, positionBeforeSlack());
+    }
+
+    /** Returns where the text ends. */
+    static int bool(boolean value, byte[] into, int at) {
+        int bit = value ? 1 : 0;
+        store(FALSE + bit * (TRUE - FALSE), into, at);
+        return at + 5 - bit;
+    }
+
+    /** Writes a short list that has only Integers. Otherwise it returns false, and has added nothing. */
+    boolean integers(@Nullable Object[] items) {
+        if (items.length == 0 || items.length >= SLACK_BYTES / Digits.MOST_BYTES) {
+            return false;
         }
+        byte[] into = buffer;
+        int start = positionBeforeSlack();
+        int at = start;
+        for (Object item : items) {
+            if (!(item instanceof Integer number)) {
+                return false;
+            }
+            into[at] = ',';
+            at = Digits.writeAny(number, into, at + 1);
+        }
+        into[start] = '[';
+        into[at] = ']';
+        size = at + 1;
+        return true;
     }
 
     void number(int value) {
@@ -153,34 +213,39 @@ public final class JsonOutput extends OutputStream {
 
     /** Checks and copies a text of at least a word in one pass. Returns false, having added nothing, unless it is plain ASCII. */
     private boolean quotesAsItIs(String text) {
-        byte[] bytes = text.getBytes(ISO_8859_1);
+        byte[] bytes = Latin1.bytesOf(text);
         int last = bytes.length - Long.BYTES;
         if (last < 0) {
             return false;
         }
-        reserve(bytes.length + 2);
         byte[] into = buffer;
-        int start = size + 1;
-        long end = (long) WORD.get(bytes, last);
-        long suspects = suspects(end);
-        for (int at = 0; at < last; at += Long.BYTES) {
-            long word = (long) WORD.get(bytes, at);
-            suspects |= suspects(word);
-            WORD.set(into, start + at, word);
+        int start = positionBeforeSlack() + 1;
+        // Words may overlap, so a text of up to three needs no loop.
+        long suspects = copyWord(bytes, last, into, start)
+                | copyWord(bytes, 0, into, start)
+                | copyWord(bytes, Math.min(Long.BYTES, last), into, start);
+        for (int at = 2 * Long.BYTES; at < last; at += Long.BYTES) {
+            suspects |= copyWord(bytes, at, into, start);
         }
         if ((suspects & (ONES << 7)) != 0) {
             return false;
         }
-        WORD.set(into, start + last, end);
         into[start - 1] = '"';
         into[start + bytes.length] = '"';
         size = start + bytes.length + 1;
         return true;
     }
 
+    /** Returns its {@link #suspects}. */
+    private static long copyWord(byte[] bytes, int at, byte[] into, int start) {
+        long word = (long) WORD.get(bytes, at);
+        WORD.set(into, start + at, word);
+        return suspects(word);
+    }
+
     /** Writes the words that a long text starts with, for as long as they are plain ASCII, and says how much that was. */
     private int copyPlainStart(String text) {
-        byte[] bytes = text.getBytes(ISO_8859_1);
+        byte[] bytes = Latin1.bytesOf(text);
         int plain = 0;
         while (plain <= bytes.length - Long.BYTES && isPlain((long) WORD.get(bytes, plain))) {
             plain += Long.BYTES;
@@ -193,8 +258,8 @@ public final class JsonOutput extends OutputStream {
     private void characters(String text) {
         int length = text.length();
         reserve(length * MOST_CHAR_BYTES);
-        byte[] bytes = length < Long.BYTES ? null : text.getBytes(ISO_8859_1);
-        if (bytes == null || bytes.length != length) { // A pair of surrogates has become one byte.
+        byte[] bytes = length < Long.BYTES ? null : Latin1.bytesOf(text);
+        if (bytes == null || bytes.length != length) {
             size = escape(text, 0, length, size);
             return;
         }
@@ -237,11 +302,12 @@ public final class JsonOutput extends OutputStream {
 
     /**
      * Sets the top bit of some byte, if any is a control character, a quote, a backslash or not ASCII. A subtraction does so for a
-     * byte that is too small, and flipping one bit puts the quote just above the control characters. A question mark may stand
-     * for a wider character.
+     * byte that is too small, and flipping one bit puts the quote just above the control characters. So does a question mark,
+     * where that may stand for a wider character.
      */
     private static long suspects(long word) {
-        return ((word ^ ONES * 2) - ONES * (' ' + 1)) | ((word ^ ONES * '\\') - ONES) | ((word ^ ONES * '?') - ONES);
+        long suspects = ((word ^ ONES * 2) - ONES * (' ' + 1)) | ((word ^ ONES * '\\') - ONES);
+        return Latin1.REPLACES ? suspects | ((word ^ ONES * '?') - ONES) : suspects;
     }
 
     private int escape(String text, int from, int to, int start) {

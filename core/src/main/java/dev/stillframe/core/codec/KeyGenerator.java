@@ -3,7 +3,6 @@ package dev.stillframe.core.codec;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import java.lang.reflect.RecordComponent;
-import java.util.Arrays;
 import java.util.List;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
@@ -29,7 +28,7 @@ final class KeyGenerator {
         var generator = new KeyGenerator(record, codecs);
         generator.writeEncode();
         generator.writeWord();
-        generator.writeRead();
+        generator.writeRead(record);
         return generator.generated.instantiate();
     }
 
@@ -73,12 +72,9 @@ final class KeyGenerator {
         code.endMethod();
     }
 
-    private void writeRead() {
+    private void writeRead(Class<?> record) {
         GeneratorAdapter code = generated.method("Object read(" + DECODER + ")");
-        List<Class<?>> types = Arrays.stream(components)
-                .<Class<?>>map(RecordComponent::getType)
-                .toList();
-        generated.pushNew(types, code, (index, erased) -> {
+        generated.pushNew(record, code, (index, erased) -> {
             if (isWholeNumber(index)) {
                 generated.pushConstant(codecs.get(index).value, IntegerCodec.class, code);
                 code.loadArg(0);

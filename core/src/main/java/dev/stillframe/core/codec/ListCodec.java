@@ -154,6 +154,9 @@ final class ListCodec extends Codec {
     void printBody(Object value, JsonOutput out) {
         Part part = item.shortcuts().part();
         @Nullable Object[] items = value instanceof FrozenList frozen ? frozen.items() : ((List<?>) value).toArray();
+        if (item.type == Integer.class && out.integers(items)) {
+            return;
+        }
         out.write('[');
         for (int i = 0; i < items.length; i++) {
             if (i > 0) {

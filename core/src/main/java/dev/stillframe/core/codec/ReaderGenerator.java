@@ -2,8 +2,6 @@ package dev.stillframe.core.codec;
 
 import dev.stillframe.core.base.wire.Decoder;
 import java.lang.reflect.RecordComponent;
-import java.util.Arrays;
-import java.util.List;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
@@ -79,10 +77,7 @@ final class ReaderGenerator {
         }
         seek(previous, Fields.PAST_THE_LAST);
         code.pop();
-        List<Class<?>> types = Arrays.stream(components)
-                .<Class<?>>map(RecordComponent::getType)
-                .toList();
-        generated.pushNew(types, code, (index, _) -> code.loadLocal(locals[index]));
+        generated.pushNew(record.type, code, (index, _) -> code.loadLocal(locals[index]));
         if (record.plainDepth() >= Codec.NOT_PLAIN) {
             int made = code.newLocal(OBJECT);
             code.storeLocal(made);
@@ -130,12 +125,8 @@ final class ReaderGenerator {
         code.unbox(type);
         code.goTo(done);
         code.mark(absent);
-        if (field.absent() == null) {
-            code.push((String) null);
-        } else {
-            generated.pushConstant(field.absent(), Object.class, code);
-            code.unbox(type);
-        }
+        generated.pushConstant(field.absent(), Object.class, code);
+        code.unbox(type);
         code.mark(done);
     }
 

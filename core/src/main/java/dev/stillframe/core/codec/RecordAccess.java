@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 abstract class RecordAccess {
     abstract @Nullable Object get(Object record, int index);
 
+    /** The same for an {@code int} or a {@code long}, unboxed. */
+    abstract long number(Object record, int index);
+
     /** Calls the canonical constructor, and throws what that throws. */
     abstract Object make(@Nullable Object[] components);
 }

@@ -24,7 +24,7 @@ final class RecordCodec extends Codec {
     /** Whether JSON may name the record. A client cannot tell if a method declares it or its sealed interface. */
     private final boolean variant;
 
-    private final boolean hasOwnConstructor;
+    final boolean hasOwnConstructor;
 
     /** If so, each recipient gets a copy. The JDK would skip that code, and its steps, for a record that two of them share. */
     final boolean hasOwnEquals;
@@ -34,6 +34,7 @@ final class RecordCodec extends Codec {
     private Component[] byTag = {};
     private Component[] references = {};
     private final Map<String, Component> byName = new HashMap<>();
+    private byte[][] jsonNames = {};
     private int fixedWeight;
     private int plainDepth = NOT_PLAIN;
 
@@ -67,6 +68,7 @@ final class RecordCodec extends Codec {
         }
         fields = declared.toArray(new Component[0]);
         references = referenceFields.toArray(new Component[0]);
+        jsonNames = PlainJson.namesOf(declared);
         byTag = fields.clone();
         Arrays.sort(byTag, Comparator.comparingInt(Component::tag));
         plainDepth = Math.min(deepest + 1, NOT_PLAIN);
@@ -154,6 +156,9 @@ final class RecordCodec extends Codec {
         @Nullable Object[] copy = null;
         for (Component field : references) {
             Object held = access.get(value, field.index());
+            if (walk.takesAsItIs(field.codec(), held, inside)) {
+                continue;
+            }
             Object visited;
             try {
                 visited = field.codec().visit(held, inside, walk);
@@ -220,9 +225,7 @@ final class RecordCodec extends Codec {
 
     @Override
     void encodeBody(Object value, Encoder out) {
-        for (Component field : byTag) {
-            field.encode(access.get(value, field.index()), out);
-        }
+        shape().writeFields(value, out);
     }
 
     @Override
@@ -267,6 +270,25 @@ final class RecordCodec extends Codec {
         Object value = complete(components, given, inside);
         in.keptKey.check(this, components, value);
         return value;
+    }
+
+    /** What {@link #parse} would give, or null unless the text is {@link PlainJson}. */
+    @Nullable
+    Object parsePlain(byte[] json, KeptKey keptKey) {
+        @Nullable Object[] components = new Object[fields.length];
+        boolean[] given = new boolean[fields.length];
+        if (!PlainJson.read(json, fields, jsonNames, components, given)) {
+            return null;
+        }
+        for (Component field : references) {
+            Object held = components[field.index()];
+            if (held != null) {
+                var _ = field.codec().countParsed(held);
+            }
+        }
+        Object value = complete(components, given, Walk.inside(0));
+        keptKey.check(this, components, value);
+        return countParsed(value);
     }
 
     private Object complete(@Nullable Object[] components, boolean[] given, int inside) {

@@ -1,6 +1,7 @@
 package dev.stillframe.core.codec;
 
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 
 /**
  * One record type's passes, unrolled by {@link ShapeGenerator}. A loop over fields would make a virtual call for each and
@@ -11,6 +12,8 @@ abstract class RecordShape extends Part {
 
     /** Reads a body that ends at {@code end}. Its fields lie {@code inside} containers deep. */
     abstract Object readFields(Decoder in, int end, int inside);
+
+    abstract void writeFields(Object record, Encoder out);
 
     abstract void printFields(Object record, JsonOutput out);
 }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.codec;
 
+import dev.stillframe.core.base.wire.Encoder;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import org.objectweb.asm.Label;
@@ -28,8 +29,9 @@ final class ShapeGenerator {
         var generator = new ShapeGenerator(record.type, record.fields());
         ReaderGenerator.generate(generator.generated, record);
         generator.writeWeigh(fixedWeight);
+        generator.writeEncode(record.byTag());
         generator.writePrint();
-        generator.writePrintFields();
+        PrinterGenerator.generate(generator.generated, record);
         return generator.generated.instantiate();
     }
 
@@ -48,6 +50,29 @@ final class ShapeGenerator {
                 code.invokeVirtual(PART, Method.getMethod("long quickWeight(Object)"));
             }
             code.math(GeneratorAdapter.ADD, Type.LONG_TYPE);
+        }
+        code.returnValue();
+        code.endMethod();
+    }
+
+    private void writeEncode(List<Component> byTag) {
+        String encoder = Encoder.class.getName();
+        GeneratorAdapter code = generated.method("void writeFields(Object, " + encoder + ")");
+        for (Component field : byTag) {
+            Class<?> declared = components[field.index()].getType();
+            if (declared == int.class || declared == long.class) {
+                code.push(field.tag());
+                code.cast(generated.pushField(components[field.index()], code), Type.LONG_TYPE);
+                code.loadArg(1);
+                code.invokeStatic(
+                        Type.getType(Fields.class), Method.getMethod("void writeNumber(int, long, " + encoder + ")"));
+            } else {
+                generated.pushConstant(field, Component.class, code);
+                code.valueOf(generated.pushField(components[field.index()], code));
+                code.loadArg(1);
+                code.invokeVirtual(
+                        Type.getType(Component.class), Method.getMethod("void encode(Object, " + encoder + ")"));
+            }
         }
         code.returnValue();
         code.endMethod();
@@ -74,29 +99,6 @@ final class ShapeGenerator {
         code.invokeVirtual(JSON, Method.getMethod("void write(int)"));
     }
 
-    private void writePrintFields() {
-        GeneratorAdapter code = generated.method("void printFields" + VALUE_AND_JSON);
-        for (Component field : fields) {
-            writeLiteral(Names.quoted(field.index() == 0 ? "" : ",", field.name(), ":"), code);
-            Class<?> declared = components[field.index()].getType();
-            if (declared == int.class || declared == long.class || declared == boolean.class) {
-                code.loadArg(1);
-                generated.pushField(components[field.index()], code);
-                code.invokeVirtual(
-                        JSON,
-                        Method.getMethod((declared == boolean.class ? "void bool(" : "void number(")
-                                + declared.getName() + ")"));
-            } else {
-                pushPartAndValue(field, code);
-                code.loadArg(1);
-                code.invokeVirtual(PART, Method.getMethod("void print" + VALUE_AND_JSON));
-            }
-        }
-
-        code.returnValue();
-        code.endMethod();
-    }
-
     private static void returnIfNull(GeneratorAdapter code, Runnable last) {
         Label present = new Label();
         code.loadArg(0);
@@ -109,15 +111,5 @@ final class ShapeGenerator {
     private void pushPartAndValue(Component field, GeneratorAdapter code) {
         generated.pushConstant(field.codec().asPart(), Part.class, code);
         code.valueOf(generated.pushField(components[field.index()], code));
-    }
-
-    private static void writeLiteral(byte[] json, GeneratorAdapter code) {
-        for (int start = 0; start < json.length; start += JsonOutput.LITERAL_BYTES) {
-            code.loadArg(1);
-            code.push(JsonOutput.wordOf(json, start));
-            code.push(JsonOutput.wordOf(json, start + Long.BYTES));
-            code.push(Math.min(JsonOutput.LITERAL_BYTES, json.length - start));
-            code.invokeVirtual(JSON, Method.getMethod("void literal(long, long, int)"));
-        }
     }
 }

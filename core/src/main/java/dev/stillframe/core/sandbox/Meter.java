@@ -4,6 +4,7 @@ import dev.stillframe.api.Context;
 import dev.stillframe.api.Outcome;
 import dev.stillframe.core.base.thread.PlatformError;
 import dev.stillframe.core.codec.HeapAccount;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -66,8 +67,11 @@ public final class Meter {
     private int skips;
     private @Nullable Resource exceeded;
 
-    /** Zero, or negative so that it joins the test of the counts. The only field that another thread writes. */
-    private volatile int abandoned;
+    /**
+     * Zero, or negative so that it joins the test of the counts. The only field that another thread writes. A volatile read would
+     * have the JIT load everything again after each small method, so only what a loop repeats {@linkplain #refresh refreshes} it.
+     */
+    private int abandoned;
 
     /** What the JDK's functions were made from, which reflection cannot see. Kept only while static initializers run. */
     @Nullable
@@ -187,6 +191,7 @@ public final class Meter {
 
     void abandon() {
         abandoned = -1;
+        VarHandle.fullFence();
         ticket.leave();
     }
 
@@ -198,6 +203,7 @@ public final class Meter {
     }
 
     boolean isAbandoned() {
+        refresh();
         return abandoned < 0;
     }
 
@@ -214,13 +220,20 @@ public final class Meter {
 
     /** Starts a round of a loop. */
     public void loop(int roundSteps, int roundBytes) {
+        refresh();
         spend(roundSteps, roundBytes, 0);
+    }
+
+    /** Pays for bytes that the platform has given the run. */
+    public void take(int givenBytes) {
+        spend(0, givenBytes, 0);
     }
 
     /** Pays for work whose size is known only at run time. Negative sizes are left for the JDK to refuse. */
     public static void charge(long workSteps, long workBytes) {
         Meter meter = current();
         meter.proceed();
+        refresh();
         meter.spend(Math.max(0, workSteps), Math.max(0, workBytes), 0);
     }
 
@@ -248,6 +261,7 @@ public final class Meter {
 
     /** Whether a lambda should return at once. A short stream then runs dry, which is far cheaper than unwinding. */
     public boolean skips() {
+        refresh();
         return halted && ++skips <= MAX_SKIPS;
     }
 
@@ -291,6 +305,11 @@ public final class Meter {
             exceeded = resource;
         }
         return STOP;
+    }
+
+    /** Keeps the JIT from moving the test of {@link #abandoned} out of a loop. */
+    private static void refresh() {
+        VarHandle.loadLoadFence();
     }
 
     private void spend(long workSteps, long workBytes, int framesLeft) {

@@ -1,17 +1,24 @@
 package dev.stillframe.core.codec;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonParser;
 import dev.stillframe.core.codec.Samples.Everything;
 import dev.stillframe.core.runtime.call.Json;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
+import java.util.StringJoiner;
+import java.util.stream.LongStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 /** Jackson is the oracle. */
 class JsonOutputTest {
+    private static final Codec ROWS = Samples.codec(Rows.class);
     private static final String AWKWARD = "\"\\/?\0\b\t\n\f\r\037 \177\u0080\u00ff\u0122\u07ff\u0800\ud83d\ude00\uffff";
 
     @Property(seed = "1", tries = 2000)
@@ -46,6 +53,56 @@ class JsonOutputTest {
                 }
             }
         }));
+    }
+
+    @Example
+    void everyNumberHasItsOwnDigits() {
+        byte[] into = new byte[Digits.MOST_BYTES];
+        LongStream.concat(
+                        LongStream.iterate(
+                                -20, number -> number < 200_000_000, number -> number + 1 + Math.abs(number) / 20_000),
+                        LongStream.of(99_999_999, 100_000_000, Long.MAX_VALUE, Long.MIN_VALUE))
+                .forEach(number -> {
+                    assertThat(new String(into, 0, Digits.write(number, into, 0), US_ASCII))
+                            .isEqualTo(Long.toString(number));
+                    assertThat(new String(into, 0, Digits.writeAny(number, into, 0), US_ASCII))
+                            .isEqualTo(Long.toString(number));
+                });
+    }
+
+    record Row(
+            long aNameThatIsLongerThanTwoWords,
+            boolean flag,
+            String text,
+            List<Integer> numbers,
+            Samples.Serial inner) {}
+
+    record Rows(String first, List<Row> rows) {}
+
+    @Property(seed = "4", tries = 200)
+    void recordsAreWholeWhereverTheBufferEnds(@ForAll long seed) {
+        var random = new Random(seed);
+        String first = "x".repeat(random.nextInt(28_000, 33_000));
+        List<Row> rows = new ArrayList<>();
+        var expected = new StringJoiner(",", "{\"first\":\"" + first + "\",\"rows\":[", "]}");
+        for (int i = 0; i < 8; i++) {
+            var row = new Row(
+                    random.nextLong(),
+                    random.nextBoolean(),
+                    "t".repeat(random.nextInt(1100)),
+                    random.ints(random.nextInt(100)).boxed().toList(),
+                    random.nextBoolean() ? null : new Samples.Serial(i));
+            rows.add(row);
+            expected.add(
+                    "{\"aNameThatIsLongerThanTwoWords\":%d,\"flag\":%b,\"text\":\"%s\",\"numbers\":%s,\"inner\":%s}"
+                            .formatted(
+                                    row.aNameThatIsLongerThanTwoWords(),
+                                    row.flag(),
+                                    row.text(),
+                                    row.numbers().toString().replace(" ", ""),
+                                    row.inner() == null ? null : "{\"value\":" + i + "}"));
+        }
+        assertThat(new String(ROWS.toJson(new Rows(first, rows)), US_ASCII)).isEqualTo(expected.toString());
     }
 
     @Property(seed = "3", tries = 2000)

@@ -8,8 +8,8 @@ final class CompiledBugs {
             inCluster(bug(
                     "a call enters a group of another release",
                     "CompiledRun",
-                    "state.catalog().isQuarantined() || !groups.runs(group, placement)",
-                    "!groups.runs(group, placement) && state.catalog().isQuarantined()")),
+                    "state.catalog().isQuarantined() || !groups.runs(group, placement, state)",
+                    "!groups.runs(group, placement, state) && state.catalog().isQuarantined()")),
             new ScriptedBug(
                     bug(
                             "a missing row is taken for absent",
@@ -34,6 +34,39 @@ final class CompiledBugs {
                     "FirstCall",
                     "Repeats.areSame(argument, otherArgument) &&",
                     "")),
+            inCluster(bug(
+                    "a group is entered whatever its release",
+                    "TouchedGroups",
+                    "|| !state.catalog().placements().contains(placement)",
+                    "")),
+            inCodec(
+                    "FlatReaderTest",
+                    "aValueIsReadAlikeByEitherVersionOfItsType",
+                    "a field of another version ends a record",
+                    "FlatShapeGenerator",
+                    "code.ifICmp(GeneratorAdapter.NE, unusual);",
+                    "code.ifICmp(GeneratorAdapter.GT, unusual);"),
+            inCodec(
+                    "FlatReaderTest",
+                    "aValueIsReadAlikeByEitherVersionOfItsType",
+                    "a string takes no heap",
+                    "FlatShapeGenerator",
+                    "add(heap, length);",
+                    ""),
+            inCodec(
+                    "FlatReaderTest",
+                    "bothStopAtTheSameDepth",
+                    "a record may lie too deep",
+                    "FlatShapeGenerator",
+                    "code.push(level);",
+                    "code.push(0);"),
+            inCodec(
+                    "PlainJsonTest",
+                    "anyTextGivesWhatTheParserMakesOfIt",
+                    "a number may start with a zero",
+                    "PlainJson",
+                    "|| (text[start] == '0' && end - at > 1)",
+                    ""),
             onStore(bug("a repeated call is free", "Spending", "sparedSteps += steps;", "")),
             onStore(bug("a log line is lost", "Callee", "throw run.giveUp(Fallback.FEATURE);", "")),
             onStore(bug(
@@ -56,6 +89,14 @@ final class CompiledBugs {
 
     private static PlantedBug bug(String name, String file, String right, String wrong) {
         return new PlantedBug("Compiled: " + name, "reads/chain/" + file + ".java", right, wrong);
+    }
+
+    private static ScriptedBug inCodec(
+            String test, String method, String name, String file, String right, String wrong) {
+        return new ScriptedBug(
+                new PlantedBug("Compiled: " + name, "codec/" + file + ".java", right, wrong),
+                "dev.stillframe.core.codec." + test,
+                method);
     }
 
     static ScriptedBug inCluster(PlantedBug bug) {

@@ -125,7 +125,7 @@ class PlantedBugsTest {
             new PlantedBug(
                     "The store's hash index serves a row that is newer than the frame",
                     "reads/store/HashReader.java",
-                    "Bucket.stampOf(state) > frame ||",
+                    "Bucket.stampOf(Bucket.state(memory, line)) > frame ||",
                     ""),
             new PlantedBug(
                     "The store's hash index serves a frame that the feed has not reached",

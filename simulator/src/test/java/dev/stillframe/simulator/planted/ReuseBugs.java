@@ -37,6 +37,21 @@ final class ReuseBugs {
                     "chain/CompiledRun",
                     "recording.addRow(table, word);",
                     "")),
+            onStore(bug(
+                    "a result is taken for that of another text",
+                    "reuse/CallKey",
+                    ".i64(prefix | formBits).raw(json);",
+                    ".i64(prefix | formBits).raw(json, 0, 1);")),
+            onStore(bug(
+                    "a result is kept under the key of its callee",
+                    "chain/Reuser",
+                    "key.set(callee.resultPrefix, argument); KeptResult",
+                    "KeptResult")),
+            onStore(bug(
+                    "a result from before a gap holds once the group is followed again",
+                    "reuse/Freshness",
+                    "stopsThen == stops ||",
+                    "stopsThen <= stops ||")),
             onStore(bug("a scan is not noted", "chain/CompiledRun", "recording.addRange(group, range);", "")),
             onStore(bug(
                     "a caller lacks the rows of a reused callee",
@@ -64,10 +79,7 @@ final class ReuseBugs {
                     "updatingGroup = updating;",
                     "updatingGroup = Topology.NO_GROUP;")),
             onStore(bug(
-                    "a constructor alters a result again",
-                    "reuse/Form",
-                    "&& (this == JSON || !program.mayAlter(method.result()))",
-                    "")),
+                    "a constructor alters a result again", "reuse/Form", "&& !program.mayAlter(method.result())", "")),
             inCase(
                     "aResultThatWouldCloseACycleIsNotReused",
                     bug(

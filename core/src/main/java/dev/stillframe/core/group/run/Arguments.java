@@ -90,7 +90,8 @@ public final class Arguments {
                     method,
                     argument,
                     service == null && keyed < 0,
-                    named.size() > 1 && keyed < 0);
+                    named.size() > 1 && keyed < 0,
+                    request.argument());
         });
         if (asksForShards) {
             throw namingShards(method, shardsOfRows(call, limits));
@@ -133,24 +134,31 @@ public final class Arguments {
     }
 
     private static ServiceMethod exposed(Shard shard, Request request) throws Refusal {
-        String name = shard.service().name() + "." + request.method();
+
         ServiceMethod method = shard.service().method(request.method());
         if (method == null || !method.exposed()) {
-            throw new Refusal(Code.NOT_FOUND, "no exposed method is named " + name);
+            throw new Refusal(Code.NOT_FOUND, "no exposed method is named " + nameOf(shard, request));
         }
         if (!method.forUsers() && request.byUser()) {
-            throw new Refusal(Code.UNAUTHORIZED, name + " is not for end users: it lacks @Exposed(users = true)");
+            throw new Refusal(
+                    Code.UNAUTHORIZED,
+                    nameOf(shard, request) + " is not for end users: it lacks @Exposed(users = true)");
         }
         if (method.kind() != (request.update() ? ServiceMethod.Kind.UPDATE : ServiceMethod.Kind.READ)
                 && !asksForShards(method, request)) {
             throw new Refusal(
                     Code.NOT_FOUND,
-                    name + (request.update() ? " is a read: use /v1/read" : " is an update: use /v1/update"));
+                    nameOf(shard, request)
+                            + (request.update() ? " is a read: use /v1/read" : " is an update: use /v1/update"));
         }
         if (method.adminOnly() && !request.admin()) {
-            throw new Refusal(Code.UNAUTHORIZED, name + " needs the admin key");
+            throw new Refusal(Code.UNAUTHORIZED, nameOf(shard, request) + " needs the admin key");
         }
         return method;
+    }
+
+    private static String nameOf(Shard shard, Request request) {
+        return shard.service().name() + "." + request.method();
     }
 
     /**

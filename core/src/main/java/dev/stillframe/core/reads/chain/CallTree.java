@@ -35,6 +35,9 @@ final class CallTree {
 
     private final List<Logged> logged = new ArrayList<>(0);
 
+    /** The text of the first call's argument, if a client gave that. */
+    byte @Nullable [] firstJson;
+
     /** Set if compiled code has found the first call's JSON, or wants to keep it. */
     @Nullable
     KeptAnswer keptAnswer;

@@ -284,6 +284,7 @@ public final class Chain {
         int depth = 1 + state.terms.trail().hops().size();
         try {
             Invocation placed = tree.decode(this::path, this::bindFirst);
+            tree.firstJson = placed.json();
             pickedShard = placed.anyShard() ? placed.shard() : null;
             root = tree.add(null, null, depth, placed.shard(), placed.method(), placed.argument(), placed.byNumber());
         } catch (Refusal e) {

@@ -21,6 +21,7 @@ import dev.stillframe.core.group.lent.Loan;
 import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.reads.prefetch.Lesson;
 import dev.stillframe.core.reads.prefetch.Plan;
+import dev.stillframe.core.reads.reuse.CallKey;
 import dev.stillframe.core.reads.reuse.Dependencies;
 import dev.stillframe.core.reads.reuse.Prices;
 import dev.stillframe.core.reads.reuse.Reuse;
@@ -47,6 +48,9 @@ final class CompiledRun {
 
     final Spending spending;
     final long mostValueBytes;
+
+    /** For this thread's {@link CallKey}s, by their form. */
+    final Encoder[] keyBuffers = {new Encoder(), new Encoder()};
 
     private final ChainHost host;
     private final @Nullable Cursor cursor;
@@ -192,7 +196,12 @@ final class CompiledRun {
     /** A client's call may be answered with JSON that was kept. */
     private @Nullable Object open(Callee callee, @Nullable Object argument, boolean byNumber) {
         Reusable json = reusing && !tree().state.terms.trail().forUpdate() ? callee.experience.asJson : null;
-        return reuser != null && json != null && json.gains().countCall() && reuser.wants(callee, json, argument)
+        byte[] text = tree().firstJson;
+        return reuser != null
+                        && json != null
+                        && text != null
+                        && json.gains().countCall()
+                        && reuser.wantsAnswer(callee, json, text)
                 ? reuser.call(callee, json, argument, byNumber)
                 : seekAndCall(callee, argument, byNumber);
     }
@@ -393,7 +402,7 @@ final class CompiledRun {
                 lateGroup = group;
                 throw giveUp(Fallback.MISSING_ROWS);
             }
-            if (state.catalog().isQuarantined() || !groups.runs(group, placement)) {
+            if (state.catalog().isQuarantined() || !groups.runs(group, placement, state)) {
                 throw giveUp(Fallback.OTHER_RELEASE);
             }
         }
@@ -439,9 +448,9 @@ final class CompiledRun {
                 && callee.reusable.gains().keepsAll();
     }
 
-    void teach(Callee callee, Encoder resultKey) {
+    void teach(Callee callee, CallKey key) {
         if (lesson != null) {
-            lesson.recalled(callee.home(), callee.method(), resultKey);
+            lesson.recalled(callee.home(), callee.method(), key.bytes());
         }
     }
 

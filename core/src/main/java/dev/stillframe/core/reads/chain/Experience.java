@@ -1,6 +1,7 @@
 package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.reads.prefetch.Habit;
 import dev.stillframe.core.reads.reuse.Form;
 import dev.stillframe.core.reads.reuse.Reuse;
@@ -28,10 +29,10 @@ final class Experience {
     private int pausedReads;
 
     /** {@code plansOutdated} hears when its callers should begin or cease to seek its results ahead. */
-    Experience(ServiceMethod method, Reuse.@Nullable Scope scope, Runnable plansOutdated) {
+    Experience(ServiceMethod method, Reuse.@Nullable Scope scope, Encoder[] keyBuffers, Runnable plansOutdated) {
         this.method = method;
-        this.asValue = Reusable.of(method, Form.VALUE, scope, plansOutdated);
-        this.asJson = Reusable.of(method, Form.JSON, scope, () -> {});
+        this.asValue = Reusable.of(method, Form.VALUE, scope, keyBuffers, plansOutdated);
+        this.asJson = Reusable.of(method, Form.JSON, scope, keyBuffers, () -> {});
     }
 
     /** Counts a read that begins at the method, and returns whether it should go straight to the general engine. */

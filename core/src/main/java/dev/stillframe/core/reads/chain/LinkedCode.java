@@ -41,7 +41,7 @@ final class LinkedCode {
     Experience experienceOf(ServiceMethod method) {
         Experience known = experiences[method.number()];
         if (known == null) {
-            known = new Experience(method, scope, this::forgetPlans);
+            known = new Experience(method, scope, run.keyBuffers, this::forgetPlans);
             experiences[method.number()] = known;
             if (known.asValue != null && known.asValue.gains().keepsAll()) {
                 forgetPlans();
@@ -59,7 +59,12 @@ final class LinkedCode {
 
     /** By shard. */
     Callee[] calleesOf(ServiceMethod method) {
-        Callee[] known = callees[method.number()];
+        return calleesOf(method, method.number());
+    }
+
+    /** The same for compiled code, in which the method's number is a constant. */
+    Callee[] calleesOf(ServiceMethod method, int number) {
+        Callee[] known = callees[number];
         return known != null ? known : link(method);
     }
 

@@ -2,7 +2,6 @@ package dev.stillframe.core.reads.chain;
 
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
-import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.Shortcuts;
 import dev.stillframe.core.codec.Template;
@@ -16,6 +15,7 @@ final class MethodTemplate extends CompiledMethod {
     private static final ServiceMethod METHOD = Template.subject(MethodHandles.lookup(), ServiceMethod.class);
     private static final ServiceType SERVICE = METHOD.service();
     private static final Entry ENTRY = METHOD.entry();
+    private static final int NUMBER = METHOD.number();
     private static final int SLOT = FirstCall.slotOf(METHOD);
     private static final boolean RECURSIVE = METHOD.recursive();
     private static final @Nullable KeyCodec SHARD_KEY = METHOD.shardKeyCodec();
@@ -36,11 +36,14 @@ final class MethodTemplate extends CompiledMethod {
 
     @Override
     Callee pick(Callee caller, @Nullable Object argument) {
-        Callee[] callees = caller.code.calleesOf(METHOD);
+        Callee[] callees = caller.code.calleesOf(METHOD, NUMBER);
         if (callees.length == 1) {
             return callees[0];
         }
         Object key = SHARD_KEY == null || argument == null ? null : ENTRY.shardKey(argument);
+        if (key instanceof Integer number) {
+            return callees[SERVICE.shardOf(number, callees.length)];
+        }
         return callees[
                 SHARD_KEY == null || key == null
                         ? Callees.byKey(caller.home(), METHOD, null).index()
@@ -74,7 +77,7 @@ final class MethodTemplate extends CompiledMethod {
     @Override
     @Nullable
     Object readResult(byte[] bytes, int offset, int length) {
-        return RESULT.read(new Decoder(bytes, offset, length));
+        return METHOD.result().flatReader().fromBytes(bytes, offset, length);
     }
 
     @Override
@@ -90,8 +93,10 @@ final class MethodTemplate extends CompiledMethod {
     }
 
     private static boolean mayWant(Reusable reusable, @Nullable Object argument) {
-        return !(BY_NUMERIC_KEY && argument != null && ENTRY.shardKey(argument) instanceof Number key)
-                || reusable.gains().mayWant(key.longValue());
+        Object key = BY_NUMERIC_KEY && argument != null ? ENTRY.shardKey(argument) : null;
+        return key instanceof Integer small
+                ? reusable.gains().mayWant(small)
+                : !(key instanceof Number number) || reusable.gains().mayWant(number.longValue());
     }
 
     @Override

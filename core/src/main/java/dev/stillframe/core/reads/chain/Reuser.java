@@ -4,7 +4,6 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.BadValueException;
 import dev.stillframe.core.codec.Codec;
-import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.reads.reuse.CallKey;
 import dev.stillframe.core.reads.reuse.Charges;
@@ -13,9 +12,11 @@ import dev.stillframe.core.reads.reuse.ExpectedResults;
 import dev.stillframe.core.reads.reuse.Footprint;
 import dev.stillframe.core.reads.reuse.Form;
 import dev.stillframe.core.reads.reuse.Freshness;
+import dev.stillframe.core.reads.reuse.Gains;
 import dev.stillframe.core.reads.reuse.KeptResult;
 import dev.stillframe.core.reads.reuse.Prices;
 import dev.stillframe.core.reads.reuse.Reuse;
+import dev.stillframe.core.reads.reuse.SeenCalls;
 import dev.stillframe.core.reads.store.ChangeStamps;
 import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.ResultReader;
@@ -46,14 +47,12 @@ final class Reuser {
     private final ExpectedResults expected;
     private final Dependencies dependencies;
     private final Freshness freshness;
-    private final Encoder key = new Encoder();
+    private final SeenCalls seen;
+
     private final Encoder entry = new Encoder();
 
     // The rest is of the read that is under way.
-    /** Of the {@link #key}. */
-    private long hash;
 
-    private long word;
     /** The group of the update that has made the read, which must note what it reads of its own shard. */
     private int updatingGroup;
     /** The deepest call, and the bits of the methods, since the innermost call that may be kept began. */
@@ -68,6 +67,7 @@ final class Reuser {
         this.spending = run.spending;
         this.source = host.source;
         this.counters = host.counters;
+        this.seen = reuse.seen();
         this.ring = reuse.ring();
         this.results = new ResultReader(ring);
         this.expected = new ExpectedResults(results);
@@ -123,11 +123,11 @@ final class Reuser {
     Invocation[] withoutResults(Callee[] callees, Reusable reusable, Invocation[] calls) {
         long[] hashes = new long[calls.length];
         for (int i = 0; i < calls.length; i++) {
-            if (!writeKeyIfShort(callees[calls[i].shard().index()], reusable, calls[i].argument())) {
+            if (!setKeyIfShort(callees[calls[i].shard().index()], reusable, calls[i].argument())) {
                 return calls;
             }
-            hashes[i] = hash;
-            results.expect(hash);
+            hashes[i] = reusable.key().hash();
+            results.expect(hashes[i]);
         }
         results.prefetch();
         Invocation[] left = new Invocation[calls.length];
@@ -142,39 +142,58 @@ final class Reuser {
 
     // Calls
 
-    /** Whether a call should go through {@link #call}, which must then be the next thing done. */
-    boolean wants(Callee callee, Reusable reusable, @Nullable Object argument) {
-        return wants(callee, reusable, argument, false);
+    /** Whether a client's call should go through {@link #call}, which must then be the next thing done. */
+    boolean wantsAnswer(Callee callee, Reusable reusable, byte[] argument) {
+        if (argument.length > CallKey.MOST_BYTES) {
+            giveUpOn(reusable, 0);
+            return false;
+        }
+        CallKey key = reusable.key();
+        Gains gains = reusable.gains();
+        key.setText(callee.resultPrefix, argument);
+        if (!gains.wants((int) (key.hash() >>> Integer.SIZE), false)) {
+            return false;
+        }
+        if (seen.seeAgain(key.hash()) || gains.isOnTrial()) {
+            return true;
+        }
+        gains.missed(Prices.FIRST_SIGHT, 0);
+        return false;
     }
 
-    /** The same, where {@code sifted} is as for {@link dev.stillframe.core.reads.reuse.Gains#wants}. */
+    /** The same for a callee. {@code sifted} is as for {@link Gains#wants}. */
     boolean wants(Callee callee, Reusable reusable, @Nullable Object argument, boolean sifted) {
-        return writeKeyIfShort(callee, reusable, argument)
-                && reusable.gains().wants((int) (hash >>> Integer.SIZE), sifted);
+        return setKeyIfShort(callee, reusable, argument)
+                && reusable.gains().wants((int) (reusable.key().hash() >>> Integer.SIZE), sifted);
     }
 
     /** Returns false if the argument is too large for its call's result to be kept. */
-    private boolean writeKeyIfShort(Callee callee, Reusable reusable, @Nullable Object argument) {
+    private static boolean setKeyIfShort(Callee callee, Reusable reusable, @Nullable Object argument) {
+        return reusable.key().setIfWord(callee.resultPrefix, argument) || setBytesIfShort(callee, reusable, argument);
+    }
+
+    private static boolean setBytesIfShort(Callee callee, Reusable reusable, @Nullable Object argument) {
         if (isLarge(callee.method().argument(), argument)) {
             giveUpOn(reusable, 0);
             return false;
         }
-        writeKey(callee, reusable, argument);
-        if (key.size() > CallKey.MOST_BYTES) {
-            giveUpOn(reusable, key.size());
-            return false;
+        reusable.key().set(callee.resultPrefix, argument);
+        int length = reusable.key().bytes().size();
+        if (length > CallKey.MOST_BYTES) {
+            giveUpOn(reusable, length);
         }
-        return true;
+        return length <= CallKey.MOST_BYTES;
     }
 
     /** Finds or makes a call that has been announced, or for {@link Form#JSON} a first call that has not. */
     @Nullable
     Object call(Callee callee, Reusable reusable, @Nullable Object argument, boolean byNumber) {
-        if (reusable.key().isLikeARow()) {
+        CallKey key = reusable.key();
+        if (key.isLikeARow()) {
             run.teach(callee, key);
-            expected.seen(callee.resultPrefix, word);
+            expected.seen(key.prefix(), key.word());
         }
-        byte[] kept = results.find(hash);
+        byte[] kept = results.find(key.hash());
         if (kept != null && KeptResult.isOf(kept, reusable.scopeOf(byNumber), key) && adopt(kept, reusable)) {
             return reusable.form() == Form.JSON ? answerOf(kept) : decode(callee, kept);
         }
@@ -186,13 +205,6 @@ final class Reuser {
         dependencies.addGroup(callee.group);
         deepest = Math.max(deepest, depth);
         methods |= callee.method().recursive() ? 0 : callee.method().bit();
-    }
-
-    private void writeKey(Callee callee, Reusable reusable, @Nullable Object argument) {
-        word = reusable.key().write(callee.resultPrefix, argument, key);
-        hash = word == KeyWord.NONE
-                ? ResultReader.hashOf(key.buffer(), key.size())
-                : ResultReader.hashOf(callee.resultPrefix, word);
     }
 
     /** Does to the read all that running an entry's call would, or returns false and does nothing. */
@@ -298,16 +310,18 @@ final class Reuser {
             giveUpOn(reusable, 0);
             return result;
         }
-        writeKey(callee, reusable, argument);
+        CallKey key = reusable.key();
         if (reusable.form() == Form.JSON) {
             Encoder head = new Encoder(ring.mostEntryBytes() / 32);
-            long at = hash;
+            long at = key.hash();
             KeptResult.begin(head, reusable.scopeOf(byNumber), key, freshness, own, dependencies, marks);
             run.answer = new KeptAnswer.Unfinished(head, whole -> keep(reusable, at, head, whole));
         } else {
+            // Its callees have had the buffer since.
+            key.set(callee.resultPrefix, argument);
             KeptResult.begin(entry, reusable.scopeOf(byNumber), key, freshness, own, dependencies, marks);
             callee.method().result().writeAdmitted(result, entry);
-            keep(reusable, hash, entry, true);
+            keep(reusable, key.hash(), entry, true);
         }
         return result;
     }
@@ -325,7 +339,7 @@ final class Reuser {
         int marks = KeptResult.marks(kept);
         int length = KeptResult.resultLength(kept);
         long gainIfFound = KeptResult.charges(kept).work() - Prices.ofFinding(reusable.form(), marks, length);
-        reusable.gains().missed(Prices.MISS + Prices.ofKeeping(marks, length), gainIfFound);
+        reusable.gains().missed(Prices.MISS + Prices.ofKeeping(reusable.form(), marks, length), gainIfFound);
         if (reusable.gains().keepsAll()) {
             // Next time its caller will find it, and so gains only that much less by being kept itself.
             spending.addWork(-gainIfFound);

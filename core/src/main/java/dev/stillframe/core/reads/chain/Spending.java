@@ -96,7 +96,7 @@ final class Spending {
     void row(int bytes) {
         work += Prices.LOOKUP;
         rowBytes += bytes;
-        meter.loop(0, bytes);
+        meter.take(bytes);
         keepRoom();
     }
 

@@ -3,8 +3,8 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.api.Row;
 import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.codec.FlatReader;
 import dev.stillframe.core.codec.KeyCodec;
-import dev.stillframe.core.codec.Shortcuts;
 import dev.stillframe.core.codec.Template;
 import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.TableHandle;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class TableTemplate extends CompiledTable {
     private static final TableType TABLE = Template.subject(MethodHandles.lookup(), TableType.class);
     private static final KeyCodec KEY = TABLE.key();
-    private static final Shortcuts VALUE = TABLE.value().shortcuts();
+    private static final FlatReader VALUE = TABLE.value().flatReader();
 
     private static final boolean LENDS_ROWS = TABLE.service().lendsRows();
 
@@ -26,10 +26,10 @@ final class TableTemplate extends CompiledTable {
         CompiledRun run = reader.run;
         Cursor found = LENDS_ROWS ? run.findUnlent(table, KEY.word(key)) : run.find(table, KEY.word(key));
         if (found != null) {
-            return VALUE.read(new Decoder(found.buffer(), found.offset(), found.length()));
+            return VALUE.fromBytes(found.buffer(), found.offset(), found.length());
         }
         Decoder row = reader.rowByBytes(TABLE, key);
-        return row == Source.NO_ROW ? null : TABLE.value().read(row);
+        return row == Source.NO_ROW ? null : VALUE.fromBytes(row.buffer(), row.position(), row.remaining());
     }
 
     @Override

@@ -84,6 +84,21 @@ final class TouchedGroups {
         return isKnownToRun(group, placement) || findsRunning(group, placement);
     }
 
+    /** {@link #runs}, for a group whose state is at hand and is not quarantined. */
+    boolean runs(int group, Placement placement, GroupState state) {
+        if (group >= catalogs.length
+                || catalogs[group] != null
+                || !passed.isEmpty()
+                || !state.catalog().placements().contains(placement)) {
+            return runs(group, placement);
+        }
+        noteHeight(group, state);
+        catalogs[group] = state.catalog();
+        running[group] = placement;
+        enteredCount++;
+        return true;
+    }
+
     /** Whether a group has been entered, and found to run this very placement. */
     boolean isKnownToRun(int group, Placement placement) {
         return group < running.length && running[group] == placement;
@@ -275,12 +290,16 @@ final class TouchedGroups {
             }
             state = new GroupState(row.height(), catalog);
         }
-        if (!heights.add(group, state.height())) {
-            throw new IllegalStateException("one frame has two heights of " + Topology.groupName(group));
-        }
+        noteHeight(group, state);
         if (state.catalog().isQuarantined()) {
             chain.refuse(Deployment.whileQuarantined(group));
         }
         return state.catalog();
+    }
+
+    private void noteHeight(int group, GroupState state) {
+        if (!heights.add(group, state.height())) {
+            throw new IllegalStateException("one frame has two heights of " + Topology.groupName(group));
+        }
     }
 }

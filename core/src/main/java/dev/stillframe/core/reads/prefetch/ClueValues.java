@@ -1,6 +1,8 @@
 package dev.stillframe.core.reads.prefetch;
 
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.FieldPath;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.KeyWord;
 import org.jspecify.annotations.Nullable;
@@ -10,69 +12,75 @@ final class ClueValues {
     /** The word of a clue that is not known. */
     static final long UNKNOWN = -1;
 
-    private static final int WORD = 0;
-    private static final int SHARD_HASH = 1;
+    /** Each clue's {@link KeyWord}, or {@link #UNKNOWN}. One clue's values for all the calls lie together. */
+    long[] words = {};
+
+    /** Equal hashes are proof enough for a guess that two clues are equal. */
+    long[] shardHashes = {};
 
     /** For a clue that has no word, where its bytes start, and below that their length. */
-    private static final int PLACE = 2;
-
-    private static final int WIDTH = 4;
+    private long[] places = {};
 
     private final Encoder bytes = new Encoder();
-    private long[] clues = {};
 
     /** Each must then be set before it is read. */
     void clear(int count) {
-        if (WIDTH * count > clues.length) {
-            clues = new long[WIDTH * count];
+        if (count > words.length) {
+            words = new long[count];
+            shardHashes = new long[count];
+            places = new long[count];
         }
         bytes.truncate(0);
     }
 
-    void set(int at, KeyCodec codec, @Nullable Object value) {
-        if (value instanceof Integer number) {
-            setNumber(at, number);
-        } else if (value instanceof Long number && KeyWord.of(number) != KeyWord.NONE) {
-            setNumber(at, number);
-        } else if (value == null || !Plan.fitsInKey(value)) {
-            clues[WIDTH * at + WORD] = UNKNOWN;
-        } else {
-            int start = bytes.size();
-            codec.write(value, bytes);
-            int length = bytes.size() - start;
-            clues[WIDTH * at + WORD] = KeyWord.ofHighBytes(bytes.wordAt(start), length);
-            clues[WIDTH * at + SHARD_HASH] = codec.shardHash(value);
-            clues[WIDTH * at + PLACE] = (long) start << Integer.SIZE | length;
+    void setFromArgument(int at, FieldPath path, @Nullable Object argument) {
+        if (!setNumber(at, path.numberIn(argument))) {
+            set(at, path.leaf(), path.follow(argument));
         }
     }
 
-    void copy(int from, int to) {
-        for (int part = WORD; part <= PLACE; part++) {
-            clues[WIDTH * to + part] = clues[WIDTH * from + part];
+    /** {@code row} is empty if there is none such, and null if it is not at hand. */
+    void setFromRow(int at, FieldPath path, @Nullable Decoder row) {
+        if (row == null || row.remaining() == 0) {
+            words[at] = UNKNOWN;
+        } else if (!setNumber(at, path.numberIn(row.buffer(), row.position(), row.remaining()))) {
+            set(at, path.leaf(), path.follow(row.buffer(), row.position(), row.remaining()));
         }
     }
 
-    /** Its {@link KeyWord}, or {@link #UNKNOWN}. */
-    long word(int at) {
-        return clues[WIDTH * at + WORD];
-    }
-
-    /** Equal hashes are proof enough for a guess that two clues are equal. */
-    long shardHash(int at) {
-        return clues[WIDTH * at + SHARD_HASH];
+    /** Gives a call's clue the value that it has for the call before. */
+    void repeat(int at) {
+        words[at] = words[at - 1];
+        shardHashes[at] = shardHashes[at - 1];
+        places[at] = places[at - 1];
     }
 
     void appendTo(Encoder key, int at) {
-        long place = clues[WIDTH * at + PLACE];
-        if (word(at) == KeyWord.NONE) {
-            key.raw(bytes.buffer(), (int) (place >> Integer.SIZE), (int) place);
+        if (words[at] == KeyWord.NONE) {
+            key.raw(bytes.buffer(), (int) (places[at] >> Integer.SIZE), (int) places[at]);
         } else {
-            KeyWord.append(word(at), key);
+            KeyWord.append(words[at], key);
         }
     }
 
-    private void setNumber(int at, long number) {
-        clues[WIDTH * at + WORD] = KeyWord.of(number);
-        clues[WIDTH * at + SHARD_HASH] = number;
+    /** Returns false if it has no word, as {@link FieldPath#NO_NUMBER} has not. */
+    private boolean setNumber(int at, long number) {
+        long word = KeyWord.of(number);
+        words[at] = word;
+        shardHashes[at] = number;
+        return word != KeyWord.NONE;
+    }
+
+    private void set(int at, KeyCodec codec, @Nullable Object value) {
+        if (value == null || !Plan.fitsInKey(value)) {
+            words[at] = UNKNOWN;
+            return;
+        }
+        int start = bytes.size();
+        codec.write(value, bytes);
+        int length = bytes.size() - start;
+        words[at] = KeyWord.ofHighBytes(bytes.wordAt(start), length);
+        shardHashes[at] = codec.shardHash(value);
+        places[at] = (long) start << Integer.SIZE | length;
     }
 }

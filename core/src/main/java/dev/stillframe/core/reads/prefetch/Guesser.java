@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.prefetch;
 
+import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.FieldPath;
@@ -43,20 +44,27 @@ public final class Guesser {
         void sendFor(int group, Encoder key);
     }
 
+    /** In the place of a key's word: it is the key of the call before, as when both are made for one user. */
+    private static final long REPEATED = -2;
+
     private final Encoder key = new Encoder();
     private final ClueValues values = new ClueValues();
+
+    // For each guess of one level, and in that for each call: the word of its key, and its shard.
+    private long[] words = {};
+    private int[] shards = {};
 
     /** Brings the rows of calls of one method and one placement into the processor's cache, a level at a time. */
     public void warm(Plan plan, Invocation[] calls, Rows rows) {
         takeArguments(plan, calls);
         for (Plan.Guess[] level : plan.levels) {
-            for (Plan.Guess guess : level) {
-                expect(guess, calls, plan.clues.length, rows);
+            for (int i = 0; i < level.length; i++) {
+                expect(level[i], calls, i * calls.length, rows);
             }
             rows.prefetch();
-            for (Plan.Guess guess : level) {
-                if (guess.yields().length > 0) {
-                    takeYields(plan, guess, calls, rows);
+            for (int i = 0; i < level.length; i++) {
+                if (level[i].yields().length > 0) {
+                    takeYields(plan, level[i], calls, i * calls.length, rows);
                 }
             }
         }
@@ -64,15 +72,18 @@ public final class Guesser {
 
     /** Sends for the rows that a call, which must wait anyway, is nearly sure to need and would ask for only later. */
     public void sendAhead(Plan plan, Invocation call, Rows rows) {
-        takeArguments(plan, new Invocation[] {call});
+        Invocation[] calls = {call};
+        takeArguments(plan, calls);
         for (Plan.Guess[] level : plan.levels) {
             for (Plan.Guess guess : level) {
-                TableHandle table = wordOf(guess.key(), 0) == ClueValues.UNKNOWN
-                        ? null
-                        : tableOf(guess, handlesOf(guess, call), call, 0);
-                boolean named = table != null && writeKey(guess, table, 0);
+                TableHandle[] tables = handlesOf(guess, call);
+                locate(guess, calls, tables.length, 0);
+                TableHandle table = words[0] == ClueValues.UNKNOWN ? null : tables[shards[0]];
+                boolean named = table != null && writeKey(guess, table, 0, 1);
                 Decoder row = table != null && named ? rows.peek(table.group(), key) : null;
-                take(plan, guess, row, 0);
+                for (int clue : guess.yields()) {
+                    values.setFromRow(clue, plan.clues[clue], row);
+                }
                 if (row == null && table != null && named && guess.sure()) {
                     rows.sendFor(table.group(), key);
                 }
@@ -81,125 +92,121 @@ public final class Guesser {
     }
 
     private void takeArguments(Plan plan, Invocation[] calls) {
-        int width = plan.clues.length;
-        values.clear(calls.length * width);
+        values.clear(calls.length * plan.clues.length);
+        if (words.length < calls.length * plan.rows()) {
+            words = new long[calls.length * plan.rows()];
+            shards = new int[words.length];
+        }
         for (int clue : plan.fromArgument) {
             FieldPath path = plan.clues[clue];
             for (int call = 0; call < calls.length; call++) {
-                values.set(call * width + clue, path.leaf(), path.follow(calls[call].argument()));
+                values.setFromArgument(clue * calls.length + call, path, calls[call].argument());
             }
         }
     }
 
-    private void expect(Plan.Guess guess, Invocation[] calls, int width, Rows rows) {
-        TableHandle[] handles = handlesOf(guess, calls[0]);
+    /** Works out {@link #words} and {@link #shards} for one guess, from {@code first} on. */
+    private void locate(Plan.Guess guess, Invocation[] calls, int shardCount, int first) {
+        int count = calls.length;
+        int[] parts = guess.key();
+        int shardClue = shardCount == 1 ? Plan.NO_CLUE : guess.shard();
+        ServiceType service = guess.service();
+        long[] clues = values.words;
         long last = ClueValues.UNKNOWN;
-        for (int call = 0, base = 0; call < calls.length; call++, base += width) {
-            long word = wordOf(guess.key(), base);
-            if (word != ClueValues.UNKNOWN && !(word == last && repeats(guess, word, base, width))) {
-                TableHandle table = tableOf(guess, handles, calls[call], base);
-                if (table != null && guess.sought() instanceof Sought.Results) {
-                    expectResult(guess, table, word, base, rows);
-                } else if (table != null
-                        && (word == KeyWord.NONE || guess.scans() || !rows.expect(table, word))
-                        && writeKey(guess, table, base)) {
-                    rows.expect(table.group(), key, guess.scans());
-                }
+        for (int call = 0; call < count; call++) {
+            long word = clues[parts[0] * count + call];
+            for (int part = 1; part < parts.length; part++) {
+                long next = clues[parts[part] * count + call];
+                word = (word | next) == ClueValues.UNKNOWN ? ClueValues.UNKNOWN : KeyWord.concat(word, next);
             }
-            last = word;
-        }
-    }
-
-    private void expectResult(Plan.Guess guess, TableHandle results, long word, int base, Rows rows) {
-        if (word != KeyWord.NONE) {
-            rows.expectResult(results.id(), word);
-        } else if (writeKey(guess, results, base)) {
-            rows.expectResult(key);
-        }
-    }
-
-    private void takeYields(Plan plan, Plan.Guess guess, Invocation[] calls, Rows rows) {
-        TableHandle[] handles = handlesOf(guess, calls[0]);
-        int width = plan.clues.length;
-        long last = ClueValues.UNKNOWN;
-        for (int call = 0, base = 0; call < calls.length; call++, base += width) {
-            long word = wordOf(guess.key(), base);
-            if (word != ClueValues.UNKNOWN && word == last && repeats(guess, word, base, width)) {
-                for (int clue : guess.yields()) {
-                    values.copy(base - width + clue, base + clue);
-                }
+            long located = word;
+            if (word == last && word != ClueValues.UNKNOWN && (word != KeyWord.NONE || repeats(parts, call, count))) {
+                located = REPEATED;
+            } else if (shardClue == Plan.NO_CLUE) {
+                // The service may have had more shards when this was learnt.
+                int index =
+                        guess.index() == Plan.OWN_SHARD ? calls[call].shard().index() : guess.index();
+                shards[first + call] = Math.min(index, shardCount - 1);
+            } else if (clues[shardClue * count + call] == ClueValues.UNKNOWN) {
+                located = ClueValues.UNKNOWN;
             } else {
-                TableHandle table = word == ClueValues.UNKNOWN ? null : tableOf(guess, handles, calls[call], base);
-                take(plan, guess, table == null ? null : peek(guess, table, word, base, rows), base);
+                shards[first + call] = service.shardOf(values.shardHashes[shardClue * count + call], shardCount);
             }
+            words[first + call] = located;
             last = word;
         }
     }
 
-    private @Nullable Decoder peek(Plan.Guess guess, TableHandle table, long word, int base, Rows rows) {
-        Decoder row = word == KeyWord.NONE ? null : rows.peek(table, word);
-        return row == null && writeKey(guess, table, base) ? rows.peek(table.group(), key) : row;
-    }
-
-    private void take(Plan plan, Plan.Guess guess, @Nullable Decoder row, int base) {
-        for (int clue : guess.yields()) {
-            FieldPath path = plan.clues[clue];
-            values.set(
-                    base + clue,
-                    path.leaf(),
-                    row == null || row.remaining() == 0
-                            ? null
-                            : path.follow(row.buffer(), row.position(), row.remaining()));
-        }
-    }
-
-    /** Whether a call's key, which has the same word, is that of the call before it, as when both are made for one user. */
-    private boolean repeats(Plan.Guess guess, long word, int base, int width) {
-        if (word == KeyWord.NONE) {
-            for (int clue : guess.key()) {
-                if (values.shardHash(base + clue) != values.shardHash(base - width + clue)) {
-                    return false;
-                }
+    /** For a key that has no word. */
+    private boolean repeats(int[] parts, int call, int count) {
+        for (int clue : parts) {
+            if (values.shardHashes[clue * count + call] != values.shardHashes[clue * count + call - 1]) {
+                return false;
             }
         }
         return true;
     }
 
-    /** The {@link KeyWord} of some clues, or {@link ClueValues#UNKNOWN} if one is missing. */
-    private long wordOf(int[] clues, int base) {
-        long word = values.word(base + clues[0]);
-        for (int part = 1; part < clues.length; part++) {
-            long next = values.word(base + clues[part]);
-            word = (word | next) == ClueValues.UNKNOWN ? ClueValues.UNKNOWN : KeyWord.concat(word, next);
+    private void expect(Plan.Guess guess, Invocation[] calls, int first, Rows rows) {
+        TableHandle[] tables = handlesOf(guess, calls[0]);
+        locate(guess, calls, tables.length, first);
+        boolean ofResults = guess.sought() instanceof Sought.Results;
+        for (int call = 0; call < calls.length; call++) {
+            long word = words[first + call];
+            if (word < 0) {
+                continue;
+            }
+            TableHandle table = tables[shards[first + call]];
+            if (word != KeyWord.NONE && ofResults) {
+                rows.expectResult(table.id(), word);
+            } else if (word == KeyWord.NONE || guess.scans() || !rows.expect(table, word)) {
+                expectByBytes(guess, table, call, calls.length, rows);
+            }
         }
-        return word;
+    }
+
+    private void expectByBytes(Plan.Guess guess, TableHandle table, int call, int count, Rows rows) {
+        if (!writeKey(guess, table, call, count)) {
+            return;
+        }
+        if (guess.sought() instanceof Sought.Results) {
+            rows.expectResult(key);
+        } else {
+            rows.expect(table.group(), key, guess.scans());
+        }
+    }
+
+    private void takeYields(Plan plan, Plan.Guess guess, Invocation[] calls, int first, Rows rows) {
+        TableHandle[] tables = handlesOf(guess, calls[0]);
+        int count = calls.length;
+        for (int call = 0; call < count; call++) {
+            long word = words[first + call];
+            Decoder row = word < 0 ? null : peek(guess, tables[shards[first + call]], word, call, count, rows);
+            for (int clue : guess.yields()) {
+                if (word == REPEATED) {
+                    values.repeat(clue * count + call);
+                } else {
+                    values.setFromRow(clue * count + call, plan.clues[clue], row);
+                }
+            }
+        }
+    }
+
+    private @Nullable Decoder peek(Plan.Guess guess, TableHandle table, long word, int call, int count, Rows rows) {
+        Decoder row = word == KeyWord.NONE ? null : rows.peek(table, word);
+        return row == null && writeKey(guess, table, call, count) ? rows.peek(table.group(), key) : row;
     }
 
     /** For a key whose clues are all known. Returns false if it is too long. */
-    private boolean writeKey(Plan.Guess guess, TableHandle table, int base) {
+    private boolean writeKey(Plan.Guess guess, TableHandle table, int call, int count) {
         key.truncate(0).i64(table.id());
         for (int clue : guess.key()) {
-            values.appendTo(key, base + clue);
+            values.appendTo(key, clue * count + call);
         }
         return key.size() <= StateKeys.MAX_BYTES;
     }
 
     private static TableHandle[] handlesOf(Plan.Guess guess, Invocation call) {
         return guess.handles().in(call.shard().placement(), guess.sought());
-    }
-
-    /** Null if the clue for its shard is missing. */
-    private @Nullable TableHandle tableOf(Plan.Guess guess, TableHandle[] byShard, Invocation call, int base) {
-        if (guess.shard() == Plan.NO_CLUE) {
-            // The service may have had more shards when this was learnt.
-            return byShard[
-                    Math.min(
-                            guess.index() == Plan.OWN_SHARD ? call.shard().index() : guess.index(),
-                            byShard.length - 1)];
-        }
-        int clue = base + guess.shard();
-        return values.word(clue) == ClueValues.UNKNOWN
-                ? null
-                : byShard[guess.sought().service().shardOf(values.shardHash(clue), byShard.length)];
     }
 }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.prefetch;
 
+import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.codec.FieldPath;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.reads.store.TableHandle;
@@ -36,6 +37,7 @@ public final class Plan {
      */
     record Guess(
             Sought sought,
+            ServiceType service,
             boolean scans,
             int[] key,
             int shard,
@@ -117,6 +119,7 @@ public final class Plan {
                             .filter(row -> levels.getOrDefault(row.slot(), 0) == level)
                             .map(row -> new Guess(
                                     row.slot().sought(),
+                                    row.slot().sought().service(),
                                     row.slot().scans(),
                                     row.key(),
                                     row.shard(),

@@ -7,11 +7,12 @@ import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.catalog.Shard;
+import dev.stillframe.core.reads.store.ResultReader;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes, for one thread, the keys by which one method's results are kept: eight bytes for the method and the shard, and then the
+ * Holds, for one thread, the key by which one of a method's results is kept: eight bytes for the method and the shard, and then the
  * argument. Where it can, it writes that as a table's key, so that a plan can seek the result ahead just as it does a row.
  */
 public final class CallKey {
@@ -28,7 +29,14 @@ public final class CallKey {
     /** Null once an argument has held a null, which no key can. */
     private @Nullable KeyCodec asKey;
 
-    public CallKey(ServiceMethod method, Form form) {
+    private final Encoder bytes;
+    private long prefix;
+    private long word;
+    private long hash;
+
+    /** A thread's keys of one form share one {@code buffer}, so only the last that was set is whole. */
+    public CallKey(ServiceMethod method, Form form, Encoder buffer) {
+        this.bytes = buffer;
         this.argument = method.argument();
         this.formBits = 1 + form.ordinal();
         this.asKey = form == Form.VALUE ? argument.asKey() : null;
@@ -50,26 +58,60 @@ public final class CallKey {
         return asKey != null;
     }
 
-    /** Writes the key of an admitted argument in the place of what a buffer held. It runs no service code. Returns the argument's {@link KeyWord}, or none. */
-    public long write(long prefix, @Nullable Object value, Encoder out) {
-        long word = asKey == null ? KeyWord.NONE : asKey.word(value);
-        if (word == KeyWord.NONE) {
-            writeBytes(prefix, value, out);
-        } else {
-            KeyWord.append(word, out.truncate(0).i64(prefix));
+    /** Takes an argument that has a {@link KeyWord}, and otherwise returns false. */
+    public boolean setIfWord(long nextPrefix, @Nullable Object value) {
+        prefix = nextPrefix;
+        word = asKey == null ? KeyWord.NONE : asKey.word(value);
+        hash = ResultReader.hashOf(prefix, word);
+        return word != KeyWord.NONE;
+    }
+
+    /** Takes any admitted argument. It runs no service code. */
+    public void set(long nextPrefix, @Nullable Object value) {
+        if (!setIfWord(nextPrefix, value)) {
+            write(value);
+            hash = ResultReader.hashOf(bytes.buffer(), bytes.size());
         }
+    }
+
+    /** For {@link Form#JSON}: takes the argument as its client wrote it. */
+    public void setText(long nextPrefix, byte[] json) {
+        prefix = nextPrefix;
+        word = KeyWord.NONE;
+        bytes.truncate(0).i64(prefix | formBits).raw(json);
+        hash = ResultReader.hashOf(bytes.buffer(), bytes.size());
+    }
+
+    public long prefix() {
+        return prefix;
+    }
+
+    /** The argument's {@link KeyWord}, or none. */
+    public long word() {
         return word;
     }
 
-    private void writeBytes(long prefix, @Nullable Object value, Encoder out) {
+    public long hash() {
+        return hash;
+    }
+
+    /** The whole key. */
+    public Encoder bytes() {
+        if (word != KeyWord.NONE) {
+            KeyWord.append(word, bytes.truncate(0).i64(prefix));
+        }
+        return bytes;
+    }
+
+    private void write(@Nullable Object value) {
         if (asKey != null) {
             try {
-                asKey.write(value, out.truncate(0).i64(prefix));
+                asKey.write(value, bytes.truncate(0).i64(prefix));
                 return;
             } catch (BadValueException _) {
                 asKey = null;
             }
         }
-        argument.writeAdmitted(value, out.truncate(0).i64(prefix | formBits));
+        argument.writeAdmitted(value, bytes.truncate(0).i64(prefix | formBits));
     }
 }

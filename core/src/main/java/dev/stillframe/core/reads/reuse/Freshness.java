@@ -14,10 +14,10 @@ import java.lang.invoke.VarHandle;
 public final class Freshness {
     private final ChangeStamps stamps;
     private final Cursor cursor;
-    /** By group, the last {@link #turn} in which its window was seen to cover the frame. */
+    /** By group, the last {@link #turn} in which its window was seen to cover the frame, with no stop since the turn began. */
     private final long[] coveredIn = new long[Topology.MOST_GROUPS];
 
-    private long turn;
+    private long turn = 1;
     private long frame;
     private int stops;
 
@@ -28,9 +28,11 @@ public final class Freshness {
 
     /** Sets the frame to compare with. It comes before any row is read there. */
     public void moveTo(long nextFrame) {
-        turn++;
+        int nextStops = stamps.stops();
+        // Reads that follow one another mostly share a frame, and what was seen of the windows still holds for them.
+        turn += nextFrame == frame && nextStops == stops ? 0 : 1;
         frame = nextFrame;
-        stops = stamps.stops();
+        stops = nextStops;
     }
 
     public long frame() {
@@ -51,13 +53,12 @@ public final class Freshness {
     public boolean holds(long mark, long readAt, int stopsThen) {
         int group = ChangeStamps.groupOf(mark);
         return (coveredIn[group] == turn || isCovered(group))
-                && stopsThen <= stops
-                && !stamps.hasStoppedSince(group, stopsThen)
+                && (stopsThen == stops || (stopsThen < stops && !stamps.hasStoppedSince(group, stopsThen)))
                 && stamps.isUnchangedSince(mark, Math.min(readAt, frame));
     }
 
     private boolean isCovered(int group) {
-        boolean covered = cursor.heightAt(group, frame) >= 0;
+        boolean covered = cursor.heightAt(group, frame) >= 0 && !stamps.hasStoppedSince(group, stops);
         coveredIn[group] = covered ? turn : 0;
         return covered;
     }

@@ -37,17 +37,24 @@ public final class Gains {
 
     /** A first test, for a call whose shard key is a number. */
     public boolean mayWant(long shardKey) {
-        return isSampled((int) ((shardKey * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SHARD_KEY_BITS)), SHARD_KEY_BITS);
+        return isSampled(
+                (int) ((shardKey * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - Byte.SIZE)),
+                SHARD_KEY_BITS + verdict.thinning());
     }
 
     /** Whether to look for a call, and keep it. {@code sifted} says that it has passed {@link #mayWant}. */
     public boolean wants(int argumentHash, boolean sifted) {
-        return isSampled(argumentHash, sifted ? SAMPLE_BITS - SHARD_KEY_BITS : SAMPLE_BITS);
+        return isSampled(argumentHash, sifted ? SAMPLE_BITS - SHARD_KEY_BITS : SAMPLE_BITS + verdict.thinning());
     }
 
     /** Whether most calls are likely to be found, so that their rows are not worth seeking ahead. */
     public boolean keepsAll() {
         return mode == Payoff.Mode.KEEPING;
+    }
+
+    /** Whether all calls are being kept for a moment, to see what that brings. */
+    public boolean isOnTrial() {
+        return mode == Payoff.Mode.TRYING;
     }
 
     public void found(long gain) {

@@ -1,6 +1,7 @@
 package dev.stillframe.core.reads.reuse;
 
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.KeyWord;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -11,7 +12,8 @@ import java.util.Arrays;
  *
  * <pre>
  * its frame (8) | its scope, and whether it was called by number (4) | the store's stops (4) | its {@link Charges} (28)
- * how many marks (2) | its key's length (2) | its {@link CallKey} | the marks (8 each) | the result's length (2) | the result
+ * how many marks (2) | the length of its key's bytes (2) | its {@link CallKey}'s prefix (8) and word (8) | the marks (8 each)
+ * its key's bytes, if that has no word | the result's length (2) | the result
  * </pre>
  */
 public final class KeptResult {
@@ -27,7 +29,9 @@ public final class KeptResult {
     private static final int DEPTH = 42;
     private static final int MARKS = 44;
     private static final int KEY_LENGTH = 46;
-    private static final int KEY = 48;
+    private static final int PREFIX = 48;
+    private static final int WORD = 56;
+    private static final int FIRST_MARK = 64;
 
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
@@ -45,8 +49,8 @@ public final class KeptResult {
 
     /** Writes all that comes before the result, with the marks of the part that has just been closed. */
     public static void begin(
-            Encoder out, int scope, Encoder key, Freshness at, Charges charges, Dependencies read, int marks) {
-        out.truncate(0).i64(at.frame()).reserve(KEY);
+            Encoder out, int scope, CallKey key, Freshness at, Charges charges, Dependencies read, int marks) {
+        out.truncate(0).i64(at.frame()).reserve(FIRST_MARK);
         byte[] entry = out.buffer();
         INT.set(entry, SCOPE, scope);
         INT.set(entry, STOPS, at.stops());
@@ -59,10 +63,14 @@ public final class KeptResult {
         CHAR.set(entry, CALLS, (char) charges.calls());
         CHAR.set(entry, DEPTH, (char) charges.depth());
         CHAR.set(entry, MARKS, (char) marks);
-        CHAR.set(entry, KEY_LENGTH, (char) key.size());
-        out.truncate(KEY).raw(key.buffer(), 0, key.size());
+        int keyLength = key.word() == KeyWord.NONE ? key.bytes().size() : 0;
+        CHAR.set(entry, KEY_LENGTH, (char) keyLength);
+        out.truncate(PREFIX).i64(key.prefix()).i64(key.word());
         for (int i = 0; i < marks; i++) {
             out.i64(read.mark(i));
+        }
+        if (keyLength > 0) {
+            out.raw(key.bytes().buffer(), 0, keyLength);
         }
         out.u8(0).u8(0);
     }
@@ -73,9 +81,15 @@ public final class KeptResult {
         CHAR.set(out.buffer(), start - Character.BYTES, (char) (out.size() - start));
     }
 
-    public static boolean isOf(byte[] entry, int scope, Encoder key) {
-        return (int) INT.get(entry, SCOPE) == scope
-                && Arrays.equals(entry, KEY, marksStart(entry), key.buffer(), 0, key.size());
+    public static boolean isOf(byte[] entry, int scope, CallKey key) {
+        return (long) LONG.get(entry, WORD) == key.word()
+                && (long) LONG.get(entry, PREFIX) == key.prefix()
+                && (int) INT.get(entry, SCOPE) == scope
+                && (key.word() != KeyWord.NONE || hasBytes(entry, key.bytes()));
+    }
+
+    private static boolean hasBytes(byte[] entry, Encoder key) {
+        return Arrays.equals(entry, keyStart(entry), keyEnd(entry), key.buffer(), 0, key.size());
     }
 
     /** Whether all that it read is the same at another frame. */
@@ -107,18 +121,22 @@ public final class KeptResult {
     }
 
     public static long mark(byte[] entry, int index) {
-        return (long) LONG.get(entry, marksStart(entry) + Long.BYTES * index);
+        return (long) LONG.get(entry, FIRST_MARK + Long.BYTES * index);
     }
 
     public static int resultStart(byte[] entry) {
-        return marksStart(entry) + Long.BYTES * marks(entry) + Character.BYTES;
+        return keyEnd(entry) + Character.BYTES;
     }
 
     public static int resultLength(byte[] entry) {
         return (char) CHAR.get(entry, resultStart(entry) - Character.BYTES);
     }
 
-    private static int marksStart(byte[] entry) {
-        return KEY + (char) CHAR.get(entry, KEY_LENGTH);
+    private static int keyStart(byte[] entry) {
+        return FIRST_MARK + Long.BYTES * marks(entry);
+    }
+
+    private static int keyEnd(byte[] entry) {
+        return keyStart(entry) + (char) CHAR.get(entry, KEY_LENGTH);
     }
 }

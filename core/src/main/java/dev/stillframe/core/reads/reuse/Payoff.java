@@ -19,17 +19,21 @@ public final class Payoff {
         RESTING
     }
 
-    /** @param sample picks the arguments that are sampled */
-    record Verdict(Mode mode, int sample) {}
+    /**
+     * @param sample picks the arguments that are sampled
+     * @param thinning how often that has been halved, since a method that has long been sampled in vain should cost less
+     */
+    record Verdict(Mode mode, int sample, int thinning) {}
 
     // These count reports.
     private static final int TRIAL = 4;
     private static final int REVIEW = 32;
     private static final int FIRST_PAUSE = 64;
+    private static final int THIN_PAUSE = 1 << 12;
     private static final int LONGEST_PAUSE = 1 << 14;
 
     private final int leastSampledCalls;
-    private Verdict verdict = new Verdict(Mode.TRYING, 0);
+    private Verdict verdict = new Verdict(Mode.TRYING, 0, 0);
     private int pause = FIRST_PAUSE;
     /** For how many reports the sample has been kept. All other arguments get as long to catch up. */
     private int sampleAge;
@@ -103,7 +107,7 @@ public final class Payoff {
     }
 
     private void begin(Mode mode, int sample) {
-        verdict = new Verdict(mode, sample);
+        verdict = new Verdict(mode, sample, pause < THIN_PAUSE ? 0 : 2);
         reports = 0;
         soughtCalls = 0;
         gain = 0;

@@ -14,6 +14,9 @@ public final class Prices {
     /** To look for a result in vain. */
     public static final int MISS = 150;
 
+    /** To note a call among the {@link SeenCalls}. */
+    public static final int FIRST_SIGHT = 80;
+
     private static final int FIND = 220;
     private static final int KEEP = 400;
     private static final int MARK = 5;
@@ -25,8 +28,8 @@ public final class Prices {
         return FIND + (long) MARK * marks + (form == Form.JSON ? -resultBytes / 2 : resultBytes);
     }
 
-    /** To note a result's rows, encode it and store it, which also pushes out other results. */
-    public static long ofKeeping(int marks, int resultBytes) {
-        return KEEP + 6L * MARK * marks + 2L * resultBytes;
+    /** To note a result's rows, encode it and store it, which also pushes out other results. JSON is only copied. */
+    public static long ofKeeping(Form form, int marks, int resultBytes) {
+        return KEEP + 6L * MARK * marks + (form == Form.JSON ? resultBytes / 2 : 2L * resultBytes);
     }
 }

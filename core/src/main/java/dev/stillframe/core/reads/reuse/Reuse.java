@@ -8,10 +8,14 @@ import dev.stillframe.core.reads.store.Store;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** What a node's lanes share in order to reuse results. Any thread may use it. */
 public final class Reuse {
     private static final int CALLS_PER_REPORT = 256;
+
+    /** The largest ring goes with several seconds of a busy reader's calls. */
+    private static final int RING_BYTES_PER_SEEN_CALL = 1024;
 
     /**
      * One placement's part. A result holds only in the scope that made it, since code and shards may differ in any other.
@@ -34,6 +38,7 @@ public final class Reuse {
     private final Map<Placement, Scope> scopes = new WeakHashMap<>();
 
     private int scopesMade;
+    private @Nullable SeenCalls seen;
 
     public Reuse(Store store) {
         this(store, CALLS_PER_REPORT);
@@ -51,6 +56,13 @@ public final class Reuse {
 
     public ResultRing ring() {
         return store.results();
+    }
+
+    public synchronized SeenCalls seen() {
+        if (seen == null) {
+            seen = new SeenCalls((int) (ring().mostBytes() / RING_BYTES_PER_SEEN_CALL));
+        }
+        return seen;
     }
 
     public synchronized Scope scopeOf(Placement placement) {

@@ -87,29 +87,48 @@ final class Bucket {
         return writeNumber((target << LENGTH_BITS) | length, POINTER_BYTES, into, writeKey(form, word, POINTER, into));
     }
 
-    /** A key's entry, or {@link #NO_ENTRY}. */
-    static int search(Region memory, long bucket, int form, long word) {
+    /** A key's entry, or {@link #NO_ENTRY}. Here and below, {@code line} is the bucket's {@link Region#line}. */
+    static int search(Region memory, long line, int form, long word) {
         // One word holds an entry's form and up to seven bytes of its key.
         int beyond = keyBytes(form) & Long.BYTES;
         int unused = Long.SIZE - Byte.SIZE * (1 + keyBytes(form)) + beyond;
         long wanted = (long) form << (Long.SIZE - FORM_SHIFT) | word >>> beyond << unused;
-        long mask = (-1L << unused) & ~((long) POINTER << (Long.SIZE - Byte.SIZE));
-        for (int at = Long.BYTES; at < BYTES; ) {
-            int from = Math.min(at, BYTES - Long.BYTES);
-            long start = memory.word(bucket + from) << (Byte.SIZE * (at - from));
+        int entry = search(memory, line, Long.BYTES, wanted, unused);
+        while (beyond != 0 && entry != NO_ENTRY && memory.word(line + startOf(entry) + 1) != word) {
+            entry = search(memory, line, entry >> Byte.SIZE, wanted, unused);
+        }
+        return entry;
+    }
+
+    /** The same for a key of fewer than eight bytes. */
+    static int searchShort(Region memory, long line, int form, long word) {
+        int unused = Long.SIZE - Byte.SIZE * form;
+        return search(memory, line, Long.BYTES, (long) form << (Long.SIZE - FORM_SHIFT) | word << unused, unused);
+    }
+
+    /** The next entry that starts with a word, apart from its value's length and the word's last bits. */
+    private static int search(Region memory, long line, int first, long wanted, int unusedBits) {
+        long mask = (-1L << unusedBits) & ~((long) POINTER << (Long.SIZE - Byte.SIZE));
+        for (int at = first; at < BYTES; ) {
+            long start = at <= ROOM_BYTES
+                    ? memory.word(line + at)
+                    : memory.word(line + ROOM_BYTES) << (Byte.SIZE * (at - ROOM_BYTES));
             int header = (int) (start >>> (Long.SIZE - Byte.SIZE));
-            int end = at + ENTRY_BYTES[header];
-            if ((start & mask) == wanted && end <= BYTES && (beyond == 0 || memory.word(bucket + at + 1) == word)) {
-                return (end << Byte.SIZE) | header;
+            at += ENTRY_BYTES[header];
+            if ((start & mask) == wanted) {
+                return at <= BYTES ? (at << Byte.SIZE) | header : NO_ENTRY;
             }
-            at = end;
         }
         return NO_ENTRY;
     }
 
+    private static int startOf(int entry) {
+        return (entry >> Byte.SIZE) - ENTRY_BYTES[entry & 0xFF];
+    }
+
     /** For {@link #stampOf} and {@link #hasSpilled}. The writer raises the stamp before it changes anything else. */
-    static long state(Region memory, long bucket) {
-        return memory.word(bucket);
+    static long state(Region memory, long line) {
+        return memory.word(line);
     }
 
     static long stampOf(long state) {
@@ -129,14 +148,14 @@ final class Bucket {
         return entry & POINTER;
     }
 
-    static void copyValue(Region memory, long bucket, int entry, byte[] into) {
+    static void copyValue(Region memory, long line, int entry, byte[] into) {
         int end = entry >> Byte.SIZE;
-        Keys.setWord(into, 0, wordBefore(memory, bucket + Math.max(end - Long.BYTES, Long.BYTES)));
-        Keys.setWord(into, Long.BYTES, wordBefore(memory, bucket + end));
+        Keys.setWord(into, 0, wordBefore(memory, line + Math.max(end - Long.BYTES, Long.BYTES)));
+        Keys.setWord(into, Long.BYTES, wordBefore(memory, line + end));
     }
 
-    static long pointer(Region memory, long bucket, int entry) {
-        return wordBefore(memory, bucket + (entry >> Byte.SIZE)) & ((1L << (POINTER_BYTES * Byte.SIZE)) - 1);
+    static long pointer(Region memory, long line, int entry) {
+        return wordBefore(memory, line + (entry >> Byte.SIZE)) & ((1L << (POINTER_BYTES * Byte.SIZE)) - 1);
     }
 
     static long targetOf(long pointer) {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.store;
 
+import dev.stillframe.core.codec.FlatReader;
 import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.reads.store.Cursor.Found;
 import java.lang.invoke.VarHandle;
@@ -10,9 +11,10 @@ final class HashReader {
     private static final int MOST_EXPECTED = 128;
 
     private final Cells cells;
+    private final Region memory;
     private final Leaf leaf;
     private final Lines lines;
-    private final byte[] value = new byte[Bucket.WHOLE_LEAF];
+    private final byte[] value = new byte[Bucket.WHOLE_LEAF + FlatReader.PADDING];
 
     // The expected rows whose buckets may point to more lines.
     private final long[] addresses = new long[MOST_EXPECTED];
@@ -26,12 +28,13 @@ final class HashReader {
 
     HashReader(Cells cells, Leaf leaf, Lines lines) {
         this.cells = cells;
+        this.memory = cells.region;
         this.leaf = leaf;
         this.lines = lines;
     }
 
     Found find(HashIndex index, byte[] key, int keyLength, long frame) {
-        return find(
+        return probe(
                 index,
                 Bucket.formOf(keyLength, index.skip),
                 Bucket.wordOf(key, keyLength, index.skip),
@@ -42,45 +45,61 @@ final class HashReader {
 
     /** By a {@link KeyWord}. A row that only a search of its leaf would find is unknown. */
     Found find(HashIndex index, long keyWord, long frame) {
-        return find(index, Bucket.formOf(KeyWord.length(keyWord), 0), KeyWord.bytes(keyWord), null, 0, frame);
-    }
-
-    private Found find(HashIndex index, int form, long word, byte @Nullable [] key, int keyLength, long frame) {
+        int form = KeyWord.length(keyWord) + 1;
+        long word = KeyWord.bytes(keyWord);
         int generation = cells.generation();
         if (!index.serves(frame)) {
             return Found.UNKNOWN;
         }
-        Region memory = cells.region;
+        long line = memory.line(index.addressOf(index.homeOf(form, word)));
+        int entry = Bucket.searchShort(memory, line, form, word);
+        // About one row in 25 is not in its first bucket.
+        return entry == Bucket.NO_ENTRY
+                ? probe(index, form, word, null, 0, frame)
+                : take(line, entry, null, 0, frame, generation);
+    }
+
+    private Found probe(HashIndex index, int form, long word, byte @Nullable [] key, int keyLength, long frame) {
+        int generation = cells.generation();
+        if (!index.serves(frame)) {
+            return Found.UNKNOWN;
+        }
         int home = index.homeOf(form, word);
         for (int probe = 0; probe < HashIndex.PROBES; probe++) {
-            long bucket = index.addressOf(home ^ probe);
-            int entry = Bucket.search(memory, bucket, form, word);
-            long pointer = 0;
-            if (Bucket.isPointer(entry)) {
-                pointer = Bucket.pointer(memory, bucket, entry);
-            } else if (entry != Bucket.NO_ENTRY) {
-                Bucket.copyValue(memory, bucket, entry, value);
+            long line = memory.line(index.addressOf(home ^ probe));
+            int entry = Bucket.search(memory, line, form, word);
+            if (entry != Bucket.NO_ENTRY) {
+                return take(line, entry, key, keyLength, frame, generation);
             }
-            // The frame was sealed before all this, so any change that has disturbed it has a later stamp.
-            VarHandle.loadLoadFence();
-            long state = Bucket.state(memory, bucket);
-            if (Bucket.stampOf(state) > frame || !cells.isStill(generation)) {
+            boolean spilled = Bucket.hasSpilled(Bucket.state(memory, line));
+            if (isDisturbed(line, frame, generation)) {
                 return Found.UNKNOWN;
             }
-            inLeaf = false;
-            if (Bucket.isPointer(entry)) {
-                return follow(pointer, key, keyLength, index.skip, generation) ? Found.FOUND : Found.UNKNOWN;
-            }
-            if (entry != Bucket.NO_ENTRY) {
-                length = Bucket.valueLength(entry);
-                offset = Bucket.VALUE_END - length;
-                return Found.FOUND;
-            }
-            if (!Bucket.hasSpilled(state)) {
+            if (!spilled) {
                 return index.partial ? Found.UNKNOWN : Found.ABSENT;
             }
         }
         return Found.UNKNOWN;
+    }
+
+    private Found take(long line, int entry, byte @Nullable [] key, int keyLength, long frame, int generation) {
+        inLeaf = false;
+        if (Bucket.isPointer(entry)) {
+            long pointer = Bucket.pointer(memory, line, entry);
+            return !isDisturbed(line, frame, generation) && follow(pointer, key, keyLength, generation)
+                    ? Found.FOUND
+                    : Found.UNKNOWN;
+        }
+        Bucket.copyValue(memory, line, entry, value);
+        length = Bucket.valueLength(entry);
+        offset = Bucket.VALUE_END - length;
+        return isDisturbed(line, frame, generation) ? Found.UNKNOWN : Found.FOUND;
+    }
+
+    /** Of what has just been read in a bucket. The frame was sealed before that, so any change that has disturbed it has a later stamp. */
+    private boolean isDisturbed(long line, long frame, int generation) {
+        VarHandle.loadLoadFence();
+        return Bucket.stampOf(Bucket.state(memory, line)) > frame || !cells.isStill(generation);
     }
 
     byte[] buffer() {
@@ -100,7 +119,7 @@ final class HashReader {
     }
 
     void expect(HashIndex index, long keyWord) {
-        expect(index, Bucket.formOf(KeyWord.length(keyWord), 0), KeyWord.bytes(keyWord));
+        expect(index, KeyWord.length(keyWord) + 1, KeyWord.bytes(keyWord));
     }
 
     private void expect(HashIndex index, int form, long word) {
@@ -119,12 +138,11 @@ final class HashReader {
     /** What it reads may be garbage, which only makes it load the wrong lines. */
     void prefetch() {
         lines.load();
-        Region memory = cells.region;
         for (int row = 0; row < pointing; row++) {
-            long bucket = addresses[row];
+            long bucket = memory.line(addresses[row]);
             int entry = Bucket.search(memory, bucket, forms[row], words[row]);
             if (entry == Bucket.NO_ENTRY && Bucket.hasSpilled(Bucket.state(memory, bucket))) {
-                bucket ^= Bucket.BYTES;
+                bucket = memory.line(addresses[row] ^ Bucket.BYTES);
                 entry = Bucket.search(memory, bucket, forms[row], words[row]);
             }
             if (Bucket.isPointer(entry)) {
@@ -140,7 +158,7 @@ final class HashReader {
         lines.load();
     }
 
-    private boolean follow(long pointer, byte @Nullable [] key, int keyLength, int skip, int generation) {
+    private boolean follow(long pointer, byte @Nullable [] key, int keyLength, int generation) {
         length = Bucket.lengthOf(pointer);
         if (length != Bucket.WHOLE_LEAF) {
             offset = 0;
@@ -151,6 +169,7 @@ final class HashReader {
             return false;
         }
         inLeaf = true;
+        int skip = Table.prefixLength(Table.idOf(key, keyLength));
         int cell = Cells.cellAt(Bucket.targetOf(pointer));
         int mark = cell != Cells.NONE && leaf.load(cell, generation) ? leaf.search(key, keyLength, skip) : Leaf.NO_ROW;
         offset = leaf.valueStart();

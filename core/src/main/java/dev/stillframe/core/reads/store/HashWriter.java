@@ -151,7 +151,7 @@ final class HashWriter {
         boolean spilled = true;
         for (int probe = 0; spilled && probe < HashIndex.PROBES; probe++) {
             long bucket = index.addressOf(edit.home ^ probe);
-            int old = Bucket.search(cells.region, bucket, edit.form, edit.word);
+            int old = Bucket.search(cells.region, cells.region.line(bucket), edit.form, edit.word);
             if (old != Bucket.NO_ENTRY) {
                 if (Bucket.replace(memory, bucket, old, edit.entry, edit.size, edit.stamp)) {
                     return;
@@ -159,7 +159,7 @@ final class HashWriter {
                 Bucket.remove(memory, bucket, old, edit.stamp);
                 break;
             }
-            spilled = Bucket.hasSpilled(Bucket.state(cells.region, bucket));
+            spilled = Bucket.hasSpilled(Bucket.state(cells.region, cells.region.line(bucket)));
         }
         if (edit.size > 0) {
             insert(memory, index, edit);
@@ -173,7 +173,7 @@ final class HashWriter {
             if (Bucket.add(memory, bucket, edit.entry, edit.size, edit.stamp)) {
                 return;
             }
-            if (!Bucket.hasSpilled(Bucket.state(cells.region, bucket))) {
+            if (!Bucket.hasSpilled(Bucket.state(cells.region, cells.region.line(bucket)))) {
                 index.countSpill();
                 Bucket.spill(memory, bucket, edit.stamp);
             }

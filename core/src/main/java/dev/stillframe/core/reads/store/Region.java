@@ -18,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  * writable page, used or not. A small one is an array that grows.
  */
 final class Region {
+    static final int LINE_BYTES = 64;
+
+    /** It changes no address, and shows the JIT that each lies in {@link #ADDRESS_SPACE}. */
+    private static final long ADDRESS_MASK = -1L >>> 2;
+
     private static final long MOST_HEAP_BYTES = 8 << 20;
     private static final long HUGE_PAGE_BYTES = 2 << 20;
     private static final boolean LINUX = System.getProperty("os.name", "").equals("Linux");
@@ -73,13 +78,18 @@ final class Region {
         return memory;
     }
 
-    /** Eight bytes, as a big-endian number. */
-    long word(long offset) {
+    /** Checks that a whole cache line lies inside, and returns its place. */
+    long line(long offset) {
+        return address + Objects.checkIndex(offset, mostBytes - LINE_BYTES + 1);
+    }
+
+    /** Eight bytes, as a big-endian number. They lie in a {@link #line}, so they need no check of their own. */
+    long word(long place) {
         if (address == 0) {
-            return memory.get(BIG_ENDIAN, offset);
+            return memory.get(BIG_ENDIAN, place);
         }
         try {
-            return ADDRESS_SPACE.get(BIG_ENDIAN, address + Objects.checkIndex(offset, mostBytes - Long.BYTES + 1));
+            return ADDRESS_SPACE.get(BIG_ENDIAN, place & ADDRESS_MASK);
         } finally {
             Reference.reachabilityFence(this);
         }

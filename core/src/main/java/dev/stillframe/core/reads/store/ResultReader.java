@@ -62,7 +62,7 @@ public final class ResultReader {
         if (memory != null) {
             long sum = 0;
             for (int i = 0; i < expected; i++) {
-                sum += memory.word(ring.bucketOf(hashes[i]));
+                sum += memory.word(memory.line(ring.bucketOf(hashes[i])));
             }
             for (int i = 0; i < expected; i++) {
                 int place = placeOf(hashes[i]);
@@ -71,7 +71,7 @@ public final class ResultReader {
                 searched[place + 1] = hashes[i];
             }
             for (int i = 0; i < expected; i++) {
-                sum += touch(memory, ring.startOf(hashes[i]), ResultRing.lengthOf(hashes[i]) - Long.BYTES);
+                sum += touch(memory, ring.startOf(hashes[i]), ResultRing.lengthOf(hashes[i]));
             }
             // The sum is kept, or the compiler would leave the loads out.
             hashes[0] = sum;
@@ -94,10 +94,14 @@ public final class ResultReader {
     }
 
     /** Loads an entry's first four lines. The processor fetches the rest of a longer one by itself. */
-    private static long touch(Region memory, long start, int lastWord) {
-        return memory.word(start)
-                + memory.word(start + Math.min(LINE_BYTES, lastWord))
-                + memory.word(start + Math.min(2 * LINE_BYTES, lastWord))
-                + memory.word(start + Math.min(3 * LINE_BYTES, lastWord));
+    private static long touch(Region memory, long start, int length) {
+        long first = start & -LINE_BYTES;
+        long last = Math.min(first + 3 * LINE_BYTES, Math.max(first, (start + length - 1) & -LINE_BYTES));
+        long end = memory.line(last);
+        long line = end - (last - first);
+        return memory.word(line)
+                + memory.word(Math.min(end, line + LINE_BYTES))
+                + memory.word(Math.min(end, line + 2 * LINE_BYTES))
+                + memory.word(end);
     }
 }

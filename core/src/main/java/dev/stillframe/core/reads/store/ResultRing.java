@@ -67,6 +67,11 @@ public final class ResultRing {
         return Math.min(MOST_UNITS << UNIT_SHIFT, 1 << segmentShift);
     }
 
+    /** What its entries can take at most, which is a power of two. */
+    public long mostBytes() {
+        return (long) SEGMENTS << segmentShift;
+    }
+
     /** Whether it has any memory to keep entries in. */
     public boolean hasRoom() {
         return allowedSegments > 0;
@@ -129,16 +134,16 @@ public final class ResultRing {
 
     /** The slot with a hash's tag, whose entry may be gone, or {@link #NONE}. */
     long slotOf(Region memory, long hash) {
-        long bucket = bucketOf(hash);
+        long line = memory.line(bucketOf(hash));
         long tag = tagOf(hash);
-        // A jump out of the loop would be mispredicted.
-        long found = NONE;
+        // Most entries are in their buckets' first slots, which fill first.
         for (int at = 0; at < BUCKET_BYTES; at += Long.BYTES) {
-            long slot = memory.word(bucket + at);
-            long matches = ((slot >>> TAG_SHIFT ^ tag) - 1) >> (Long.SIZE - 1);
-            found ^= (found ^ slot) & matches;
+            long slot = memory.word(line + at);
+            if (slot >>> TAG_SHIFT == tag) {
+                return slot;
+            }
         }
-        return found;
+        return NONE;
     }
 
     /** Where a slot's entry lies in the region. */
@@ -232,7 +237,7 @@ public final class ResultRing {
         long place = bucket;
         long oldest = Long.MAX_VALUE;
         for (long at = bucket; at < bucket + BUCKET_BYTES; at += Long.BYTES) {
-            long slot = memory.word(at);
+            long slot = memory.word(memory.line(bucket) + at - bucket);
             if (slot != NONE && slot >>> TAG_SHIFT == tagOf(hash)) {
                 return at;
             }

@@ -5,7 +5,6 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.codec.JsonOutput;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -14,8 +13,8 @@ public final class Heights {
     private static final int MOST_GROUPS = 1 << 16;
 
     /** In a large cluster a page names dozens of groups. */
-    private static final byte[][] NAMES =
-            IntStream.range(0, Topology.MOST_GROUPS).mapToObj(Heights::nameOf).toArray(byte[][]::new);
+    private static final JsonOutput.Literal[] NAMES =
+            IntStream.range(0, Topology.MOST_GROUPS).mapToObj(Heights::nameOf).toArray(JsonOutput.Literal[]::new);
 
     /** By group, each height plus one, so that zero means untouched. */
     private long[] marks;
@@ -96,17 +95,21 @@ public final class Heights {
     /** An object, by the groups' names. */
     public void writeJson(JsonOutput out) {
         out.write('{');
-        for (int first = next(0), group = first; group >= 0; group = next(group + 1)) {
-            if (group > first) {
-                out.write(',');
+        boolean first = true;
+        for (int group = 0; group < marks.length; group++) {
+            if (marks[group] != 0) {
+                if (!first) {
+                    out.write(',');
+                }
+                first = false;
+                out.write(group < NAMES.length ? NAMES[group] : nameOf(group));
+                out.number(of(group));
             }
-            out.write(group < NAMES.length ? NAMES[group] : nameOf(group));
-            out.number(of(group));
         }
         out.write('}');
     }
 
-    private static byte[] nameOf(int group) {
-        return ("\"" + Topology.groupName(group) + "\":").getBytes(StandardCharsets.US_ASCII);
+    private static JsonOutput.Literal nameOf(int group) {
+        return JsonOutput.Literal.of("\"" + Topology.groupName(group) + "\":");
     }
 }

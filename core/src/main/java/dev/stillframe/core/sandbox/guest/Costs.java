@@ -215,11 +215,25 @@ public final class Costs {
     private static long weighAll(Iterable<?> parts, boolean deep, boolean plainOnly) {
         int frames = Meter.current().enter(2, 0, 1);
         long weight = 2;
-        for (Object part : parts) {
-            weight += weigh(plainOnly && part != null && Values.parts(part) != null ? null : part, deep);
+        if (parts instanceof MeteredList<?> list && areIntegers(list)) {
+            Meter.charge(list.size(), 0);
+            weight += list.size();
+        } else {
+            for (Object part : parts) {
+                weight += weigh(plainOnly && part != null && Values.parts(part) != null ? null : part, deep);
+            }
         }
         Meter.current().frames = frames;
         return weight;
+    }
+
+    private static boolean areIntegers(MeteredList<?> list) {
+        for (int i = 0; i < list.size(); i++) {
+            if (!(list.get(i) instanceof Integer)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static long length(@Nullable Object value) {
