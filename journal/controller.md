@@ -89,11 +89,9 @@ number. Nodes then refuse each other's rosters, and that node must be replaced. 
    They can travel as the dates do: a version in the `Notice`, agreed through the row. `KeyCheck`, `TomlEdit` and `TomlLayout` can then go.
 2. **Only changes of nodes, `replace` and `config` update a stale file.** `messages`, `timers`, `backup`, `bootstrap`, `rotate` and `upgrade` refuse it, and name `config --save`. Self-repair makes files stale
    with no operator, so by then they must call `Refresh` themselves. A folder whose every listed node has left cannot find the cluster at all.
-3. **Zones.** Each node's `site` is in every stored roster, and `apply` sets it. The controller cannot read it. Carry it into `Seat`, move `HostSpread`'s rule into `Transition.whyUnsafe`, and check it before each agreement. Today only the command checks hosts, once for the whole wish.
-4. **Spares.** Make a spare a shared node that holds nothing, which `NextEpoch.build` now drops. It is then a member, is in the roll call, and needs no `Enrolment` or watching command. `Roster.reaching` already gives a replica that moves to it a new generation.
-   Repair is then a `Goal` that the controller wishes for by itself. `Vacating` will not do for it: it stops the old node first, and the copy must begin with no vote. An idle controller calls no roll, so it must learn of silence in a cheaper way.
+3. **Zones** are done: see [zones and spares](zones-and-spares.md).
+4. **So are spares.**
 5. **A wish cannot simply be withdrawn.** A waiting `group remove` ends only when another wish takes its place.
 6. **The simulator** has no addresses or generations, so `Roster`, `Refresh`, `replace` and knocks are tested only on real processes and in unit tests. Layouts, undoing, killed commands and the removal of the first group are in `ControllerTest`, and not in random seeds.
    An addition that the first group has forgotten is wished for again from the file (`WishRun.additionListedIn`). Only an upgrade tests that, in `old-copy-upgrades-amid-change`, and no lost majority does.
 7. **Nothing is timed** on a quiet machine: neither a change under load, nor the roll call among 120 groups. A silent node costs each change 3 s, and so does each round of a layout.
-8. **No gauge or alert** says that a change has waited for long. Only `status` and the console do, through the leader's warning.

@@ -106,3 +106,31 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The archive cannot take a base, so it deletes nothing and restores grow slower. Read what it prints."
+      - alert: StillframeNodeWasReplaced
+        expr: increase(stillframe_repairs_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A spare has taken the place of a silent node. See `stillframe status`, and add another spare."
+      - alert: StillframeRepairWaits
+        expr: max(stillframe_unrepaired_nodes) > 0 and max(stillframe_repairs_held) == 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "A node is silent, and no spare has taken its place. `stillframe status` says why."
+      - alert: StillframeRepairsAreHeld
+        expr: max(stillframe_repairs_held) > 0
+        for: 12h
+        labels: { severity: warning }
+        annotations:
+          summary: "No spare may take a silent node's place. Once the maintenance is over, run `stillframe spare release`."
+      - alert: StillframeChangeWaits
+        expr: max(stillframe_change_waiting_ms) > 1800000
+        labels: { severity: warning }
+        annotations:
+          summary: "A change of nodes has taken no step for half an hour. `stillframe status` says what it waits for."
+      - alert: StillframeDependsOnAZone
+        expr: max(stillframe_zone_breaches) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster could not bear the loss of a zone. `stillframe spread` mends that."

@@ -1,7 +1,7 @@
 /**
  * @typedef {object} Vitals
  * @property {number} at_us
- * @property {"leader" | "follower" | "recovering" | "reader" | "shared"} role
+ * @property {"leader" | "follower" | "recovering" | "reader" | "shared" | "spare"} role
  * @property {number} term
  * @property {number} height
  * @property {number} lag_ms

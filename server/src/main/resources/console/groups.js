@@ -61,7 +61,7 @@ function row({ node, reader, vitals }) {
   if (!vitals) return el("div", "node", el("span", "", node), el("span", "dot bad", "no answer"));
   const tone = !vitals.ready ? "warn" : vitals.role === "leader" ? "good" : "quiet";
   const role = reader && ["follower", "shared"].includes(vitals.role) ? "reader" : vitals.role;
-  const height = el("span", "number", ["reader", "shared"].includes(vitals.role) ? "" : `#${vitals.height}`);
+  const height = el("span", "number", ["reader", "shared", "spare"].includes(vitals.role) ? "" : `#${vitals.height}`);
   height.title = "Certified height";
   const lag = el("span", "number quiet", `${count(vitals.lag_ms)} ms`);
   lag.title = "Lag behind the cluster clock";

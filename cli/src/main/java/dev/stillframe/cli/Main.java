@@ -54,6 +54,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             GroupCommand.class,
             ReplicasCommand.class,
             LayoutCommand.class,
+            SpareCommand.class,
+            SpreadCommand.class,
             ConfigCommand.class,
             ApplyCommand.class,
             UpgradeCommand.class,

@@ -71,7 +71,10 @@ final class ShapeOptions {
         requireMatch("--readers", readers, config.topology().readers().size());
         requireMatch("--replicas", replicas, config.topology().replicas());
         requireMatch("--port", port, config.holderOf(config.member(0)).httpPort());
-        int shared = config.topology().sharedNodes().size();
+        int shared = config.topology().isLayoutShared()
+                ? config.topology().sharedNodes().size()
+                        - config.topology().spares().size()
+                : 0;
         requireMatch("--nodes", layout.nodes, shared);
         if (layout.layout != null && (layout.layout == NodeLayout.SHARED) != (shared > 0)) {
             throw new ClusterException(

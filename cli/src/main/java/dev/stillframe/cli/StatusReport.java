@@ -89,11 +89,18 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
                     .filter(replica -> !isOnSilentNode(replica))
                     .toList()));
         }
-        List<NodeStatus> shared = nodesThat(config.topology()::isShared);
+        List<NodeStatus> shared = nodesThat(
+                node -> config.topology().isShared(node) && !config.topology().isSpare(node));
         if (!shared.isEmpty()) {
             lines.add("shared nodes: "
                     + shared.stream().filter(NodeStatus::isReady).count() + " of " + shared.size() + " ready");
             lines.addAll(remarksOn(shared));
+        }
+        List<NodeStatus> spares = nodesThat(config.topology()::isSpare);
+        if (!spares.isEmpty()) {
+            lines.add("spares: " + spares.stream().filter(NodeStatus::isReady).count() + " of " + spares.size()
+                    + " ready");
+            lines.addAll(remarksOn(spares));
         }
         List<NodeStatus> readers = nodes.stream().filter(this::isReader).toList();
         if (!readers.isEmpty()) {

@@ -408,6 +408,11 @@ public final class AdminClient implements AutoCloseable {
         succeed(node, request(node, path).POST(BodyPublishers.ofByteArray(wish.toBytes())), TIMEOUT);
     }
 
+    void holdRepairs(int node, boolean held) {
+        String path = "/v1/admin/hold-repairs?group=" + Change.groupOf(config.topology()) + "&held=" + (held ? 1 : 0);
+        succeed(node, request(node, path).POST(BodyPublishers.noBody()), TIMEOUT);
+    }
+
     /** What the controller says, if this replica is the first group's leader. */
     Optional<Progress> progress(int node, boolean attending) {
         try {

@@ -2,6 +2,7 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.across.change.Change;
 import dev.stillframe.core.across.change.Progress;
+import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
@@ -66,7 +67,9 @@ public record Changes(
 
     /** What {@code status} says of a command that has begun, and not ended. */
     public static String adviceToRepeat(String command) {
-        return "`stillframe " + command + "` has not finished. If it is not running, run it again.";
+        return command.startsWith(Wish.REPAIR)
+                ? "The cluster has begun " + command + "."
+                : "`stillframe " + command + "` has not finished. If it is not running, run it again.";
     }
 
     /** With nothing under way. */

@@ -94,6 +94,12 @@ final class ControllerClient implements AutoCloseable {
         }
     }
 
+    /** One try, through the last leader. Returns whether the first group has stored that. */
+    boolean holdRepairs(boolean held) {
+        return AdminClient.succeeds(
+                () -> admin.holdRepairs(Objects.requireNonNull(leader).node(), held));
+    }
+
     void update(UnaryOperator<ClusterConfig> change) {
         folder = Refresh.write(folder, change);
         admin = admin.with(folder.config());

@@ -3,11 +3,16 @@ package dev.stillframe.cluster;
 import dev.stillframe.core.across.change.Enrolment;
 import dev.stillframe.core.across.change.Goal;
 import dev.stillframe.core.across.change.Wish;
+import dev.stillframe.core.base.cluster.Mending;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.NodeSets;
+import dev.stillframe.core.base.cluster.Place;
+import dev.stillframe.core.base.cluster.ReaderChoice;
 import dev.stillframe.core.base.cluster.Sharing;
+import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -20,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Growth implements AutoCloseable {
     private static final String REMOVE_READER = "reader remove ";
     private static final String SHARED_LAYOUT = "layout shared --nodes ";
+    private static final String SPREAD = "spread";
     private static final int MOST_READERS_AT_ONCE = 100;
 
     private record Plan(Goal goal, WishRun run, Newcomers where) implements WishRun.Plan {
@@ -77,6 +83,75 @@ public final class Growth implements AutoCloseable {
             require(topology().isReader(node), id + " is no reader");
             return new Goal.OneEpoch(NextEpoch.setReader(topology(), node, false));
         });
+    }
+
+    /** Returns the new nodes, which hold nothing until another is lost. */
+    public List<Member> addSpares(int count, Newcomers where) {
+        ClusterPlan.within("the number of new spares", count, 1, MOST_READERS_AT_ONCE);
+        return wish(Wish.ADD_SPARES, where, () -> new Goal.OneEpoch(NextEpoch.addSpares(topology(), count)));
+    }
+
+    public void removeSpare(String id) {
+        wish("spare remove " + id, Newcomers.BESIDE_THE_REST, () -> {
+            int node = config().process(id).node();
+            require(topology().isSpare(node), id + " is no spare");
+            return new Goal.OneEpoch(NextEpoch.removeSpare(topology(), node));
+        });
+    }
+
+    /** Begins or ends a maintenance hold. */
+    public void holdRepairs(boolean held) {
+        run.holdRepairs(held);
+    }
+
+    /** Moves nodes, and adds a reader, until the cluster keeps the rule for zones. Returns a line for each thing that it did. */
+    public List<String> spread(Newcomers anywhere) {
+        if (List.of(SPREAD, Wish.ADD_SPARES).contains(run.unfinished())) {
+            wish(run.unfinished(), anywhere, Goal.None::new);
+        }
+        require(
+                config().roster().spread().hasZones(),
+                "the rule for zones needs three zones and three replicas. Label the nodes with `stillframe apply`, or add a spare in a third zone");
+        Newcomers where = anywhere.fixedFor(config());
+        var done = new ArrayList<String>();
+        while (!config().roster().spread().crowdedGroups().isEmpty()) {
+            Spread now = config().roster().spread();
+            Mending.Move move = Mending.next(now, where.addresses(config()))
+                    .orElseThrow(() -> new ClusterException(now.breaches().getFirst()
+                            + ", and no move to one of these hosts would mend that. " + Newcomers.MORE_HOSTS));
+            int spare = topology().spares().stream()
+                    .filter(each -> now.placeOf(each).equals(move.to()))
+                    .findFirst()
+                    .orElseGet(() -> addSpares(1, where.on(List.of(move.to())))
+                            .getFirst()
+                            .node());
+            wish(SPREAD, where, () -> new Goal.Handover(move.process(), spare, false));
+            done.add(topology().nodeName(spare) + " on " + move.to() + " has taken the place of "
+                    + topology().nodeName(move.process()));
+        }
+        config().roster().spread().zoneOfAllReaders().ifPresent(zone -> done.add(addReaderOutside(zone, where)));
+        return done;
+    }
+
+    /** It is of the kind that the cluster has. */
+    private String addReaderOutside(String zone, Newcomers where) {
+        Spread now = config().roster().spread();
+        if (topology().readers().stream().noneMatch(topology()::isNonVoting)) {
+            Topology next = ReaderChoice.addFollowers(now, 1);
+            if (now.under(next).zoneOfAllReaders().isEmpty()) {
+                String id = next.nodeName(next.readers().stream()
+                        .filter(node -> !topology().isReader(node))
+                        .findAny()
+                        .orElseThrow());
+                makeReader(id);
+                return id + " is a reader. Restart it when it suits you, to give it a reader's threads and memory";
+            }
+        }
+        List<Place> outside = where.addresses(config()).stream()
+                .filter(host -> !zone.equals(host.zone()))
+                .toList();
+        require(!outside.isEmpty(), "the zone " + zone + " holds all readers. Name a host in another with --hosts");
+        return addReaders(1, where.on(outside)).getFirst().id() + " is a new reader";
     }
 
     /** Returns the new replicas and nodes. Their groups hold no shard yet. Shared nodes take them in, unless hosts are given. */

@@ -81,7 +81,11 @@ public record Newcomers(List<String> hosts, @Nullable Integer firstPort, Sharing
 
     /** The same hosts, whatever nodes come and go. */
     Newcomers fixedFor(ClusterConfig config) {
-        return new Newcomers(addresses(config).stream().map(Place::toString).toList(), firstPort, allowed);
+        return on(addresses(config));
+    }
+
+    Newcomers on(List<Place> places) {
+        return new Newcomers(places.stream().map(Place::toString).toList(), firstPort, allowed);
     }
 
     List<Place> addresses(ClusterConfig config) {

@@ -1,6 +1,7 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Secrets;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
@@ -60,6 +61,11 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
     /** The same folder, as this node or one of its replicas uses it under that configuration. */
     public NodeFolder replica(ClusterConfig latest, int seat) {
         return new NodeFolder(path, latest, latest.member(seat));
+    }
+
+    /** The same, under a topology that has the same machines. */
+    public NodeFolder under(Topology later) {
+        return replica(config.with(config.roster().with(later, config.everyMember())), member.node());
     }
 
     /** Makes the folder, with its signing key and nothing else. */

@@ -116,7 +116,7 @@ public record Replacement(
 
     private Done replace(ClusterFolder cluster, AdminClient admin, Place address, Refresh refresh) {
         Member old = cluster.config().process(id);
-        boolean voter = !cluster.config().topology().isNonVoting(old.node());
+        boolean voter = !cluster.config().topology().replicasOn(old.node()).isEmpty();
         if (voter && cluster.config().topology().replicas() == 1) {
             throw new ClusterException(id + " has no peer to take its state from. Use `stillframe restore`");
         }
@@ -216,8 +216,9 @@ public record Replacement(
                 && step != null
                 && NodeSets.moved(progress.now(), step.topology()).stream()
                         .anyMatch(replica -> progress.now().holderOf(replica) == old.node())) {
-            throw new ClusterException("nothing was changed: the cluster has agreed on `stillframe "
-                    + change.wish().command() + "`, which does without " + id + ". Run that again");
+            throw new ClusterException("nothing was changed: the cluster has agreed on "
+                    + change.wish().title() + ", which does without " + id
+                    + (change.wish().goal().isRepair() ? "" : ". Run that again"));
         }
     }
 

@@ -100,7 +100,7 @@ final class WishRun implements AutoCloseable {
         String command = file.changes().unfinished();
         if (from == null
                 || from.epoch() + 1 != next.epoch()
-                || !List.of(Wish.ADD_GROUPS, Wish.ADD_READERS).contains(command)) {
+                || !List.of(Wish.ADD_GROUPS, Wish.ADD_READERS, Wish.ADD_SPARES).contains(command)) {
             return null;
         }
         List<byte[]> keys = new Transition(from, next)
@@ -128,6 +128,15 @@ final class WishRun implements AutoCloseable {
 
     Roster rosterOfController() {
         return controller.roster();
+    }
+
+    void holdRepairs(boolean held) {
+        watch.atLeast(Duration.ofSeconds(5))
+                .await(
+                        FIRST_GROUP,
+                        () -> controller.ask(false) != null && controller.holdRepairs(held)
+                                ? List.of()
+                                : List.of(Topology.groupName(Change.groupOf(config().topology()))));
     }
 
     NewMachines newMachines() {

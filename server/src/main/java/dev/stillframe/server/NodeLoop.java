@@ -436,6 +436,10 @@ final class NodeLoop {
             leave();
             return false;
         }
+        if (settings.topology().isSpare(settings.self()) && next.isReader(settings.self())) {
+            LOG.info("restarting: this spare has become a reader, and needs a reader's threads and memory");
+            Restart.now();
+        }
         if (!settings.hasRoomFor(next)) {
             LOG.info("restarting: the cluster has more than doubled since this node started");
             Restart.now();

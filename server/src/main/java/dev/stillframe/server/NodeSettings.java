@@ -40,7 +40,7 @@ final class NodeSettings {
         // In a container, this is the container's limit.
         long machineBytes = ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
         checkThatItFits(heapBytes, machineBytes);
-        if (!config.topology().replicasOn(folder.member().node()).isEmpty()) {
+        if (!config.topology().isNonVoting(folder.member().node())) {
             requireLeastHeap();
         }
         return new Settings(
@@ -63,7 +63,8 @@ final class NodeSettings {
      * @param borrowableBytes how much of the whole store's size the heap may take back, which all comes from the node's own store
      */
     static Settings partOf(Settings whole, long borrowableBytes, int seat, Topology topology) {
-        if (!topology.isShared(whole.self())) {
+        if (!topology.isShared(whole.self())
+                || (whole.isReader() && topology.heldBy(whole.self()).isEmpty() && seat == whole.self())) {
             return whole;
         }
         int replicas = topology.heldBy(whole.self()).size();

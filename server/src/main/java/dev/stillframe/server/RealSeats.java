@@ -71,13 +71,21 @@ final class RealSeats implements NodeHost {
     @Override
     public Host hostOf(int number) throws IOException {
         if (!seats.containsKey(number)) {
-            open(number, number == whole.self() ? ownData : lockUnlessHung(number));
+            open(
+                    number,
+                    number == whole.self()
+                            ? ownData
+                            : lockUnlessHung(number, parts.folders().apply(number)));
         }
         return Objects.requireNonNull(seats.get(number)).host();
     }
 
-    private DataFolder lockUnlessHung(int number) throws IOException {
-        NodeFolder folder = parts.folders().apply(number);
+    @Override
+    public Host hostOfCopy(int number, Topology later) throws IOException {
+        return open(number, lockUnlessHung(number, parts.folders().apply(number).under(later)));
+    }
+
+    private DataFolder lockUnlessHung(int number, NodeFolder folder) throws IOException {
         return locking.computeIfAbsent(number, _ -> new FolderPatience())
                 .run(() -> lockOwn(folder), () -> true, RealSeats::close);
     }

@@ -97,6 +97,10 @@ public final class Machine {
         return List.copyOf(holder.seats.values());
     }
 
+    boolean hasHousemate(int seat) {
+        return holder.seats.containsKey(seat);
+    }
+
     /** A seat that has left this process may have another machine by now. */
     Machine housemate(int seat) {
         return Objects.requireNonNull(holder.seats.get(seat));
@@ -153,7 +157,7 @@ public final class Machine {
         if (!dates.equals(signers)) {
             signers = signers.and(dates);
         }
-        if (heard.epoch() <= known.epoch() || !known.hasNode(node())) {
+        if (heard.epoch() <= known.epoch() || !isProcessIn(known)) {
             return;
         }
         note("hears of " + heard);
@@ -161,13 +165,17 @@ public final class Machine {
                 && heard.hasOutgrown(known.replicas())
                 && !replica.membership().empty();
         known = heard;
-        if (heard.hasNode(node()) && outgrown) {
+        if (isProcessIn(heard) && outgrown) {
             cluster.timeline().after(0, this::startBlank);
-        } else if (heard.hasNode(node())) {
+        } else if (isProcessIn(heard)) {
             Objects.requireNonNull(process).replicas().adopt(heard);
         } else {
             drain();
         }
+    }
+
+    private boolean isProcessIn(Topology topology) {
+        return topology.hasNode(node()) && !topology.isHeld(node());
     }
 
     private void startBlank() {
@@ -236,7 +244,7 @@ public final class Machine {
     public void startWith(byte @Nullable [] wrongJar) {
         if (!holder.equals(this)) {
             holder.startWith(wrongJar);
-        } else if (process == null && known.hasNode(node()) && cluster.holdsSeat(this)) {
+        } else if (process == null && isProcessIn(known) && cluster.holdsSeat(this)) {
             note(wrongJar == null ? "starts" : "starts with the wrong code");
             clocks.restartAt(random.nextLong(1, MOST_UPTIME_MICROS));
             try {

@@ -144,7 +144,7 @@ public final class Network {
         if (!cluster.holdsSeat(sender)) {
             return;
         }
-        Machine receiver = cluster.machine(to);
+        Machine receiver = cluster.processAt(to);
         if (receiver.isUp()) {
             receiver.receive(from, topology, signers, lostKind == null ? batch : without(lostKind, batch, topology));
         } else if (random.nextDouble() < HINT_CHANCE / 10) {

@@ -88,7 +88,13 @@ final class ReplicaProcess implements NodeHost {
     }
 
     @Override
+    public Host hostOfCopy(int seat, Topology later) {
+        return hostOf(seat);
+    }
+
+    @Override
     public Settings settingsOf(int seat, Topology topology) {
+        cluster.prepareSeat(machine, seat, topology);
         return machine.housemate(seat).settingsUnder(topology);
     }
 

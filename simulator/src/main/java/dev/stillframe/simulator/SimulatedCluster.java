@@ -77,6 +77,7 @@ public final class SimulatedCluster {
     /** By node. A restored cluster has none for a group that was removed before its backup. */
     private final Map<Integer, Machine> machines = new HashMap<>();
 
+    private final Map<Integer, Machine> ousted = new HashMap<>();
     private final List<Observer> observers = new ArrayList<>();
     private final Map<Long, Topology> reached = new HashMap<>();
     private Topology topology;
@@ -161,19 +162,42 @@ public final class SimulatedCluster {
         places = placesUnder(topology);
         for (int node :
                 nodes.stream().sorted(Comparator.comparing(topology::isHeld)).toList()) {
-            var settings = new Settings(
-                    topology, node, limits, tokenSecret, newKey(random), heapBytes, heapBytes / HEAP_TO_STORE);
-            var machine = new Machine(this, settings, random.split());
+            Machine holder = topology.isHeld(node) ? machine(topology.holderOf(node)) : null;
+            boolean toSpare = holder != null && machines.containsKey(node) && !nodes.contains(holder.node());
+            Machine machine = holder != null && toSpare && holder.hasHousemate(node)
+                    ? holder.housemate(node)
+                    : newMachine(topology, node);
             Machine former = machines.put(node, machine);
-            if (former != null) {
+            if (former != null && !toSpare) {
                 former.kill();
+            } else if (former != null && former.holder().equals(former)) {
+                ousted.put(node, former);
             }
-            if (settings.hasGroup() && isNewGroup.test(machine.group())) {
+            if (machine.settings().hasGroup() && isNewGroup.test(machine.group())) {
                 format(machine, founding);
             }
         }
         present = topology.nodeNumbers().stream().map(this::machine).toList();
         return nodes.stream().map(this::machine).toList();
+    }
+
+    private Machine newMachine(Topology under, int node) {
+        return new Machine(
+                this,
+                new Settings(under, node, limits, tokenSecret, newKey(random), heapBytes, heapBytes / HEAP_TO_STORE),
+                random.split());
+    }
+
+    /** Gives a spare the folder for a seat that it may come to hold. */
+    void prepareSeat(Machine spare, int seat, Topology later) {
+        if (!spare.hasHousemate(seat)) {
+            var _ = newMachine(later, seat);
+        }
+    }
+
+    /** The machine that has a process's address. One whose replica has gone to a spare may still run there. */
+    Machine processAt(int node) {
+        return topology.isHeld(node) ? ousted.getOrDefault(node, machine(node)) : machine(node);
     }
 
     /** The operator makes a new folder elsewhere, so it meets no fault of a shared node's drive. */
@@ -191,7 +215,7 @@ public final class SimulatedCluster {
 
     /** False once a later machine has its number. */
     boolean holdsSeat(Machine machine) {
-        return machine.equals(machines.get(machine.node()));
+        return machine.equals(processAt(machine.node()));
     }
 
     /** A new cluster in which every node is ready. */

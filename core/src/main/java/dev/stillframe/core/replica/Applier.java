@@ -2,6 +2,8 @@ package dev.stillframe.core.replica;
 
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -134,7 +136,13 @@ final class Applier {
         this.transfer = new Transfer(node.settings(), node.host(), checkpoints, new Transfer.Events() {
             @Override
             public void send(int replica, Encoder message) {
-                node.outbox().send(node.sibling(replica), Tag.TRANSFER, message);
+                node.outbox()
+                        .send(
+                                replica < Topology.MOST_REPLICAS
+                                        ? node.sibling(replica)
+                                        : replica - Topology.MOST_REPLICAS,
+                                Tag.TRANSFER,
+                                message);
             }
 
             @Override
@@ -177,6 +185,13 @@ final class Applier {
 
     Transfer transfer() {
         return transfer;
+    }
+
+    /** A spare is no replica, so it goes by a number beyond theirs. */
+    void receiveTransfer(int from, Decoder message) {
+        transfer.receive(
+                node.topology().isVoter(from) ? node.topology().replicaOf(from) : Topology.MOST_REPLICAS + from,
+                message);
     }
 
     boolean isDiskHung() {

@@ -1,9 +1,13 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.control.ControlNote;
 import dev.stillframe.core.updates.control.Controller;
+import dev.stillframe.core.updates.control.Shunning;
+import dev.stillframe.core.updates.control.Silences;
 import dev.stillframe.core.updates.control.Standing;
 import dev.stillframe.core.updates.submit.Outfitter;
 import java.util.Objects;
@@ -16,12 +20,23 @@ final class Control {
     private final Outfitter outfitter;
     private final @Nullable Directory directory;
     private @Nullable Controller controller;
+    private final Silences silences;
+    private final Shunning shunning;
+
+    /** Null unless it is the own seat of a shared node. */
+    private final @Nullable SpareCopies copies;
+
     private long term;
 
     Control(Node node, Protocols protocols) {
         this.node = node;
         this.protocols = protocols;
         this.directory = node.host().directory();
+        this.silences = new Silences(node);
+        this.shunning = new Shunning(node);
+        this.copies = node.host() instanceof SeatHost seat && node.topology().isShared(node.self())
+                ? new SpareCopies(node, seat.nodeHost())
+                : null;
         this.outfitter = new Outfitter(
                 node,
                 protocols.submissions,
@@ -32,7 +47,26 @@ final class Control {
         return outfitter;
     }
 
+    boolean isCopying(int seat) {
+        return copies != null && copies.uses(seat);
+    }
+
+    /** Whether to drop what a seat has sent. */
+    boolean shuns(int seat) {
+        return shunning.drops(seat);
+    }
+
+    /** For a seat with no group. */
+    void receiveTransfer(int from, Decoder message) {
+        if (copies != null) {
+            copies.receive(from, message);
+        }
+    }
+
     void turn() {
+        if (copies != null) {
+            copies.turn();
+        }
         if (leading() != null) {
             outfitter.turn();
         }
@@ -50,8 +84,8 @@ final class Control {
             controller = null;
         } else if (controller == null || term != voter.replication.raft.term()) {
             term = voter.replication.raft.term();
-            controller = new Controller(
-                    new Controller.Parts(node, directory, protocols.submissions, voter.ledger, outfitter::hasEquipped));
+            controller = new Controller(new Controller.Parts(
+                    node, directory, protocols.submissions, voter.ledger, outfitter::hasEquipped, silences));
         }
         return controller;
     }
@@ -66,7 +100,14 @@ final class Control {
         }
         Controller present = controller();
         switch (note) {
-            case ControlNote.Call call -> node.send(from, standing(call.askedAt()));
+            case ControlNote.Call call -> {
+                shunning.hear(call);
+                node.send(from, standing(call));
+            }
+            case ControlNote.Ping ping -> silences.receive(from, ping);
+            case ControlNote.Silent silent -> silences.receive(silent, present != null);
+            case ControlNote.Copy copy when copies != null -> copies.receive(from, copy);
+            case ControlNote.Copied copied when present != null -> present.receive(from, copied);
             case ControlNote.Leave leave when leave.epoch() == node.topology().epoch() -> directory.turnClientsAway();
             case ControlNote.Stop stop when stop.epoch() == node.topology().epoch() -> directory.stop();
             case ControlNote.Found found
@@ -76,6 +117,8 @@ final class Control {
             case Standing standing when present != null -> present.receive(from, standing);
             case ControlNote.Founded founded when present != null -> present.receive(from, founded);
             case ControlNote.Leave _,
+                    ControlNote.Copy _,
+                    ControlNote.Copied _,
                     ControlNote.Stop _,
                     ControlNote.Found _,
                     Standing _,
@@ -83,14 +126,16 @@ final class Control {
         }
     }
 
-    private Standing standing(long askedAt) {
+    private Standing standing(ControlNote.Call call) {
         Voter voter = protocols.voter;
         return new Standing(
-                askedAt,
+                call.askedAt(),
                 Statuses.isReady(protocols),
                 voter != null && voter.replication.isServing() && voter.replication.raft.isLeader(),
                 voter == null ? -1 : voter.replication.raft.settledEpoch(),
                 voter == null ? 0 : voter.ledger.certified().height(),
-                node.clock().now());
+                node.clock().now(),
+                shunning.misses(call.suspect()) ? call.suspect() : Topology.NO_NODE,
+                shunning.shunned());
     }
 }

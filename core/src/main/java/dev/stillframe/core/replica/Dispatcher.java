@@ -76,7 +76,7 @@ final class Dispatcher {
 
     private void dispatch(int from, Tag tag, Decoder in) {
         Topology topology = node.topology();
-        if (!topology.hasNode(from)) {
+        if (!topology.hasNode(from) || protocols.control.shuns(from)) {
             return;
         }
         if (!OF_EVERY_BLOCK.contains(tag)) {
@@ -118,6 +118,10 @@ final class Dispatcher {
             case PROBE -> node.outbox().routes().receive(from, Probe.read(in, topology));
             case VIA -> pass(from, Via.read(in, topology));
             default -> {
+                if (protocols.voter == null && tag == Tag.TRANSFER && topology.isShared(node.self())) {
+                    protocols.control.receiveTransfer(from, in);
+                    break;
+                }
                 if (protocols.voter == null) {
                     throw new MalformedException("a node with no vote takes no " + tag);
                 }

@@ -17,6 +17,9 @@ public interface NodeHost {
      */
     Host hostOf(int seat) throws IOException;
 
+    /** The same for a seat that this spare would hold under a later topology. If it comes to hold it, the host stays the same. */
+    Host hostOfCopy(int seat, Topology later) throws IOException;
+
     /** For each start of a seat, and each later topology. Its heap is its budget. */
     Settings settingsOf(int seat, Topology topology);
 

@@ -59,7 +59,7 @@ public final class NodeReplicas {
     final LogWriter logs;
     final Contacts contacts;
     private final @Nullable SharedLogs sharedLogs;
-    private final NodeHost nodeHost;
+    final NodeHost nodeHost;
     private final Settings settings;
     private final Timers timers;
     private final LateReplicas late;
@@ -397,7 +397,7 @@ public final class NodeReplicas {
         }
         List<Integer> wanted = settings.topology().heldBy(settings.self());
         for (int seat : wanted) {
-            if (bySeat[seat] == null && timers.isDue(relaunches.dueAt(seat))) {
+            if (bySeat[seat] == null && !own.replica().isCopying(seat) && timers.isDue(relaunches.dueAt(seat))) {
                 var life = new HostedReplica(this, nodeHost.settingsOf(seat, settings.topology()), now());
                 bySeat[seat] = life;
                 lives.add(life);

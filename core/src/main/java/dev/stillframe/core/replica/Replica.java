@@ -200,6 +200,11 @@ public final class Replica {
         return Founding.of(voter().ledger.certified());
     }
 
+    /** Whether this spare still has the folder of a seat open, for its copy of that group's state. */
+    boolean isCopying(int seat) {
+        return protocols.control.isCopying(seat);
+    }
+
     /** Without one it has no log, state or election to ask about. */
     public boolean hasGroup() {
         return voter != null;

@@ -49,6 +49,10 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
         return jobs == 0 && !lease.isInUse();
     }
 
+    NodeHost nodeHost() {
+        return node.nodeHost;
+    }
+
     boolean hasServiceJobSince(long micros) {
         return hasServiceJob && serviceJobAt >= micros;
     }

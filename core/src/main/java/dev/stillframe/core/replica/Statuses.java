@@ -95,7 +95,9 @@ final class Statuses {
     private static Place placeOf(Node node, Protocols protocols) {
         if (protocols.voter == null) {
             return new Place(
-                    node.topology().isShared(node.settings().self()) ? "shared" : "reader",
+                    node.topology().isSpare(node.self())
+                            ? "spare"
+                            : node.topology().isShared(node.self()) ? "shared" : "reader",
                     0,
                     Topology.NO_NODE,
                     0,
@@ -122,6 +124,7 @@ final class Statuses {
         gauges.put("open_updates", (long) protocols.updates.count());
         gauges.put("busy_percent", (long) node.load().busyPercent());
         protocols.feeds.gauges(gauges::put);
+        Stream.ofNullable(protocols.control.controller()).forEach(controller -> controller.gauges(gauges::put));
         gauges.put(
                 "quarantined_calls", (long) protocols.serviceJobs.quarantine().size());
         gauges.put("shard_moves", movesOfOwnShards(node, protocols.catalogs.newest()));

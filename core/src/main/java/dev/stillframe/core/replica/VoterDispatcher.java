@@ -55,7 +55,7 @@ final class VoterDispatcher {
         Replication replication = voter.replication;
         Proposer proposer = replication.proposer();
         switch (tag) {
-            case TRANSFER -> replication.applier.transfer().receive(topology.replicaOf(from), in);
+            case TRANSFER -> replication.applier.receiveTransfer(from, in);
             case PULSE -> replication.reporter.receive(Pulse.read(in));
             case PING -> replication.roundTrips.receive(from, Ping.read(in));
             case ASK -> replication.receive(from, Ask.read(in, topology));

@@ -53,6 +53,7 @@ public enum Rule {
     WATCH_GOES_ON("P13", "a stream answers all of its watches, never goes back, and ends only for a passing reason"),
     RECOVERS("P8", "once the faults end, every replica catches up and every message is delivered"),
     ZONES_ARE_SPARED("P14", "no change gives one zone half of a group's votes, or all readers"),
+    REPAIRS_KEEP_COPIES("P14", "a repair shuts a disk out only once a majority of the others holds all that it did"),
     NO_CRASH("P8", "a replica stops only when a fault stops it"),
     RIGHT_TIME("P10", "no minority's clocks put the time of services and timers ahead"),
     RESTORE_KEEPS_ITS_TIME(

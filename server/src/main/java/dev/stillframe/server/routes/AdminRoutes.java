@@ -65,6 +65,8 @@ public final class AdminRoutes {
             case "/v1/admin/shards" -> toLeader(head, key, Command.DescribeShards::new);
             case "/v1/admin/reshard" -> reshard(head, key);
             case "/v1/admin/wish" -> wish(head, key);
+            case "/v1/admin/hold-repairs" ->
+                toLeader(head, key, new Command.HoldRepairs(head.parameter("held", 0, 1) == 1));
             case "/v1/admin/change" -> change(head);
             case "/v1/admin/roster" ->
                 head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));

@@ -33,6 +33,7 @@ final class DiskDamage {
     private final Set<Machine> rotting = new HashSet<>();
     private final Set<Machine> repaired = new HashSet<>();
     private final Set<Machine> damaged = new HashSet<>();
+    private final Set<Machine> givenUp = new HashSet<>();
     private final Set<Machine> miscompiled = new HashSet<>();
     private final Map<Machine, MemoryDisk> backups = new HashMap<>();
 
@@ -63,7 +64,30 @@ final class DiskDamage {
     }
 
     boolean isNone() {
-        return unmounted.isEmpty() && cluster.machines().stream().noneMatch(damaged::contains);
+        return unmounted.isEmpty()
+                && givenUp.isEmpty()
+                && cluster.machines().stream().noneMatch(damaged::contains);
+    }
+
+    /** Counts a machine's disk as lost for as long as a spare may take its place, unless that would exceed the bound. */
+    boolean giveUp(Machine machine) {
+        List<Machine> replicas = cluster.topology().replicasOn(machine.node()).stream()
+                .map(cluster::machine)
+                .toList();
+        boolean bearable = replicas.stream().allMatch(this::isWithinBound);
+        if (bearable) {
+            givenUp.addAll(replicas);
+        }
+        return bearable;
+    }
+
+    void takeBack(Machine machine) {
+        machine.housemates().forEach(givenUp::remove);
+    }
+
+    /** For a replica that has gone to a spare. */
+    void noteBlank(Machine replica) {
+        damaged.add(replica);
     }
 
     /** Takes the copy that a later roll-back returns to. */
@@ -208,7 +232,7 @@ final class DiskDamage {
         long others = (listed.isEmpty() ? damaged : listed)
                 .stream()
                         .filter(other -> other.group() == machine.group())
-                        .filter(other -> !other.equals(machine) && damaged.contains(other))
+                        .filter(other -> !other.equals(machine) && (damaged.contains(other) || givenUp.contains(other)))
                         .count();
         int minority = (Math.min(fewestVoting, cluster.topology().voting()) - 1) / 2;
         return others < minority && unmounted.isEmpty();

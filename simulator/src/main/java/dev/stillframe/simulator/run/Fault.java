@@ -68,7 +68,9 @@ public enum Fault {
     /** Every process is paused at once. */
     STANDSTILL,
     /** Every machine of one zone loses power, or is cut off. */
-    ZONE_LOSS;
+    ZONE_LOSS,
+    /** A machine is away for so long that a spare may take its place, and then returns. */
+    LOST_MACHINE;
 
     /** Those that any plan may have. Adding one changes the story of every seed. */
     static final List<Fault> GENERAL = List.copyOf(EnumSet.range(KILL, REDEPLOY));

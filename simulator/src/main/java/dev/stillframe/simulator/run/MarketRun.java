@@ -84,7 +84,7 @@ public final class MarketRun {
         dice = new Dice(new SplittableRandom(seed));
         loss = dice.chance(0.4) ? Loss.NONE : dice.pick(List.of(Loss.values()));
         Dice zoneDice = new Dice(new SplittableRandom(Long.rotateLeft(seed, 32)));
-        plan = loss == Loss.NONE ? Zones.addTo(drawPlan(), zoneDice) : drawPlan();
+        plan = loss == Loss.NONE ? LostMachines.addTo(Zones.addTo(drawPlan(), zoneDice), zoneDice) : drawPlan();
         cluster = new SimulatedCluster(
                 plan.topology(), plan.limits(), plan.heapBytes(), dice.random().nextLong());
         scene = new MarketScene(cluster, new MarketTruth(), coverage, violations::add);
@@ -166,6 +166,7 @@ public final class MarketRun {
 
         var health = new Health(cluster);
         var nemesis = new Nemesis(cluster, plan, health, coverage, dice.split());
+        nemesis.lostMachines().reportTo(violations::add);
         nemesis.start();
         traders.start();
         items.start(true);
@@ -175,6 +176,7 @@ public final class MarketRun {
         backUpLater(deployer);
         var losses = new LostMajorities(scene, traders, dice.split());
         passStorm(losses);
+        nemesis.lostMachines().awaitReturns();
 
         stopped = true;
         List.<Runnable>of(nemesis::stop, traders::stop, items::stop, labels::stop, deployer::stop, shuffler::stop)

@@ -32,6 +32,7 @@ final class Nemesis implements Observer {
     private final Dice dice;
     private final DiskDamage damage;
     private final Operator operator;
+    private final LostMachines lost;
     private final Suspensions suspensions;
     private final List<Circumstance> gains = new ArrayList<>();
     private Consumer<Machine> onWake = _ -> {};
@@ -49,6 +50,7 @@ final class Nemesis implements Observer {
         suspensions = new Suspensions(cluster);
         damage = new DiskDamage(cluster, health, dice);
         operator = new Operator(cluster, health, damage, coverage, dice);
+        lost = new LostMachines(cluster, health, damage, coverage, dice);
     }
 
     void start() {
@@ -62,6 +64,7 @@ final class Nemesis implements Observer {
     /** Ends every fault but those of the clocks, which a cluster has to live with. */
     void stop() {
         stopped = true;
+        lost.stop();
         damage.remount();
         cluster.network().heal();
         for (Machine machine : cluster.machines()) {
@@ -75,6 +78,10 @@ final class Nemesis implements Observer {
             machine.start();
         }
         health.reassess();
+    }
+
+    LostMachines lostMachines() {
+        return lost;
     }
 
     Operator operator() {
@@ -92,7 +99,7 @@ final class Nemesis implements Observer {
 
     /** A change that is under way goes on after the storm. */
     boolean hasFinished() {
-        return operator.isIdle();
+        return operator.isIdle() && lost.isIdle();
     }
 
     void acknowledged(int group) {
@@ -104,7 +111,7 @@ final class Nemesis implements Observer {
 
     @Override
     public void stopping(Machine machine) {
-        if (machine.holder().equals(machine)) {
+        if (machine.holder().equals(machine) && !lost.isAway(machine)) {
             restartLater(machine);
         }
     }
@@ -147,6 +154,7 @@ final class Nemesis implements Observer {
             case PAUSE -> pause(List.of(victim));
             case GROUP_PAUSE -> pause(members);
             case STANDSTILL -> pause(cluster.machines());
+            case LOST_MACHINE -> lost.lose(victim);
             case DRAIN -> victim.drain();
             case ZONE_LOSS -> loseZoneOf(victim);
             case ISOLATION -> impose(LinkFault.cut(nodes(List.of(victim)), cluster.nodes(_ -> true)));

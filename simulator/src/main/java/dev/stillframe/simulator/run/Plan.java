@@ -2,7 +2,9 @@ package dev.stillframe.simulator.run;
 
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.ReaderChoice;
+import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.Arrays;
 import java.util.List;
@@ -167,6 +169,23 @@ public record Plan(
                 callGapMicros,
                 rush,
                 habit);
+    }
+
+    /** The same, with spares that soon take a silent node's place. */
+    Plan withSpares(int count) {
+        List<Seat> seats = NextEpoch.addSpares(topology, count).seats();
+        return new Plan(
+                        new Topology(0, topology.foundingGroups(), topology.replicas(), topology.voting(), seats),
+                        limits.with(Limit.REPAIR_AFTER_MS, 1_000),
+                        heapBytes,
+                        faults,
+                        victims,
+                        stormMicros,
+                        faultGapMicros,
+                        callGapMicros,
+                        rush,
+                        habit)
+                .with(Fault.LOST_MACHINE, Fault.LOST_MACHINE);
     }
 
     /** None at all, followers, nodes with no vote, or both. */

@@ -72,7 +72,8 @@ public final class Run {
         Dice zoneDice = new Dice(new SplittableRandom(Long.rotateLeft(seed, 32)));
         Plan drawn = plans.apply(planDice);
         drawn = seed < 0 ? drawn : Zones.addTo(drawn, zoneDice);
-        plan = seed % SHARED_ONE_SEED_IN == 0 ? drawn.onSharedNodes(planDice) : drawn;
+        drawn = seed % SHARED_ONE_SEED_IN == 0 ? drawn.onSharedNodes(planDice) : drawn;
+        plan = seed < 0 ? drawn : LostMachines.addTo(drawn, zoneDice);
         cluster = new SimulatedCluster(
                 plan.topology(), plan.limits(), plan.heapBytes(), dice.random().nextLong());
         cluster.setScratchQuirks(scratchQuirksOf(new Dice(new SplittableRandom(Long.reverse(seed)))));
@@ -244,6 +245,7 @@ public final class Run {
         Nemesis nemesis = new Nemesis(cluster, plan, health, coverage, dice.split());
         Clients clients = new Clients(cluster, plan, placement, recorder, dice.split(), nemesis::acknowledged);
 
+        nemesis.lostMachines().reportTo(violations::add);
         nemesis.onWake(clients::greet);
         recorder.proveEvery(dice.oneOf(5, 23, Integer.MAX_VALUE));
         clients.start();
@@ -257,6 +259,7 @@ public final class Run {
         restores.start();
         runStorm(placement);
         nemesis.operator().awaitResizing();
+        nemesis.lostMachines().awaitReturns();
         clients.stop();
         alarms.ifPresent(AlarmClients::stop);
         nemesis.stop();

@@ -27,6 +27,7 @@ class ScriptedBugsTest {
                     ChangeBugs.ALL,
                     CompiledBugs.ALL,
                     ControllerBugs.ALL,
+                    RepairBugs.ALL,
                     ReuseBugs.ALL,
                     WatchBugs.ALL,
                     WitnessBugs.ALL,

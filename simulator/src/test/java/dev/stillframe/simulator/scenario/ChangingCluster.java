@@ -53,7 +53,11 @@ final class ChangingCluster implements Observer {
     private int total;
 
     ChangingCluster(Topology topology, long seed) {
-        stage = new Stage(JAR, topology, LIMITS, 64 << 20, seed);
+        this(topology, seed, 2_000);
+    }
+
+    ChangingCluster(Topology topology, long seed, long repairAfterMs) {
+        stage = new Stage(JAR, topology, LIMITS.with(Limit.REPAIR_AFTER_MS, repairAfterMs), 64 << 20, seed);
         cluster = stage.cluster;
         random = new SplittableRandom(seed);
         cluster.foundGroupsFrom(cluster.group(0).getFirst());

@@ -196,7 +196,7 @@ class LinkMessageFuzzTest {
         new WitnessNote.Answer(1, List.of(new NamedSeal(1, 1))).write(testimony);
         recent.put(Tag.WITNESS, new ArrayDeque<>(List.of(new Sent(3, 0, testimony.toBytes()))));
         var standing = new Encoder();
-        new Standing(1, true, true, 0, 1, 1).write(standing);
+        new Standing(1, true, true, 0, 1, 1, -1, -1).write(standing);
         recent.put(
                 Tag.CONTROL,
                 new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), standing.toBytes()))));

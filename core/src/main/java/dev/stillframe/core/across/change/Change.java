@@ -53,6 +53,11 @@ public record Change(
         return running && step != null;
     }
 
+    /** Whether its wish has ended, and was not refused. */
+    public boolean isFulfilled() {
+        return !running && (refused == null || refused.wishId() != wish.id());
+    }
+
     /** Whether a goal redirects or undoes it. Any other would build on an epoch whose new nodes may never have run. */
     public boolean mayBeFollowedBy(Goal other, Topology from) {
         return wish.goal().isGradual() ? wish.goal().getClass() == other.getClass() : other.removesOnly(joining, from);
@@ -60,7 +65,8 @@ public record Change(
 
     /** The refusal of an unrelated wish. */
     public String whyNoOther() {
-        return "`stillframe " + wish.command() + "` has not finished. Run it again to see what it waits for";
+        return wish.title() + " has not finished. "
+                + (wish.goal().isRepair() ? "`stillframe status` says" : "Run it again to see") + " what it waits for";
     }
 
     /** Whether its wish brings machines for an epoch that is not agreed yet. */
@@ -140,7 +146,10 @@ public record Change(
 
     /** A removal undoes only its own part of an addition. The rest goes on. */
     private Change backToItsAddition(@Nullable Refused last) {
-        String command = wish.from().isNonVoting(joining.getFirst()) ? Wish.ADD_READERS : Wish.ADD_GROUPS;
+        int first = joining.getFirst();
+        String command = wish.from().isSpare(first)
+                ? Wish.ADD_SPARES
+                : wish.from().isNonVoting(first) ? Wish.ADD_READERS : Wish.ADD_GROUPS;
         var rest = new Wish(sequelOf(wish.id()), command, new Goal.None(), wish.from(), wish.signers(), Enrolment.NONE);
         return new Change(rest, revision, true, epoch, step, joining, last);
     }

@@ -3,6 +3,8 @@ package dev.stillframe.core.across.change;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
+import dev.stillframe.core.group.ledger.PlatformRow;
+import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -10,7 +12,7 @@ import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Refusal;
 import java.util.List;
 
-/** The three ways in which a block may write the row of the {@link Change}. Each may be repeated. */
+/** The ways in which a block may write the row of the {@link Change}, and the one that holds repairs back. Each may be repeated. */
 public final class ChangeRow {
     private static final Answer DONE = new Answer(Json.object(out -> out.writeBooleanField("result", true)));
 
@@ -47,7 +49,7 @@ public final class ChangeRow {
     }
 
     private static Change.Refused displaced(Change last, Wish wish) {
-        return new Change.Refused(last.wish().id(), "`stillframe " + wish.command() + "` has taken its place");
+        return new Change.Refused(last.wish().id(), wish.title() + " has taken its place");
     }
 
     private static boolean isSame(Topology one, Topology other) {
@@ -75,21 +77,47 @@ public final class ChangeRow {
         }
     }
 
-    /** The controller's next revision. It is dropped if the row is no longer the one that the controller read. */
+    /** The controller's next revision. It is dropped if the row is no longer the one that the controller read, or if it begins a repair during a hold. */
     public static Answer advance(WritableRows state, long wishId, Change next) {
         Change last = Change.of(state);
-        if (last != null && last.wish().id() == wishId && last.revision() + 1 == next.revision()) {
+        boolean held =
+                next.wish().goal().isRepair() && next.hasBegun() && last != null && !last.hasBegun() && isHeld(state);
+        if (last != null && last.wish().id() == wishId && last.revision() + 1 == next.revision() && !held) {
             next.store(state);
         }
         return DONE;
     }
 
     /** Takes over the change that removes the group before this one, whose nodes will not be there to finish it. */
-    public static Answer inherit(WritableRows state, Topology now, Change change) {
+    public static Answer inherit(WritableRows state, Topology now, Change change, boolean held) {
         Change last = Change.of(state);
         if (change.pendingAt(now) != null && (last == null || last.epoch() < change.epoch())) {
             change.store(state);
+            storeHold(state, held);
         }
         return DONE;
+    }
+
+    /** Whether an operator has asked that no repair begin. */
+    public static boolean isHeld(Rows state) {
+        return state.get(PlatformRow.REPAIR_HOLD.key().toBytes()) != null;
+    }
+
+    public static Answer hold(WritableRows state, Topology now, int group, boolean held) throws Refusal {
+        Change last = Change.of(state);
+        Step pending = last == null ? null : last.pendingAt(now);
+        if (group != Change.groupOf(pending == null ? now : pending.topology())) {
+            throw new Refusal(Code.CONFLICT, "the first group is being removed. Run the command again");
+        }
+        storeHold(state, held);
+        return DONE;
+    }
+
+    private static void storeHold(WritableRows state, boolean held) {
+        if (held) {
+            state.put(PlatformRow.REPAIR_HOLD.key().toBytes(), new byte[] {1});
+        } else {
+            state.delete(PlatformRow.REPAIR_HOLD.key().toBytes());
+        }
     }
 }

@@ -60,6 +60,29 @@ public sealed interface Goal {
         }
     }
 
+    /**
+     * A spare takes the place of a process.
+     *
+     * @param repair whether the controller has wished for it, because that process is silent
+     */
+    record Handover(int process, int spare, boolean repair) implements Goal {
+        @Override
+        public @Nullable Topology next(Topology now) {
+            return now.isSpare(spare) && now.processes().contains(process) && !now.isSpare(process)
+                    ? NextEpoch.handOver(now, process, spare)
+                    : null;
+        }
+
+        @Override
+        public boolean removesOnly(List<Integer> seats, Topology now) {
+            return false;
+        }
+    }
+
+    default boolean isRepair() {
+        return this instanceof Handover handover && handover.repair();
+    }
+
     /** Whether it takes several epochs, between which a goal of its kind may take its place. */
     default boolean isGradual() {
         return this instanceof Size || this instanceof Layout;
@@ -76,11 +99,12 @@ public sealed interface Goal {
     }
 
     static Goal read(Decoder in) {
-        return switch (in.below(5)) {
+        return switch (in.below(6)) {
             case 0 -> new None();
             case 1 -> new OneEpoch(Topology.read(in));
             case 2 -> new WithoutGroup(in.below(Topology.MOST_GROUPS), in.bool());
             case 3 -> new Size(1 + in.below(Topology.MOST_REPLICAS));
+            case 5 -> new Handover(in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE), in.bool());
             default -> new Layout(in.below(Topology.MOST_GROUPS + 1), in.below(Topology.MOST_REPLICAS));
         };
     }
@@ -88,6 +112,8 @@ public sealed interface Goal {
     default void write(Encoder out) {
         switch (this) {
             case None _ -> out.u8(0);
+            case Handover handover ->
+                out.u8(5).varint(handover.process()).varint(handover.spare()).bool(handover.repair());
             case OneEpoch one -> one.wanted().write(out.u8(1));
             case WithoutGroup without -> out.u8(2).varint(without.group()).bool(without.dropMessages());
             case Size size -> out.u8(3).varint(size.replicas() - 1);

@@ -21,6 +21,9 @@ public record Wait(String what, List<String> on, boolean passing) {
     /** The controller has told them to. */
     public static final String NODES_TO_STOP = "these nodes to stop";
 
+    /** It takes as long as the state is large. */
+    public static final String COPYING = "the spare to copy the groups' states";
+
     private static final int MOST_NAMED = 8;
 
     public Wait(String what, List<String> on) {
@@ -30,6 +33,23 @@ public record Wait(String what, List<String> on, boolean passing) {
     /** The same, marked as one that ends by itself. */
     public static @Nullable Wait briefly(@Nullable Wait wait) {
         return wait == null ? null : new Wait(wait.what, wait.on, true);
+    }
+
+    /** Goes through some conditions in order, as far as the first that is not met. */
+    public static @Nullable Wait first(Condition... conditions) {
+        for (Condition condition : conditions) {
+            Wait wait = condition.unmet();
+            if (wait != null) {
+                return wait;
+            }
+        }
+        return null;
+    }
+
+    @FunctionalInterface
+    public interface Condition {
+        @Nullable
+        Wait unmet();
     }
 
     /** A few of them, for a message. */

@@ -22,10 +22,19 @@ public record Wish(
         long id, String command, Goal goal, Topology from, Signers signers, Enrolment enrolment, Sharing allowed) {
     public static final String ADD_GROUPS = "group add";
     public static final String ADD_READERS = "reader add";
+    public static final String ADD_SPARES = "spare add";
+
+    /** Begins what stands for a command in the controller's own wishes. */
+    public static final String REPAIR = "the repair of ";
 
     /** One that must keep the rules for hosts and zones. */
     public Wish(long id, String command, Goal goal, Topology from, Signers signers, Enrolment enrolment) {
         this(id, command, goal, from, signers, enrolment, Sharing.NOTHING);
+    }
+
+    /** For a message. */
+    public String title() {
+        return command.startsWith(REPAIR) ? command : "`stillframe " + command + "`";
     }
 
     /** Whether the cluster has moved on, and has the shape that it asks for. */

@@ -40,7 +40,8 @@ public enum Limit {
     CROWDED_BLOCK_INTERVAL_MS(
             20, "the least time between blocks while there is a crowd that does not wait for its answers"),
 
-    CHECKPOINT_BYTES(32 << 20, "what is logged between checkpoints, and so replayed at a start");
+    CHECKPOINT_BYTES(32 << 20, "what is logged between checkpoints, and so replayed at a start"),
+    REPAIR_AFTER_MS(300_000, "how long a node may be silent before a spare takes its place");
 
     private final long defaultValue;
     private final String meaning;

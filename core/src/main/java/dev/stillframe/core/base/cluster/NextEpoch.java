@@ -28,7 +28,7 @@ public final class NextEpoch {
 
     /** On shared nodes, each joins the set that has the fewest groups. */
     public static Topology addGroups(Topology now, int count) {
-        if (now.sharedNodes().isEmpty()) {
+        if (!now.isLayoutShared()) {
             return addGroupsOnNewNodes(now, count);
         }
         var next = new NextEpoch(now);
@@ -85,10 +85,33 @@ public final class NextEpoch {
         return next.build();
     }
 
+    public static Topology addSpares(Topology now, int count) {
+        var next = new NextEpoch(now);
+        IntStream.range(0, count).forEach(_ -> next.newSharedNode());
+        return next.build();
+    }
+
+    public static Topology removeSpare(Topology now, int spare) {
+        var next = new NextEpoch(now);
+        next.set(spare, Kind.GONE);
+        return next.build();
+    }
+
+    /** Gives a spare the replicas and the role of a process, which leaves. */
+    public static Topology handOver(Topology now, int process, int spare) {
+        var next = new NextEpoch(now);
+        next.set(process, Kind.GONE);
+        next.set(spare, now.isReader(process) ? Kind.READER : Kind.PLAIN);
+        for (int replica : now.replicasOn(process)) {
+            next.seats.set(replica, now.seats().get(replica).as(Kind.PLAIN).heldBy(spare));
+        }
+        return next.build();
+    }
+
     /** A replica gains or loses the role, and a reader with no vote that loses it leaves. */
     public static Topology setReader(Topology now, int node, boolean reader) {
         var next = new NextEpoch(now);
-        next.set(node, reader ? Kind.READER : now.isNonVoting(node) ? Kind.GONE : Kind.PLAIN);
+        next.set(node, reader ? Kind.READER : now.replicasOn(node).isEmpty() ? Kind.GONE : Kind.PLAIN);
         return next.build();
     }
 
@@ -132,7 +155,7 @@ public final class NextEpoch {
     private void fill(List<Integer> groups, int firstReplica) {
         int[] holders = new int[replicas];
         for (int replica = firstReplica; replica < replicas; replica++) {
-            holders[replica] = now.sharedNodes().isEmpty() ? Seat.ALONE : newSharedNode();
+            holders[replica] = now.isLayoutShared() ? newSharedNode() : Seat.ALONE;
         }
         for (int group : groups) {
             for (int replica = firstReplica; replica < replicas; replica++) {
@@ -184,7 +207,9 @@ public final class NextEpoch {
     /** A shared node leaves with its last replica. */
     private Topology build() {
         Set<Integer> holders = seats.stream().map(Seat::holder).collect(Collectors.toSet());
-        now.sharedNodes().stream().filter(node -> !holders.contains(node)).forEach(node -> set(node, Kind.GONE));
+        now.sharedNodes().stream()
+                .filter(node -> !now.heldBy(node).isEmpty() && !holders.contains(node))
+                .forEach(node -> set(node, Kind.GONE));
         return new Topology(now.epoch() + 1, now.foundingGroups(), replicas, voting, seats);
     }
 }

@@ -29,15 +29,15 @@ public record NodeSets(Topology topology) {
         List<List<Integer>> wanted = division(sets);
         return IntStream.range(0, topology.replicas())
                 .filter(replica ->
-                        areHeld(replica) != (sets > 0) || !divisionOf(replica).equals(wanted))
+                        !areHeld(replica, sets > 0) || !divisionOf(replica).equals(wanted))
                 .boxed()
                 .toList();
     }
 
     /** Whether two processes are of one layout. They are, unless that is changing and only one of them has moved. */
     public boolean areOfOneLayout(int one, int other) {
-        return topology.isNonVoting(one)
-                || topology.isNonVoting(other)
+        return topology.replicasOn(one).isEmpty()
+                || topology.replicasOn(other).isEmpty()
                 || (topology.isShared(one) == topology.isShared(other)
                         && (!topology.isShared(one) || divisionAround(one).equals(divisionAround(other))));
     }
@@ -52,8 +52,9 @@ public record NodeSets(Topology topology) {
                 : groupsBy(group -> topology.groupNumbers().indexOf(group) % sets);
     }
 
-    private boolean areHeld(int replica) {
-        return topology.groupNumbers().stream().anyMatch(group -> topology.isHeld(topology.node(group, replica)));
+    private boolean areHeld(int replica, boolean held) {
+        return topology.groupNumbers().stream()
+                .allMatch(group -> topology.isHeld(topology.node(group, replica)) == held);
     }
 
     private List<List<Integer>> divisionAround(int node) {

@@ -73,7 +73,7 @@ public final class ReaderChoice {
 
     private static List<Integer> candidates(Topology topology) {
         return topology.processes().stream()
-                .filter(node -> !topology.isReader(node))
+                .filter(node -> !topology.isReader(node) && !topology.isSpare(node))
                 // The node that leads the first group of a set is left to lead them all.
                 .filter(node -> topology.replicasOn(node).stream()
                         .limit(1)

@@ -290,6 +290,20 @@ public final class Topology {
         return !seats.get(node).hasGroup() && !isShared(node);
     }
 
+    /** Whether it is a shared node that has neither replicas nor the reader's role, and waits to take another's. */
+    public boolean isSpare(int node) {
+        return hasNode(node) && isShared(node) && heldBy(node).isEmpty() && !isReader(node);
+    }
+
+    public List<Integer> spares() {
+        return processes.stream().filter(this::isSpare).toList();
+    }
+
+    /** Whether shared nodes hold all replicas. One that a spare has taken over does not change the layout of the rest. */
+    public boolean isLayoutShared() {
+        return nodeNumbers.stream().filter(this::isVoter).allMatch(this::isHeld);
+    }
+
     public List<Integer> sharedNodes() {
         return processes.stream().filter(this::isShared).toList();
     }

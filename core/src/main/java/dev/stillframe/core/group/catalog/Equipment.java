@@ -66,6 +66,7 @@ public final class Equipment {
                     ATTEMPT_BUNDLES,
                     RETIREMENT,
                     CHANGE,
+                    REPAIR_HOLD,
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,

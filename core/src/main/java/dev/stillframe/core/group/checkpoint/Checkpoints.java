@@ -117,6 +117,29 @@ public final class Checkpoints {
         files.deleteSuperseded();
     }
 
+    /** In place of {@link #recover}: deletes whatever state the disk has. */
+    public void clear(Runnable done) {
+        worker.submit(
+                () -> {
+                    files.deleteAll();
+                    return done;
+                },
+                Runnable::run);
+    }
+
+    /** Closes its files once the worker is done with them, and deletes them unless they are kept. No save may be under way. */
+    public void close(boolean keep, Runnable done) {
+        worker.submit(
+                () -> {
+                    files.close();
+                    if (!keep) {
+                        files.deleteAll();
+                    }
+                    return done;
+                },
+                Runnable::run);
+    }
+
     /** Whether the replica must repair the state that it recovered from a peer's, before it uses any of it. */
     public boolean wasFoundDamaged() {
         return foundDamaged;

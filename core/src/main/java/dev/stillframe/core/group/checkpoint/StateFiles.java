@@ -233,6 +233,18 @@ public final class StateFiles implements Closeable {
         }
     }
 
+    /** Deletes every checkpoint, and then every page file. None may be open. */
+    void deleteAll() throws IOException {
+        for (String prefix : List.of(PREFIX, PageFiles.PREFIX)) {
+            for (String name : disk.list()) {
+                if (name.startsWith(prefix)) {
+                    disk.delete(name);
+                }
+            }
+            disk.syncFolder();
+        }
+    }
+
     /** Begins to take a peer's state, and makes room by deleting what interrupted copies have left. */
     ChunkReader beginCopy(Snapshot known, long height) throws IOException {
         if (!damaged) {

@@ -78,6 +78,7 @@ public enum PlatformRow {
 
     // The cluster's nodes and groups. Only releases 0.3.0 to 0.5.0 wrote AGREED_EPOCH.
     CHANGE(in(Space.CHANGE)),
+    REPAIR_HOLD(in(Space.CHANGE).tag(1)),
     RETIREMENT(in(Space.RETIRED)),
     AGREED_EPOCH(in(Space.RETIRED).tag(1)),
     WRITTEN_OFF(in(Space.RETIRED).tag(2)),
@@ -136,6 +137,7 @@ public enum PlatformRow {
                     MOVES,
                     RETIREMENT,
                     CHANGE,
+                    REPAIR_HOLD,
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,
@@ -204,6 +206,7 @@ public enum PlatformRow {
                     MOVES,
                     RETIREMENT,
                     CHANGE,
+                    REPAIR_HOLD,
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,

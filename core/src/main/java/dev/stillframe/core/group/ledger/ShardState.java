@@ -44,6 +44,7 @@ public enum ShardState {
                     MOVES,
                     RETIREMENT,
                     CHANGE,
+                    REPAIR_HOLD,
                     AGREED_EPOCH,
                     WRITTEN_OFF,
                     FINAL_STOP,

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * those, and from each slice of a writer.
  */
 public final class PageFiles {
+    /** Begins the name of each. */
+    public static final String PREFIX = PageFile.PREFIX;
+
     private static final Pattern NAME = Pattern.compile(PageFile.PREFIX + "[0-9]{12}");
 
     /** A state lies in about so many files, which all stay open. */

@@ -93,6 +93,11 @@ public final class Routes {
         silentAt[node] = now + SILENT_MICROS;
     }
 
+    /** Whether any have come since then. */
+    public boolean hasHeard(int node, long since) {
+        return silentAt[node] != 0 && silentAt[node] - SILENT_MICROS >= since;
+    }
+
     public void receive(int from, Probe probe) {
         long now = host.monotonicMicros();
         Way way = ways.get(from);

@@ -70,6 +70,7 @@ public enum Counter {
     DISPUTES("blocks of this leader's that a follower computed differently"),
     BLOCKS_DISCARDED("blocks that this leader had to make again"),
     ELECTIONS_WON("elections that this replica won"),
+    REPAIRS("silent nodes whose place this replica, as the controller, has given to a spare"),
     STATE_TRANSFERS("times that this replica took its state from a peer"),
     REBUILDS("times that this replica's digest differed from a certificate"),
     FRAMES_AWAITED("times that a read waited for a frame, or for evidence that its frame would do"),

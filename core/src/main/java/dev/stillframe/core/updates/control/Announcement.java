@@ -40,7 +40,7 @@ final class Announcement {
         List<String> missing = transition.awaitedProcesses().stream()
                 .filter(process -> switch (directory.knockOf(process)) {
                     case UNHEARD -> true;
-                    case RUNNING -> !next.isNonVoting(process);
+                    case RUNNING -> !next.replicasOn(process).isEmpty();
                     case READY -> false;
                 })
                 .map(next::nodeName)

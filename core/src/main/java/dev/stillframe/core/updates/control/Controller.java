@@ -1,7 +1,10 @@
 package dev.stillframe.core.updates.control;
 
+import static dev.stillframe.core.across.change.Wait.first;
+
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.across.change.Change;
+import dev.stillframe.core.across.change.ChangeRow;
 import dev.stillframe.core.across.change.Enrolment;
 import dev.stillframe.core.across.change.Goal;
 import dev.stillframe.core.across.change.Progress;
@@ -15,12 +18,15 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.runtime.host.Directory;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Submissions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,18 +52,36 @@ public final class Controller {
      * @param equipped whether a new group has copied the applications
      */
     public record Parts(
-            Node node, Directory directory, Submissions submissions, Ledger ledger, IntPredicate equipped) {}
+            Node node,
+            Directory directory,
+            Submissions submissions,
+            Ledger ledger,
+            IntPredicate equipped,
+            Silences silences) {}
 
     /** What it has found out for one revision of the row, under one epoch. */
-    private record Work(long revision, long epoch, Removal removal, Vacating vacating, Announcement announcement) {}
+    private record Work(
+            long revision,
+            long epoch,
+            Removal removal,
+            Vacating vacating,
+            Fencing fencing,
+            Announcement announcement) {}
 
     private final Parts parts;
     private final Node node;
     private final Directory directory;
     private RollCall roll;
     private Dating dating;
+    private Copying copying;
+    private Repairs repairs;
     private @Nullable Work work;
     private Wait waiting = Wait.NEXT_STEP;
+    private long waitingSince;
+
+    /** Why the repair that is due has not been wished for. */
+    private @Nullable String repairWarning;
+
     private long nextRoundAt;
     private long attendedUntil;
     private boolean writing;
@@ -71,8 +95,14 @@ public final class Controller {
         this.parts = parts;
         this.node = parts.node();
         this.directory = parts.directory();
-        this.roll = new RollCall(node);
-        this.dating = new Dating(node, directory, roll);
+        beginRollCall();
+    }
+
+    private void beginRollCall() {
+        roll = new RollCall(node);
+        dating = new Dating(node, directory, roll);
+        copying = new Copying(node, roll);
+        repairs = new Repairs(node, roll, parts.silences(), copying, this::isHeld);
     }
 
     /** @param attending whether the asker is a command that will have new nodes started */
@@ -86,26 +116,65 @@ public final class Controller {
     }
 
     public Stream<String> warnings() {
-        return Stream.concat(breaches(), unfinished());
+        return Change.groupOf(node.topology()) != node.group()
+                ? unfinished()
+                : Stream.of(breaches(), unfinished(), Stream.ofNullable(repairWarning), spares())
+                        .flatMap(some -> some);
+    }
+
+    public void gauges(BiConsumer<String, Long> gauges) {
+        Topology now = node.topology();
+        if (Change.groupOf(now) == node.group()) {
+            Change change = work == null ? null : stored();
+            Silences silences = parts.silences();
+            gauges.accept(
+                    "change_waiting_ms", change == null || !change.running() ? 0 : (node.now() - waitingSince) / 1000);
+            gauges.accept("unrepaired_nodes", (long) silences.overdue().size());
+            gauges.accept(
+                    "spares",
+                    now.spares().stream()
+                            .filter(spare -> !silences.isOverdue(spare))
+                            .count());
+            gauges.accept("repairs_held", isHeld() ? 1L : 0L);
+            gauges.accept("zone_breaches", (long) node.spread().breaches().size());
+        }
+    }
+
+    private Stream<String> spares() {
+        Change last = stored();
+        List<String> lines = new ArrayList<>();
+        if (last != null && last.isFulfilled() && last.wish().command().startsWith(Wish.REPAIR)) {
+            lines.add(last.wish().command()
+                    + " is done. The old machine is shut out for good. Add another spare with `stillframe spare add`");
+        }
+        if (isHeld()) {
+            lines.add("no repair begins during the maintenance hold, which `stillframe spare release` ends");
+        }
+        return lines.stream();
     }
 
     private Stream<String> breaches() {
-        List<String> breaches =
-                Change.groupOf(node.topology()) == node.group() ? node.spread().breaches() : List.of();
+        List<String> breaches = node.spread().breaches();
         return breaches.stream()
                 .limit(1)
-                .map(_ -> "the cluster could not bear the loss of a zone: " + Wait.some(breaches));
+                .map(_ -> "the cluster could not bear the loss of a zone: " + Wait.some(breaches)
+                        + ". `stillframe spread` mends that");
     }
 
     private Stream<String> unfinished() {
         Change change = work == null ? null : stored();
         return change == null || !change.running()
                 ? Stream.empty()
-                : Stream.of("`stillframe " + change.wish().command() + "` has not finished. It waits for " + waiting);
+                : Stream.of(change.wish().title() + " has not finished. It waits for " + waiting);
     }
 
     public void receive(int from, Standing standing) {
         roll.receive(from, standing);
+        parts.silences().heard(from);
+    }
+
+    public void receive(int from, ControlNote.Copied copied) {
+        copying.receive(from, copied);
     }
 
     public void receive(int from, ControlNote.Founded founded) {
@@ -115,6 +184,7 @@ public final class Controller {
     }
 
     public void turn() {
+        parts.silences().turn();
         if (node.now() >= nextRoundAt) {
             round();
         }
@@ -127,13 +197,15 @@ public final class Controller {
         Change change = stored();
         Topology now = node.topology();
         boolean running = change != null && change.running();
-        if (!running && !(Change.groupOf(now) == node.group() && Dating.isDue(directory))) {
+        List<Integer> overdue = parts.silences().overdue();
+        repairWarning = overdue.isEmpty() ? null : repairWarning;
+        if (!running && overdue.isEmpty() && !(Change.groupOf(now) == node.group() && Dating.isDue(directory))) {
             work = null;
             nextRoundAt = node.now() + IDLE_MICROS;
             return;
         }
         Work present = workFor(change == null ? -1 : change.revision());
-        if (!writing) {
+        if (!writing && (overdue.isEmpty() || !repair(change, overdue.getFirst()))) {
             // A row that was lost with its group's majority leaves only the dates to be seen to.
             Wait wait = change != null && running
                     ? act(change, now, present)
@@ -144,19 +216,59 @@ public final class Controller {
         nextRoundAt = node.now() + roll.roundMicros();
     }
 
+    /** Has a spare copy, and then wishes for it to take over. Returns whether a repair goes ahead of a wish that has taken no step. */
+    private boolean repair(@Nullable Change change, int longestSilent) {
+        // A node that was stopped for its move is silent too.
+        if (change != null
+                && change.running()
+                && change.wish().goal() instanceof Goal.Handover begun
+                && (begun.repair() || (begun.process() == longestSilent && !roll.isSilent(begun.spare())))) {
+            repairWarning = null;
+            return false;
+        }
+        Goal.Handover goal = repairs.choose().orElse(null);
+        Wait obstacle = change != null && change.hasBegun()
+                ? new Wait(
+                        "the end of the change that is under way",
+                        List.of(change.wish().title()))
+                : goal == null ? repairs.whyNone(longestSilent) : repairs.untilAllowed(goal);
+        Wait wait = obstacle;
+        if (goal != null && obstacle == null) {
+            wait = first(() -> copying.untilDone(goal, true), () -> wishFor(goal));
+            waiting = new Wait("a repair", List.of("it goes first"));
+        } else if (obstacle != null && !obstacle.passing()) {
+            copying.startRepairOver();
+        }
+        int process = goal == null ? longestSilent : goal.process();
+        repairWarning = node.topology().nodeName(process) + " has been silent for "
+                + parts.silences().micros(process) / 1_000_000 + " s. Its repair waits for " + wait;
+        return obstacle == null;
+    }
+
+    private Wait wishFor(Goal.Handover goal) {
+        Topology now = node.topology();
+        String title = Wish.REPAIR + now.nodeName(goal.process()) + " by the spare " + now.nodeName(goal.spare());
+        submit(
+                node.group(),
+                new Command.MakeWish(new Wish(
+                        node.host().random().nextLong(), title, goal, now, directory.signers(), Enrolment.NONE)));
+        return Wait.NEXT_STEP;
+    }
+
     private Work workFor(long revision) {
         if (work == null) {
-            roll = new RollCall(node);
-            dating = new Dating(node, directory, roll);
+            beginRollCall();
         }
         if (work == null || !isFor(work, revision)) {
             roll.forgetAnswers();
+            waitingSince = node.now();
             waiting = Wait.NEXT_STEP;
             work = new Work(
                     revision,
                     node.topology().epoch(),
                     new Removal(node, parts.submissions(), roll),
                     new Vacating(node, roll),
+                    new Fencing(node, roll),
                     new Announcement(node, directory, roll));
         }
         return work;
@@ -203,9 +315,28 @@ public final class Controller {
                                 () -> untilVotersAreReady(transition),
                                 roll::untilSettled);
                     case Goal.Layout _ -> work.vacating().untilDone(transition.moved(), isAttended());
+                    case Goal.Handover goal when goal.repair() -> refuseUnlessAllowed(change, goal);
+                    case Goal.Handover goal ->
+                        first(
+                                () -> copying.untilDone(goal, true),
+                                () -> work.vacating().untilDone(transition.moved(), isAttended()));
                     case Goal.OneEpoch _, Goal.None _ -> null;
                 },
                 () -> write(change, change.agreeing(transition.before(), stepOf(change, transition))));
+    }
+
+    /** A repair that must wait gives up its wish, so that it keeps no other change or spare from its turn. */
+    private @Nullable Wait refuseUnlessAllowed(Change change, Goal.Handover goal) {
+        Wait wait = first(() -> repairs.untilAllowed(goal), () -> copying.untilDone(goal, true));
+        return wait == null || wait.passing() ? wait : write(change, change.refusing("it must wait for " + wait));
+    }
+
+    /** If the spare is lost too, it takes the seats all the same, and is repaired in its turn. */
+    private @Nullable Wait untilSpareHasCopied(Goal goal) {
+        return goal instanceof Goal.Handover handover
+                        && !(roll.isLost(handover.spare()) && roll.isSilent(handover.process()))
+                ? copying.untilDone(handover, false)
+                : null;
     }
 
     /** No epoch brings new nodes unless someone is there to start them, and those of the last epoch run. */
@@ -281,7 +412,7 @@ public final class Controller {
         var transition = new Transition(node.topology(), step.topology());
         int heir = Change.groupOf(step.topology());
         if (heir != node.group()) {
-            submit(heir, new Command.InheritChange(change));
+            submit(heir, new Command.InheritChange(change, isHeld()));
             return new Wait("a majority of the group that takes over the change", List.of(Topology.groupName(heir)));
         }
         if (!directory.fits(step.epoch())) {
@@ -293,7 +424,10 @@ public final class Controller {
                 roll::untilAllAreHeard,
                 () -> announcement.untilFounded(transition, step.founding()),
                 () -> untilVotersAreReady(transition),
-                () -> work.vacating().untilDone(transition.moved(), isAttended()),
+                () -> untilSpareHasCopied(change.wish().goal()),
+                () -> change.wish().goal() instanceof Goal.Handover goal && goal.repair()
+                        ? work.fencing().untilDone(goal.process())
+                        : work.vacating().untilDone(transition.moved(), isAttended()),
                 () -> announcement.begin(
                         transition,
                         step.epoch().with(dating.retiring(step.epoch().signers()))));
@@ -312,12 +446,18 @@ public final class Controller {
                 roll::untilAllAreHeard,
                 dating::untilEnded,
                 () -> unequipped.isEmpty() ? null : new Wait("the applications to reach", unequipped),
-                () -> roll.untilReady("new nodes to be ready", change.joining()),
+                // A spare that is lost just then must not hold up its own repair.
+                () -> change.wish().goal() instanceof Goal.Handover goal && roll.isLost(goal.spare())
+                        ? null
+                        : roll.untilReady("new nodes to be ready", change.joining()),
                 () -> change.wish().goal() instanceof Goal.Size ? roll.untilSettled() : null,
                 () -> write(change, change.fulfilled()));
     }
 
     private Wait write(Change read, Change next) {
+        if (read.wish().goal().isRepair() && next.isFulfilled()) {
+            node.counters().increment(Counter.REPAIRS);
+        }
         LOG.info("`{}` {}", read.wish().command(), next.running() ? "goes on to epoch " + next.epoch() : "has ended");
         submit(node.group(), new Command.AdvanceChange(read.wish().id(), next));
         return Wait.NEXT_STEP;
@@ -327,6 +467,10 @@ public final class Controller {
     private void submit(int group, Command command) {
         writing = true;
         parts.submissions().submit(group, command, 0, node.now() + WRITE_MICROS, (_, _) -> writing = false);
+    }
+
+    private boolean isHeld() {
+        return ChangeRow.isHeld(parts.ledger().certified().state());
     }
 
     private boolean isAttended() {
@@ -340,22 +484,5 @@ public final class Controller {
             lastChange = Change.of(parts.ledger().certified().state());
         }
         return lastChange;
-    }
-
-    /** Goes through some conditions in order, as far as the first that is not met. */
-    private static @Nullable Wait first(Condition... conditions) {
-        for (Condition condition : conditions) {
-            Wait wait = condition.unmet();
-            if (wait != null) {
-                return wait;
-            }
-        }
-        return null;
-    }
-
-    @FunctionalInterface
-    private interface Condition {
-        @Nullable
-        Wait unmet();
     }
 }

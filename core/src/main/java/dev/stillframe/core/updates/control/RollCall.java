@@ -1,6 +1,7 @@
 package dev.stillframe.core.updates.control;
 
 import dev.stillframe.core.across.change.Wait;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
@@ -11,14 +12,14 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** What the controller has lately heard from each seat. It asks only while a change is under way. */
+/** What the controller has lately heard from each seat. It asks only while a change or a repair is under way. */
 final class RollCall {
     private static final long LEAST_ROUND_MICROS = 200_000;
 
     /** So that the largest cluster's answers take a small part of the leader's thread. */
     private static final long MICROS_FOR_EACH_SEAT = 500;
 
-    private static final long SILENCE_MICROS = 3_000_000;
+    static final long SILENCE_MICROS = 3_000_000;
     private static final int FRESH_ROUNDS = 5;
 
     private final Node node;
@@ -29,6 +30,8 @@ final class RollCall {
 
     private final long begunAt;
     private long since;
+    private int suspect = Topology.NO_NODE;
+    private boolean shun;
 
     RollCall(Node node) {
         this.node = node;
@@ -45,8 +48,9 @@ final class RollCall {
     void ask() {
         for (int seat : node.topology().nodeNumbers()) {
             missedRounds.merge(seat, 1, Integer::sum);
-            node.send(seat, new ControlNote.Call(node.now()));
+            node.send(seat, new ControlNote.Call(node.now(), suspect, shun));
         }
+        shun = false;
     }
 
     void receive(int from, Standing standing) {
@@ -54,6 +58,17 @@ final class RollCall {
             missedRounds.remove(from);
             answers.merge(from, standing, (old, heard) -> heard.askedAt() >= old.askedAt() ? heard : old);
         }
+    }
+
+    /** From now on, asks each seat whether it misses this process too. */
+    void suspect(int process) {
+        suspect = process;
+    }
+
+    /** Has the next round ask each seat to drop its messages. */
+    void shun(int process) {
+        suspect = process;
+        shun = true;
     }
 
     /** From now on, only answers to later questions count. */
@@ -78,6 +93,13 @@ final class RollCall {
         return missedRounds.getOrDefault(seat, 0) * roundMicros() > SILENCE_MICROS;
     }
 
+    /** Whether it has been silent for as long as a repair waits. */
+    boolean isLost(int seat) {
+        return isSilent(seat)
+                && missedRounds.getOrDefault(seat, 0) * roundMicros()
+                        > node.limits().micros(Limit.REPAIR_AFTER_MS);
+    }
+
     /** A link carries its sender's epoch first. So once all have answered or are silent, no node within reach has a later one. */
     @Nullable
     Wait untilAllAreHeard() {
@@ -100,6 +122,20 @@ final class RollCall {
                 .map(Topology::groupName)
                 .toList();
         return unsettled.isEmpty() ? null : new Wait("a leader with a majority behind it", unsettled);
+    }
+
+    /** Until a majority of each group's voters says so, not counting those in one process. */
+    @Nullable
+    Wait untilMajority(String what, List<Integer> groups, int without, Predicate<Standing> claim) {
+        Topology now = node.topology();
+        List<String> lacking = groups.stream()
+                .filter(group -> now.votersOf(group).stream()
+                                .filter(seat -> now.holderOf(seat) != without && says(seat, claim))
+                                .count()
+                        < now.majority())
+                .map(Topology::groupName)
+                .toList();
+        return lacking.isEmpty() ? null : new Wait(what, lacking);
     }
 
     @Nullable

@@ -1,11 +1,23 @@
 package dev.stillframe.core.updates.control;
 
+import dev.stillframe.core.base.cluster.Topology;
+
 /**
  * A seat's answer to the controller's roll call.
  *
  * @param askedAt when it was asked, on the controller's monotonic clock
  * @param settledEpoch the epoch under which its group has committed an entry, if it leads, or else -1
  * @param height of its last certified block
+ * @param missing the process that it was asked about, if it has not heard from that lately either, or else {@link Topology#NO_NODE}
+ * @param shunned the process whose messages it drops, or the same
  */
-public record Standing(long askedAt, boolean ready, boolean leads, long settledEpoch, long height, long clockMicros)
+public record Standing(
+        long askedAt,
+        boolean ready,
+        boolean leads,
+        long settledEpoch,
+        long height,
+        long clockMicros,
+        int missing,
+        int shunned)
         implements ControlNote {}

@@ -108,7 +108,13 @@ final class CommandJobs {
                         ticket, builder -> ChangeRow.advance(builder.writes(), advance.wishId(), advance.next()));
             case Command.InheritChange inherit ->
                 new RequestJob(
-                        ticket, builder -> ChangeRow.inherit(builder.writes(), node.topology(), inherit.change()));
+                        ticket,
+                        builder ->
+                                ChangeRow.inherit(builder.writes(), node.topology(), inherit.change(), inherit.held()));
+            case Command.HoldRepairs hold ->
+                new RequestJob(
+                        ticket,
+                        builder -> ChangeRow.hold(builder.writes(), node.topology(), node.group(), hold.held()));
             case Command.WriteOff off ->
                 new RequestJob(
                         ticket,

@@ -135,7 +135,10 @@ public sealed interface Command {
     record AdvanceChange(long wishId, Change next) implements Command {}
 
     /** Passes a change that removes the first group to the next. */
-    record InheritChange(Change change) implements Command {}
+    record InheritChange(Change change, boolean held) implements Command {}
+
+    /** Begins or ends a maintenance hold, during which no repair begins. */
+    record HoldRepairs(boolean held) implements Command {}
 
     /** Asks where a service's shards lie. */
     record DescribeShards(String service) implements Command {}
@@ -147,7 +150,7 @@ public sealed interface Command {
     record Stop() implements Command {}
 
     static Command read(Decoder in) {
-        return switch (in.below(31)) {
+        return switch (in.below(32)) {
             case 0 -> new Call(Request.parse(in), in.bool() ? Parsed.read(in) : null, in.bool());
             case 1 -> new Barrier(in.bool());
             case 30 -> new Stop();
@@ -162,7 +165,8 @@ public sealed interface Command {
 
             case 24 -> new MakeWish(Wish.read(in));
             case 25 -> new AdvanceChange(in.i64(), Change.read(in));
-            case 26 -> new InheritChange(Change.read(in));
+            case 26 -> new InheritChange(Change.read(in), in.bool());
+            case 31 -> new HoldRepairs(in.bool());
             case 13 -> new WriteOff(in.below(Topology.MOST_GROUPS), in.i64(), in.bool());
             case 14 -> new Equip(in.list(_ -> new Entry(in.bytes(), in.bytes())), in.bool());
             case 19 -> new Abandon(Release.read(in), in.bool(), in.list(Decoder::i64));
@@ -225,7 +229,11 @@ public sealed interface Command {
             case RetireGroup retire -> out.u8(11).i64(retire.epoch());
             case MakeWish make -> make.wish().write(out.u8(24));
             case AdvanceChange advance -> advance.next().write(out.u8(25).i64(advance.wishId()));
-            case InheritChange inherit -> inherit.change().write(out.u8(26));
+            case InheritChange inherit -> {
+                inherit.change().write(out.u8(26));
+                out.bool(inherit.held());
+            }
+            case HoldRepairs hold -> out.u8(31).bool(hold.held());
             case WriteOff off -> out.u8(13).varint(off.group()).i64(off.epoch()).bool(off.dropMessages());
             case DescribeShards survey -> out.u8(8).string(survey.service());
             case ReshardService reshard -> out.u8(9).string(reshard.service()).varint(reshard.shards());
@@ -246,6 +254,7 @@ public sealed interface Command {
             case Barrier _,
                     AdvanceChange _,
                     InheritChange _,
+                    HoldRepairs _,
                     Stop _,
                     WriteOff _,
                     Activate _,

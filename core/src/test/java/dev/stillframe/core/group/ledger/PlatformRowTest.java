@@ -37,7 +37,7 @@ class PlatformRowTest {
         "AGREED_EPOCH, 001201",
         "WRITTEN_OFF, 001202",
         "FINAL_STOP, 001203",
-        "COPIED_BARS, 001204",
+        "COPIED_TOMBSTONES, 001204",
         "RESHARD, 0013",
         "TIMER_SORTING, 001301",
         "SORTING_KEYS, 001302017a",

@@ -1,0 +1,359 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.across.change.Goal;
+import dev.stillframe.core.across.change.Progress;
+import dev.stillframe.core.across.change.Wait;
+import dev.stillframe.core.across.change.Wish;
+import dev.stillframe.core.base.cluster.Mending;
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.base.cluster.Place;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedCluster;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** P14: stories of spares, in clusters that wait 2 s for a silent node. */
+class RepairTest {
+    private static final long LONG_ENOUGH_MS = 12_000;
+
+    private ChangingCluster it;
+    private SimulatedCluster cluster;
+
+    private void start(Topology topology, int spares) {
+        it = new ChangingCluster(topology, 1);
+        cluster = it.cluster;
+        it.succeeds(it.run(Wish.ADD_SPARES, new Goal.OneEpoch(NextEpoch.addSpares(it.now(), spares))));
+        it.countOnEveryNode();
+    }
+
+    private static Topology shared(int groups, int replicas) {
+        return new Topology(groups, replicas).onSharedNodes(replicas);
+    }
+
+    private Machine holder(int group, int replica) {
+        return cluster.group(group).get(replica).holder();
+    }
+
+    private void awaitRepairOf(Machine lost) {
+        cluster.await(
+                "the repair of " + lost.name(), () -> !it.now().processes().contains(lost.node()));
+        it.awaitIdleController();
+    }
+
+    private void awaitWarning(String words) {
+        cluster.await(words, () -> it.stage.warnings().stream().anyMatch(warning -> warning.contains(words)));
+    }
+
+    /** And nothing has been repaired long afterwards. */
+    private void waitsFor(String words) {
+        long epoch = it.now().epoch();
+        awaitWarning(words);
+        it.stage.runFor(5_000);
+        assertThat(it.stage.warnings()).anyMatch(warning -> warning.contains(words));
+        assertThat(it.now().epoch()).isEqualTo(epoch);
+        assertThat(progress().hasBegun()).isFalse();
+    }
+
+    private Progress progress() {
+        return cluster.leader(0)
+                .map(leader -> leader.replica().progress(false))
+                .orElse(new Progress(it.now(), null, Wait.NEXT_STEP));
+    }
+
+    private void awaitAgreement() {
+        assertThat(cluster.timeline().runUntil(() -> progress().hasPendingStep(), 30_000_000))
+                .isTrue();
+    }
+
+    private void hold(boolean held) {
+        assertThat(it.stage
+                        .administer(cluster.awaitLeader(0).node(), 0, new Command.HoldRepairs(held))
+                        .outcome())
+                .isEqualTo("true");
+    }
+
+    private List<String> filesOnSpare(int spare) {
+        return cluster.machine(spare).housemates().stream()
+                .filter(seat -> seat.node() != spare)
+                .flatMap(seat -> seat.drive().disk().list().stream())
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void p14OneMachineAfterAnotherIsLostAndEveryUpdateLasts(boolean sharesNodes) {
+        start(sharesNodes ? shared(2, 3) : new Topology(2, 3), 3);
+        for (int replica = 0; replica < 3; replica++) {
+            Machine lost = holder(0, replica);
+            lost.cutPower();
+            awaitRepairOf(lost);
+            awaitWarning("the repair of " + lost.name() + " by the spare");
+            it.countOnEveryNode();
+        }
+        assertThat(it.now().spares()).isEmpty();
+        assertThat(it.sizes).containsOnly("3 of 3");
+        it.succeeds(it.addGroups(1));
+        it.countOnEveryNode();
+    }
+
+    @Test
+    void theSpareHasItsCopyBeforeTheOldNodeStopsCounting() {
+        start(shared(2, 3), 1);
+        int spare = it.now().spares().getFirst();
+        cluster.machine(spare).drive().slowBy(300_000);
+        holder(0, 2).cutPower();
+        awaitAgreement();
+
+        assertThat(filesOnSpare(spare))
+                .filteredOn(name -> name.startsWith("checkpoint-0"))
+                .hasSize(2);
+    }
+
+    @Test
+    void aSpareTakesTheRoleOfAReader() {
+        start(new Topology(1, 3).withReadersApart(1), 1);
+        int spare = it.now().spares().getFirst();
+        Machine reader = cluster.machine(it.now().readers().getFirst());
+        reader.cutPower();
+
+        awaitRepairOf(reader);
+
+        assertThat(it.now().readers()).containsExactly(spare);
+        it.countOnEveryNode();
+    }
+
+    @Test
+    void aFalseAlarmCostsNothingAndLeavesNoFiles() {
+        start(shared(2, 3), 1);
+        int spare = it.now().spares().getFirst();
+        Machine away = holder(0, 2);
+        away.pause();
+        assertThat(cluster.timeline().runUntil(() -> !filesOnSpare(spare).isEmpty(), 30_000_000))
+                .isTrue();
+
+        away.resume();
+        it.stage.runFor(32_000);
+
+        assertThat(it.now().spares()).containsExactly(spare);
+        assertThat(filesOnSpare(spare)).isEmpty();
+        holder(0, 1).cutPower();
+        it.count(away.node());
+    }
+
+    @Test
+    void nothingIsRepairedBeforeItsTime() {
+        it = new ChangingCluster(shared(1, 3), 1, 20_000);
+        cluster = it.cluster;
+        it.succeeds(it.run(Wish.ADD_SPARES, new Goal.OneEpoch(NextEpoch.addSpares(it.now(), 1))));
+        Machine lost = holder(0, 2);
+        lost.cutPower();
+        it.stage.runFor(19_000);
+        assertThat(it.now().spares()).hasSize(1);
+
+        it.stage.runFor(LONG_ENOUGH_MS);
+        assertThat(it.now().spares()).isEmpty();
+    }
+
+    @Test
+    void aNewLeaderGoesOnCountingTheSilence() {
+        it = new ChangingCluster(new Topology(1, 5), 1, 20_000);
+        cluster = it.cluster;
+        it.succeeds(it.run(Wish.ADD_SPARES, new Goal.OneEpoch(NextEpoch.addSpares(it.now(), 1))));
+        holder(0, 4).cutPower();
+        it.stage.runFor(17_000);
+
+        Machine leader = cluster.awaitLeader(0);
+        leader.kill();
+        leader.start();
+        it.stage.runFor(17_000);
+
+        assertThat(it.now().spares()).isEmpty();
+    }
+
+    @Test
+    void nothingIsRepairedDuringAHold() {
+        start(shared(1, 3), 1);
+        hold(true);
+        Machine lost = holder(0, 2);
+        lost.cutPower();
+        waitsFor("the end of the maintenance hold");
+        assertThat(filesOnSpare(it.now().spares().getFirst())).isEmpty();
+        assertThat(cluster.awaitLeader(0).replica().status().gauges())
+                .containsEntry("unrepaired_nodes", 1L)
+                .containsEntry("repairs_held", 1L);
+
+        hold(false);
+        awaitRepairOf(lost);
+    }
+
+    @Test
+    void nothingIsRepairedWhileOverAThirdOfTheNodesAreSilent() {
+        start(shared(1, 5), 2);
+        Machine lost = holder(0, 3);
+        lost.cutPower();
+        holder(0, 4).cutPower();
+        waitsFor("over a third are silent");
+
+        holder(0, 4).start();
+        awaitRepairOf(lost);
+    }
+
+    @Test
+    void twoLostNodesAreRepairedOneAtATime() {
+        start(new Topology(2, 5), 2);
+        List<Machine> lost = List.of(holder(1, 3), holder(1, 4));
+        lost.forEach(Machine::cutPower);
+
+        lost.forEach(this::awaitRepairOf);
+
+        assertThat(it.now().epoch()).isEqualTo(3);
+        it.countOnEveryNode();
+    }
+
+    @Test
+    void nothingIsRepairedWithoutASoundMajority() {
+        start(new Topology(2, 3), 1);
+        Machine lost = holder(1, 2);
+        lost.cutPower();
+        it.stage.runFor(100);
+        holder(1, 0).kill();
+        holder(1, 0).start();
+        waitsFor("a sound majority in: g1");
+
+        lost.start();
+        it.countOnEveryNode();
+    }
+
+    @Test
+    void aNodeThatOnlyTheControllerMissesStays() {
+        start(new Topology(2, 3), 1);
+        cluster.network()
+                .add(LinkFault.cut(
+                        Set.of(cluster.awaitLeader(0).node()),
+                        Set.of(holder(1, 2).node())));
+
+        waitsFor("to lose touch with g1-r2 too");
+    }
+
+    @Test
+    void onlyASpareInTheRightZoneAndOnItsOwnHostWillDo() {
+        start(new Topology(1, 3), 2);
+        List<Place> places = List.of(
+                new Place("h0", "a"),
+                new Place("h1", "b"),
+                new Place("h2", "c"),
+                new Place("h3", "a"),
+                new Place("h1", null),
+                new Place("h5", "c"));
+        cluster.placeNodes((_, node) -> places.get(node));
+        Machine lost = holder(0, 2);
+        lost.cutPower();
+        waitsFor("node-0 will not do, since the zone a would hold 2 of the 3 replicas of g0");
+        assertThat(it.stage.warnings())
+                .anyMatch(warning -> warning.contains("node-1 will not do, since h1 would hold 2"));
+
+        it.succeeds(it.run(Wish.ADD_SPARES, new Goal.OneEpoch(NextEpoch.addSpares(it.now(), 1))));
+        awaitRepairOf(lost);
+        assertThat(holder(0, 2).name()).isEqualTo("node-2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theOldMachineNeverCountsAgain(boolean sharesNodes) {
+        start(sharesNodes ? shared(1, 3) : new Topology(1, 3), 1);
+        Machine old = holder(0, 2);
+        old.pause();
+        awaitRepairOf(old);
+
+        holder(0, 2).cutPower();
+        holder(0, 1).cutPower();
+        old.resume();
+
+        assertThat(it.stage.update(holder(0, 0).node(), "counts.add", 1).outcome())
+                .isNotEqualTo("null");
+    }
+
+    @Test
+    void aNodeThatReturnsOnceItsRepairIsAgreedCommitsNothingThatOnlyOneOtherHolds() {
+        start(new Topology(2, 3), 1);
+        Machine old = holder(1, 2);
+        Machine leader = cluster.awaitLeader(1);
+        Machine follower = holder(1, 0);
+        old.pause();
+        awaitAgreement();
+
+        old.resume();
+        LinkFault cut = LinkFault.cut(Set.of(follower.node()), Set.of(leader.node(), old.node()));
+        cluster.network().add(cut);
+        var _ = cluster.timeline().runUntil(() -> it.now().spares().isEmpty(), 10_000_000);
+        assertThat(it.now().spares().isEmpty()
+                        && follower.replica().status().height()
+                                < leader.replica().status().height())
+                .isFalse();
+
+        cluster.network().remove(cut);
+        awaitRepairOf(old);
+        it.countOnEveryNode();
+    }
+
+    @Test
+    void aSpareThatIsLostAsItTakesOverIsRepairedInItsTurn() {
+        start(shared(1, 3).withReadersApart(3), 2);
+        holder(0, 2).cutPower();
+        awaitAgreement();
+        Machine spare = cluster.machine(
+                progress().change().step().topology().holderOf(it.now().node(0, 2)));
+        spare.cutPower();
+
+        awaitRepairOf(spare);
+
+        it.countOnEveryNode();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aRepairGoesOnAfterItsSpareOrItsControllerLosesPower(int seed) {
+        start(shared(2, 5).withReadersApart(2), 1);
+        var random = new SplittableRandom(seed);
+        Machine lost = holder(0, 4);
+        Machine spare = cluster.machine(it.now().spares().getFirst());
+        lost.cutPower();
+        it.stage.runFor(5_000 + random.nextInt(2_000));
+
+        Machine victim = seed % 2 == 0 ? spare : cluster.awaitLeader(0).holder();
+        victim.cutPower();
+        it.stage.runFor(random.nextInt(1_000));
+        victim.start();
+
+        awaitRepairOf(lost);
+        it.countOnEveryNode();
+    }
+
+    @Test
+    void aClusterThatDependsOnAZoneSaysSoAndIsMended() {
+        start(shared(2, 3), 1);
+        int spare = it.now().spares().getFirst();
+        int first = holder(0, 0).node();
+        cluster.placeNodes((_, node) -> new Place("h" + node, node == spare ? "c" : node == first ? "b" : "a"));
+        awaitWarning("the zone a holds 2 of the 3 replicas of g0");
+
+        Mending.Move move = Mending.next(
+                        cluster.spread(),
+                        List.of(new Place("x", "b"), cluster.spread().placeOf(spare)))
+                .orElseThrow();
+        assertThat(move.to().zone()).isEqualTo("c");
+        it.succeeds(it.run("spread", new Goal.Handover(move.process(), spare, false)));
+
+        assertThat(it.stage.warnings()).noneMatch(warning -> warning.contains("zone"));
+        it.countOnEveryNode();
+    }
+}
