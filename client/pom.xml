@@ -25,6 +25,10 @@
       <artifactId>httpcore5</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.apache.httpcomponents.core5</groupId>
+      <artifactId>httpcore5-h2</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.stillframe</groupId>
       <artifactId>stillframe-core</artifactId>
       <scope>test</scope>

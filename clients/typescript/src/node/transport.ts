@@ -17,7 +17,9 @@ import {
   withDeadline,
 } from "../transport.js";
 import { Authority } from "./authority.js";
+import { mayShare, SharedConnections } from "./shared.js";
 import { Tickets } from "./tickets.js";
+import { afterReading } from "./timer.js";
 
 const UPDATE_PATH = /\/v1\/update\/.*/;
 
@@ -33,6 +35,7 @@ export class NodeTransport implements Transport {
   readonly #plain = new http.Agent({ keepAlive: true });
   readonly #secure = new https.Agent({ keepAlive: true, rejectUnauthorized: true });
   readonly #tickets = new Tickets();
+  readonly #shared = new Map<string, SharedConnections>();
   readonly #authority: Authority | undefined;
 
   constructor(authority: string | URL | undefined) {
@@ -49,6 +52,37 @@ export class NodeTransport implements Transport {
   }
 
   async attempt(
+    url: string,
+    headers: Record<string, string>,
+    body: string | undefined,
+    waitMs: number,
+    mostMs: number,
+    abandon: AbortSignal,
+  ): Promise<Attempt> {
+    if (body === undefined || !mayShare(url, headers, body)) {
+      return this.#alone(url, headers, body, waitMs, mostMs, abandon);
+    }
+    const began = now();
+    const target = new URL(url);
+    const shared = this.#shared.get(target.origin) ?? new SharedConnections(target.origin);
+    this.#shared.set(target.origin, shared);
+    const authority = this.#authority?.text();
+    const read = { url: target, headers: withDeadline(headers, waitMs), body, waitMs, mostMs, abandon };
+    const sharing = shared.send(read, authority);
+    const reply = sharing && (await sharing);
+    if (reply) {
+      return reply.kind === "lost"
+        ? reply
+        : (mismatch(headers, reply.head) ?? interpret(false, reply.head, reply.json));
+    }
+    // A read changes nothing, so one whose shared connection has ended can simply go again by one of its own.
+    const spentMs = sharing ? Math.floor(now() - began) : 0;
+    return shared.unshared(authority, () =>
+      this.#alone(url, headers, body, Math.max(1, waitMs - spentMs), mostMs - spentMs, abandon),
+    );
+  }
+
+  async #alone(
     url: string,
     headers: Record<string, string>,
     body: string | undefined,
@@ -173,6 +207,9 @@ export class NodeTransport implements Transport {
   close(): void {
     this.#plain.destroy();
     this.#secure.destroy();
+    for (const shared of this.#shared.values()) {
+      shared.close();
+    }
   }
 
   /** Its peer may be one that a new authority was to shut out. */
@@ -199,21 +236,6 @@ export class NodeTransport implements Transport {
       ? https.request(url, { ...options, ca: this.#authority?.text(), agent: this.#secure })
       : http.request(url, { ...options, agent: this.#plain });
   }
-}
-
-/**
- * A timer that first lets the sockets be read. Node runs timers before that, so a busy process would give up on replies
- * that came in time. Returns what cancels it.
- */
-function afterReading(ms: number, expire: () => void): () => void {
-  let immediate: NodeJS.Immediate | undefined;
-  const timer = setTimeout(() => {
-    immediate = setImmediate(expire);
-  }, ms);
-  return () => {
-    clearTimeout(timer);
-    clearImmediate(immediate);
-  };
 }
 
 function headOf({ statusCode, headers }: http.IncomingMessage): Head {

@@ -68,6 +68,11 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--any-node", description = "Spread calls over all nodes alike, as a plain load balancer would.")
     boolean anyNode;
 
+    @Option(
+            names = "--unshared",
+            description = "Send one call at a time on each connection, as through an HTTP/1.1 proxy.")
+    boolean unshared;
+
     @Mixin
     ReportOptions ending = new ReportOptions();
 
@@ -201,7 +206,8 @@ final class BenchCommand implements Callable<Integer> {
                 consistency,
                 share,
                 workload.start(),
-                threads);
+                threads,
+                !unshared);
     }
 
     private Results onLocal(Job job) {

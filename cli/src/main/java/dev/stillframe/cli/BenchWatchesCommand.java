@@ -73,7 +73,7 @@ final class BenchWatchesCommand implements Callable<Integer> {
         requireWithin("--warmup", warmup, 16, 600);
         var live = new LiveRun(watches, perConnection, lanes, seconds);
         Workload played = live.background(peak.withWarmup(warmup), updates / rate);
-        var job = new Job("peak.toml", played, Map.of(), rate, scale, Consistency.FRAME, Share.WHOLE, null, 0);
+        var job = new Job("peak.toml", played, Map.of(), rate, scale, Consistency.FRAME, Share.WHOLE, null, 0, true);
         ClusterPlan plan = ClusterPlan.loopback(groups, 3, 7000).withReaders(1).withReaderHosts(List.of("127.0.0.1"));
         var progress = new PrintWriter(System.err, true, System.err.charset());
         Results results = new LocalRun(plan, 1, new LocalCluster.Options(0, false), false, Footprint.USUAL, progress)

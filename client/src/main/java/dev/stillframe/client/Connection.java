@@ -4,18 +4,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
-import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
-import java.util.function.BooleanSupplier;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
-import javax.net.ssl.SSLSocketFactory;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpException;
@@ -39,47 +30,23 @@ final class Connection implements AutoCloseable {
         Attempt.@Nullable Refused take(String line) throws IOException;
     }
 
-    private final SocketChannel channel = SocketChannel.open();
+    private final Wire wire = new Wire();
     private final DefaultBHttpClientConnection http = new DefaultBHttpClientConnection(null);
     private final byte[] part = new byte[8 << 10];
     private @Nullable String ticket;
-    private BooleanSupplier trusted = () -> true;
     private long idleSinceNanos;
 
     Connection() throws IOException {}
 
     /** Does nothing if it is connected already. No request has left when this returns. */
     void connect(URI url, @Nullable Authority tls) throws IOException {
-        if (channel.isConnected()) {
-            return;
+        if (!wire.isConnected()) {
+            http.bind(wire.connect(url, tls));
         }
-        boolean secure = url.getScheme().equals("https");
-        int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
-        Socket plain = channel.socket();
-        plain.setTcpNoDelay(true);
-        plain.connect(new InetSocketAddress(url.getHost(), port));
-        http.bind(secure ? secured(plain, url.getHost(), tls) : plain);
     }
 
-    private Socket secured(Socket plain, String host, @Nullable Authority tls) throws IOException {
-        var factory = tls == null ? (SSLSocketFactory) SSLSocketFactory.getDefault() : relyOn(tls);
-        var socket = (SSLSocket) factory.createSocket(plain, host, plain.getPort(), true);
-        SSLParameters checked = socket.getSSLParameters();
-        checked.setEndpointIdentificationAlgorithm("HTTPS");
-        socket.setSSLParameters(checked);
-        socket.startHandshake();
-        return socket;
-    }
-
-    private SSLSocketFactory relyOn(Authority authority) {
-        SSLContext context = authority.context();
-        trusted = () -> authority.stillHas(context);
-        return context.getSocketFactory();
-    }
-
-    /** False once the authority's file has changed, since its peer may then be one that was to be shut out. */
     boolean isTrusted() {
-        return trusted.getAsBoolean();
+        return wire.isTrusted();
     }
 
     boolean hasTicket() {
@@ -87,7 +54,7 @@ final class Connection implements AutoCloseable {
     }
 
     boolean isOpen() {
-        return channel.isOpen();
+        return wire.isOpen();
     }
 
     /** A proxy gives none, and may hang up. */
@@ -161,8 +128,7 @@ final class Connection implements AutoCloseable {
 
     private BasicClassicHttpRequest requestOf(HttpRequest head, byte @Nullable [] body, boolean withTicket) {
         URI url = head.uri();
-        String target = url.getRawQuery() == null ? url.getRawPath() : url.getRawPath() + "?" + url.getRawQuery();
-        var request = new BasicClassicHttpRequest(body == null ? "GET" : "POST", null, null, target);
+        var request = new BasicClassicHttpRequest(body == null ? "GET" : "POST", null, null, Wire.targetOf(url));
         request.addHeader("Host", url.getRawAuthority());
         head.headers().map().forEach((name, values) -> values.forEach(value -> request.addHeader(name, value)));
         if (withTicket) {
@@ -219,23 +185,12 @@ final class Connection implements AutoCloseable {
 
     /** Whether the other end has neither hung up nor spoken since the last answer. It does not wait. */
     boolean isQuiet() {
-        try {
-            channel.configureBlocking(false);
-            int read = channel.read(ByteBuffer.wrap(part, 0, 1));
-            channel.configureBlocking(true);
-            return read == 0;
-        } catch (IOException _) {
-            return false;
-        }
+        return wire.isQuiet();
     }
 
     /** Any thread may call this. It does not wait, and ends an exchange that is under way. */
     @Override
     public void close() {
-        try {
-            channel.close();
-        } catch (IOException _) {
-            // It is of no more use either way.
-        }
+        wire.close();
     }
 }

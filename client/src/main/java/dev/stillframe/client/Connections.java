@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The idle connections to each node, the last used first. */
+/** The idle connections to each node, the last used first, and those that reads share. */
 final class Connections implements AutoCloseable {
     /** Less than a node waits before it hangs up on an idle connection. */
-    private static final long MOST_IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
+    static final long MOST_IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** A frozen or overloaded node is silent too, and must not cause a storm of handshakes. */
     private static final long LEAST_LIFE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -22,6 +22,7 @@ final class Connections implements AutoCloseable {
 
     private final Map<String, Deque<Connection>> idle = new HashMap<>();
     private final Map<String, Long> proxyUntilNanos = new HashMap<>();
+    private final Map<String, SharedConnections> shared = new HashMap<>();
     private long emptiedAtNanos = System.nanoTime() - LEAST_LIFE_NANOS;
     private long sweptAtNanos = System.nanoTime();
     private boolean closed;
@@ -37,11 +38,25 @@ final class Connections implements AutoCloseable {
         return new Connection();
     }
 
-    private synchronized @Nullable Connection poll(URI url) {
+    synchronized SharedConnections sharedTo(URI url) {
+        sweep();
+        SharedConnections line = shared.computeIfAbsent(originOf(url), _ -> new SharedConnections());
+        if (closed) {
+            line.close();
+        }
+        return line;
+    }
+
+    private void sweep() {
         if (System.nanoTime() - sweptAtNanos > TimeUnit.SECONDS.toNanos(1)) {
             sweptAtNanos = System.nanoTime();
             closeIdle(MOST_IDLE_NANOS);
+            shared.values().removeIf(line -> line.isUnused(PROXY_NANOS));
         }
+    }
+
+    private synchronized @Nullable Connection poll(URI url) {
+        sweep();
         Deque<Connection> line = idle.get(originOf(url));
         return line == null ? null : line.pollFirst();
     }
@@ -79,6 +94,7 @@ final class Connections implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
+        shared.values().forEach(SharedConnections::close);
         closeIdle(0);
     }
 

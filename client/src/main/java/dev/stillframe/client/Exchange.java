@@ -18,7 +18,9 @@ final class Exchange {
     /** When it began, or its ticket or the last part of its answer came. */
     private volatile long heardNanos = System.nanoTime();
 
-    private @Nullable Connection held;
+    /** Ends what it is doing. */
+    private @Nullable Runnable stop;
+
     private boolean sent;
     private boolean abandoned;
 
@@ -35,26 +37,10 @@ final class Exchange {
     void run(Connections pool, @Nullable Authority tls, Supplier<HttpRequest> headNow, byte @Nullable [] body) {
         try {
             HttpRequest head = headNow.get();
-            URI url = head.uri();
-            Connection connection = connected(pool.take(url), url, tls);
-            boolean wantsTicket = url.getRawPath().contains("/v1/update/") && !pool.isProxy(url);
-            if (wantsTicket && !connection.hasTicket()) {
-                connection.askForTicket(url);
-                pool.judge(url, connection);
-                connection = connection.isOpen() ? connection : connected(new Connection(), url, tls);
-                heardNanos = System.nanoTime();
-                head = headNow.get();
-            }
-            boolean withTicket = wantsTicket && connection.hasTicket();
-            hold(connection, true);
-            Reply answer = connection.exchange(head, body, withTicket, () -> heardNanos = System.nanoTime());
-            if (withTicket && answer.mayShowAProxy()) {
-                pool.judge(url, connection);
-            }
-            if (release()) {
-                pool.giveBack(url, connection);
-            }
-            reply.complete(answer);
+            reply.complete(
+                    body != null && SharedConnections.suit(head, body)
+                            ? read(pool, tls, head, headNow, body)
+                            : alone(pool, tls, head, headNow, body));
         } catch (IOException | HttpException | RuntimeException e) {
             reply.completeExceptionally(e);
         } finally {
@@ -62,14 +48,70 @@ final class Exchange {
         }
     }
 
+    /** A read changes nothing, so one whose shared connection ends can simply go again by one of its own. */
+    private Reply read(
+            Connections pool, @Nullable Authority tls, HttpRequest head, Supplier<HttpRequest> headNow, byte[] body)
+            throws IOException, HttpException {
+        SharedConnections shared = pool.sharedTo(head.uri());
+        SharedConnection.Stream stream = shared.send(head, body, this::heard);
+        if (stream != null) {
+            hold(stream::cancel, true);
+            Reply answer = stream.reply.join();
+            if (answer != null) {
+                return answer;
+            }
+            hold(() -> {}, false);
+        }
+        shared.beganUnshared(head.uri(), tls);
+        try {
+            return alone(pool, tls, stream == null ? head : headNow.get(), headNow, body);
+        } finally {
+            shared.endedUnshared();
+        }
+    }
+
+    private Reply alone(
+            Connections pool,
+            @Nullable Authority tls,
+            HttpRequest first,
+            Supplier<HttpRequest> headNow,
+            byte @Nullable [] body)
+            throws IOException, HttpException {
+        HttpRequest head = first;
+        URI url = head.uri();
+        Connection connection = connected(pool.take(url), url, tls);
+        boolean wantsTicket = url.getRawPath().contains("/v1/update/") && !pool.isProxy(url);
+        if (wantsTicket && !connection.hasTicket()) {
+            connection.askForTicket(url);
+            pool.judge(url, connection);
+            connection = connection.isOpen() ? connection : connected(new Connection(), url, tls);
+            heard();
+            head = headNow.get();
+        }
+        boolean withTicket = wantsTicket && connection.hasTicket();
+        hold(connection::close, true);
+        Reply answer = connection.exchange(head, body, withTicket, this::heard);
+        if (withTicket && answer.mayShowAProxy()) {
+            pool.judge(url, connection);
+        }
+        if (release()) {
+            pool.giveBack(url, connection);
+        }
+        return answer;
+    }
+
+    private void heard() {
+        heardNanos = System.nanoTime();
+    }
+
     private Connection connected(Connection connection, URI url, @Nullable Authority tls) throws IOException {
-        hold(connection, false);
+        hold(connection::close, false);
         connection.connect(url, tls);
         return connection;
     }
 
-    private synchronized void hold(Connection connection, boolean sending) throws IOException {
-        held = connection;
+    private synchronized void hold(Runnable stopping, boolean sending) throws IOException {
+        stop = stopping;
         if (abandoned || overdue.getAsBoolean()) {
             throw new ClosedChannelException();
         }
@@ -77,15 +119,15 @@ final class Exchange {
     }
 
     private synchronized boolean release() {
-        held = null;
+        stop = null;
         return !abandoned;
     }
 
     /** Returns whether the request may have left. If not, it never will, and so is certain to have no effect. */
     synchronized boolean abandon() {
         abandoned = true;
-        if (held != null) {
-            held.close();
+        if (stop != null) {
+            stop.run();
         }
         return sent;
     }

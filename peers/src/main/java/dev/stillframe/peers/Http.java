@@ -1,5 +1,8 @@
 package dev.stillframe.peers;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
@@ -25,30 +28,26 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-/** One event loop's port. It expects one request at a time on a connection, as the benchmark sends them. */
+/** One event loop's port. In HTTP/1.1 it expects one request at a time on a connection, as the benchmark sends them. */
 @ChannelHandler.Sharable
 final class Http extends SimpleChannelInboundHandler<FullHttpRequest> {
-    private static final int MOST_BODY_BYTES = 4096;
-    private static final int MOST_UNDER_WAY = 2048;
+    private static final int PREFACE_START = 'P' << 16 | 'R' << 8 | 'I';
 
-    private final Market market;
-    private final Json body = new Json();
-    private int underWay;
+    private final Calls calls;
 
-    private Http(Market market) {
-        this.market = market;
+    private Http(Calls calls) {
+        this.calls = calls;
     }
 
     static void listen(EventLoop loop, int port, Market market) {
-        var http = new Http(market);
+        var http = new Http(new Calls(market));
         var _ = new ServerBootstrap()
                 .group(loop)
                 .channel(EpollServerSocketChannel.class)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        channel.pipeline()
-                                .addLast(new HttpRequestDecoder(), new HttpObjectAggregator(MOST_BODY_BYTES), http);
+                        channel.pipeline().addLast(http.new VersionChooser());
                     }
                 })
                 .bind(InetAddress.getLoopbackAddress(), port)
@@ -57,15 +56,11 @@ final class Http extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-        underWay++;
-        var _ = serve(request).thenAccept(this::write).whenComplete((_, failure) -> {
-            underWay--;
-            send(
-                    context,
-                    failure == null
-                            ? 200
-                            : write(failure instanceof CompletionException ? failure.getCause() : failure));
-        });
+        calls.answer(
+                request.uri(),
+                request.headers().get("Stillframe-Token", "0"),
+                ByteBufUtil.getBytes(request.content()),
+                (body, status) -> send(context, body, status));
     }
 
     @Override
@@ -73,47 +68,27 @@ final class Http extends SimpleChannelInboundHandler<FullHttpRequest> {
         var _ = context.close();
     }
 
-    private CompletableFuture<Answer> serve(FullHttpRequest request) {
-        try {
-            if (underWay > MOST_UNDER_WAY) {
-                throw new Refusal(429, "overloaded", "too many requests are under way");
-            }
-            long token = Long.parseLong(request.headers().get("Stillframe-Token", "0"));
-            return market.serve(request.uri(), Argument.parse(ByteBufUtil.getBytes(request.content())), token);
-        } catch (NumberFormatException e) {
-            return CompletableFuture.failedFuture(
-                    new Refusal(400, "bad_token", "the token is not one of this server's"));
-        } catch (Refusal refusal) {
-            return CompletableFuture.failedFuture(refusal);
-        }
-    }
-
-    private void write(Answer answer) {
-        answer.result().accept(body.clear().raw("{\"result\":"));
-        // A client that has several answers tells the newest token by its frame.
-        body.raw(",\"frame\":\"").number(answer.token());
-        body.raw("\",\"token\":\"").number(answer.token()).raw("\"");
-        if (answer.subReads() > 0) {
-            body.raw(",\"sub_reads\":").number(answer.subReads());
-        }
-        body.raw("}");
-    }
-
-    /** Returns the status. */
-    private int write(@Nullable Throwable failure) {
-        var refusal =
-                failure instanceof Refusal known ? known : new Refusal(503, "unavailable", String.valueOf(failure));
-        body.clear().raw("{\"error\":{\"code\":\"").raw(refusal.code()).raw("\",\"message\":\"");
-        body.raw(JsonStringEncoder.getInstance().quoteAsUTF8(refusal.getMessage()))
-                .raw("\"}}");
-        return refusal.status();
-    }
-
-    private void send(ChannelHandlerContext context, int status) {
+    private static void send(ChannelHandlerContext context, Json body, int status) {
         var head = "HTTP/1.1 " + status + " \r\nContent-Type: application/json\r\nContent-Length: " + body.length()
                 + "\r\n\r\n";
         var out = context.alloc().ioBuffer(head.length() + body.length());
         out.writeBytes(head.getBytes(US_ASCII)).writeBytes(body.bytes(), 0, body.length());
         var _ = context.writeAndFlush(out, context.voidPromise());
+    }
+
+    private final class VersionChooser extends ByteToMessageDecoder {
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            if (in.readableBytes() < 3) {
+                return;
+            }
+            if (in.getUnsignedMedium(in.readerIndex()) == PREFACE_START) {
+                context.pipeline().addLast(new Http2(calls).handler());
+            } else {
+                context.pipeline()
+                        .addLast(new HttpRequestDecoder(), new HttpObjectAggregator(Calls.MOST_BODY_BYTES), Http.this);
+            }
+            context.pipeline().remove(this);
+        }
     }
 }

@@ -4,6 +4,7 @@ import static dev.stillframe.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.client.StillframeClient;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClientKeys;
 import dev.stillframe.cluster.ClusterFolder;
@@ -22,6 +23,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -62,6 +68,67 @@ class SecuredClusterTest {
         Result read = cluster.succeed(0, WALK, "{\"keys\": [\"big\"]}", "Stillframe-Token", token);
 
         assertThat(read.body().at("/result/values/big").asText()).hasSameSizeAs(value);
+    }
+
+    @Test
+    void anyClientOfHttp2GetsLargeValuesAndWatchesOnOneConnection() throws IOException, InterruptedException {
+        var http = HttpClient.newBuilder()
+                .sslContext(cluster.folder().sslContext())
+                .build();
+        try {
+            var url = cluster.folder().config().url(cluster.folder().config().member(0));
+            BiFunction<String, String, HttpRequest> post = (call, body) -> HttpRequest.newBuilder(
+                            url.resolve("/v1/" + call))
+                    .header("Authorization", "Bearer " + cluster.folder().clientKey())
+                    .POST(HttpRequest.BodyPublishers.ofString(body))
+                    .build();
+            String value = "y".repeat(1 << 20);
+
+            var watch = http.send(post.apply("watch/cell-0/walk", "{\"keys\": [\"wide\"]}"), BodyHandlers.ofLines());
+            var put = http.send(
+                    post.apply("update/cell-0/put", "{\"key\": \"wide\", \"value\": \"" + value + "\"}"),
+                    BodyHandlers.ofString());
+
+            assertThat(put.version()).isEqualTo(HttpClient.Version.HTTP_2);
+            assertThat(put.statusCode()).isEqualTo(200);
+            assertThat(watch.body().anyMatch(line -> line.contains(value))).isTrue();
+        } finally {
+            http.shutdownNow();
+        }
+    }
+
+    @Test
+    void aSharedConnectionOutlivesNoKey() throws IOException {
+        Path path = cluster.folder().path();
+        String key = ClientKeys.add(ClusterFolder.open(path), "sharer", false, false, true, List.of());
+        cluster.succeed(0, WALK, "{}", "Authorization", "Bearer " + key);
+        var url = cluster.folder().config().url(cluster.folder().config().member(0));
+        try (var client = StillframeClient.builder(url.toString())
+                .onlyGivenNodes()
+                .key(key)
+                .authority(cluster.folder().authorityCertificate())
+                .build()) {
+            Runnable read = () -> client.read("cell-0", "walk", Map.of(), Object.class);
+            eventually("its reads share a connection", () -> {
+                Stream.generate(() -> CompletableFuture.runAsync(read, Thread::startVirtualThread))
+                        .limit(32)
+                        .toList()
+                        .forEach(CompletableFuture::join);
+                return Pattern.compile("http_connections_shared\\S* [1-9]")
+                        .matcher(new String(cluster.get(0, "/metrics").body(), StandardCharsets.UTF_8))
+                        .find();
+            });
+            read.run();
+
+            ClientKeys.revoke(ClusterFolder.open(path), "sharer");
+            eventually(
+                    "the key is refused",
+                    () -> cluster.call(0, WALK, "{}", "Authorization", "Bearer " + key)
+                                    .status()
+                            == 401);
+
+            assertThatThrownBy(read::run).hasMessageContaining("unauthorized");
+        }
     }
 
     @Test

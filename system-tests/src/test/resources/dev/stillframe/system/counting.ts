@@ -12,7 +12,10 @@ let total = 0;
 do {
   total++;
   assert.equal((await client.update<{ total: number }>("counts", "add", name, patient)).result.total, total);
-  assert.equal((await client.read<{ total: number }>("front", "get", name, patient)).result.total, total);
+  const reads = Array.from({ length: total % 2 ? 32 : 1 }, () => client.read<{ total: number }>("front", "get", name, patient));
+  for (const read of await Promise.all(reads)) {
+    assert.equal(read.result.total, total);
+  }
   if (total === 1) {
     console.log();
   }

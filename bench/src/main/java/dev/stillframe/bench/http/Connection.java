@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A keep-alive connection. It carries one exchange at a time, so a slow request never holds up another. */
 final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
-    private static final long OPENING_PATIENCE_NANOS = 5_000_000_000L;
+    static final long OPENING_PATIENCE_NANOS = 5_000_000_000L;
 
     private final ConnectionPool pool;
     private final boolean secure;

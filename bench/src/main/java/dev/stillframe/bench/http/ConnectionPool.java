@@ -2,12 +2,15 @@ package dev.stillframe.bench.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.stillframe.client.throttle.Sharing;
 import dev.stillframe.client.throttle.Throttle;
 import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,8 @@ final class ConnectionPool {
     private final Set<Connection> busy = new HashSet<>();
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    private final List<SharedConnection> shared = new ArrayList<>();
+    private final Sharing sharing = new Sharing(System.nanoTime());
     private int opening;
     private long succeededAt = System.nanoTime() - LATELY_NANOS;
 
@@ -48,12 +53,22 @@ final class ConnectionPool {
         return standing;
     }
 
-    boolean hasIdleConnection() {
-        return !idle.isEmpty();
+    /** Whether the exchange would leave at once. */
+    boolean hasRoomFor(Exchange exchange, long now) {
+        return !idle.isEmpty() || sharedFor(exchange, now) != null;
+    }
+
+    private @Nullable SharedConnection sharedFor(Exchange exchange, long now) {
+        for (int place = 0; exchange.isQuick() && place < shared.size(); place++) {
+            if (shared.get(place).hasRoom(now)) {
+                return shared.get(place);
+            }
+        }
+        return null;
     }
 
     boolean isServing(long now) {
-        return size() > opening && now - succeededAt < LATELY_NANOS;
+        return (size() > opening || !shared.isEmpty()) && now - succeededAt < LATELY_NANOS;
     }
 
     void send(Exchange exchange, long now) {
@@ -66,6 +81,14 @@ final class ConnectionPool {
             return;
         }
         standing.asked(exchange, now);
+        SharedConnection common = sharedFor(exchange, now);
+        if (common != null) {
+            common.send(exchange, commonHeaders, now);
+            return;
+        }
+        if (exchange.isQuick() && fleet.sharesConnections()) {
+            shareIfDue(now);
+        }
         Connection connection = idle.pollLast();
         if (connection == null) {
             waiting.add(new Waiting(exchange, now));
@@ -78,10 +101,31 @@ final class ConnectionPool {
         }
     }
 
+    private void shareIfDue(long now) {
+        int unshared = standing.underWay()
+                - shared.stream().mapToInt(SharedConnection::underWay).sum();
+        if (sharing.takeTurn(unshared, shared.size(), now)) {
+            shared.add(new SharedConnection(this, fleet.isSecure()));
+            fleet.connect(address, shared.getLast());
+        }
+    }
+
+    void openedShared() {
+        sharing.opened(System.nanoTime());
+    }
+
+    void closed(SharedConnection connection, boolean wasOpen) {
+        shared.remove(connection);
+        if (!wasOpen) {
+            sharing.failed(System.nanoTime());
+        }
+    }
+
     /** Gives up on overdue exchanges, and probes a shunned node. */
     void sweep(long now) {
         expire(now);
         busy.stream().filter(connection -> connection.isOverdue(now)).toList().forEach(Connection::close);
+        List.copyOf(shared).forEach(connection -> connection.sweep(now));
         if (standing.takeProbeTurn(now)) {
             send(new Probe(standing), now);
         }
@@ -97,6 +141,7 @@ final class ConnectionPool {
     void close() {
         loseWaiting();
         Stream.concat(busy.stream(), idle.stream()).toList().forEach(Connection::close);
+        List.copyOf(shared).forEach(SharedConnection::close);
     }
 
     void opened(Connection connection) {
@@ -177,7 +222,7 @@ final class ConnectionPool {
         }
     }
 
-    private void lose(Exchange exchange) {
+    void lose(Exchange exchange) {
         long now = System.nanoTime();
         standing.lost(exchange, now);
         exchange.lost(now);

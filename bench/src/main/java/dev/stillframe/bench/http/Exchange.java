@@ -19,7 +19,7 @@ public interface Exchange {
     /** How long the client waits for the response. */
     long patienceNanos();
 
-    /** Whether a healthy node answers it quickly, so that a wait counts against the node. */
+    /** Whether a healthy node answers it quickly, so that a wait counts against the node. Such a one is a read, and may share a connection. */
     boolean isQuick();
 
     /**

@@ -56,6 +56,8 @@ public final class Fleet {
     private final EventLoop loop;
     private final int connections;
     private final @Nullable SslContext tls;
+    private final @Nullable SslContext sharedTls;
+    private final boolean sharesConnections;
     private final List<ConnectionPool> nodes;
 
     /** The numbers of the servers that have a share, each as often as its weight. */
@@ -72,6 +74,8 @@ public final class Fleet {
         this.loop = loop;
         this.connections = Math.min(THREAD_CONNECTIONS, ALL_CONNECTIONS / threads);
         this.tls = target.tls();
+        this.sharedTls = target.sharedTls();
+        this.sharesConnections = target.sharesConnections();
         Norm norm = new Norm();
         this.nodes = target.urls().stream()
                 .map(url -> new ConnectionPool(
@@ -104,7 +108,7 @@ public final class Fleet {
     }
 
     public void send(Exchange exchange, long now) {
-        int server = pick(now);
+        int server = pick(exchange, now);
         exchange.routed(server);
         nodes.get(server).send(exchange, now);
     }
@@ -115,8 +119,8 @@ public final class Fleet {
         nodes.forEach(ConnectionPool::close);
     }
 
-    private int pick(long now) {
-        int server = draw(this::lessBusyOfTwo, now);
+    private int pick(Exchange exchange, long now) {
+        int server = draw(this::lessBusyOfTwo, exchange, now);
         boolean allShunned = nodes.get(server).standing().isShunned() && shunnedPreferred() == preferred.size();
         if (!allShunned || nodes.get(server).isServing(now)) {
             preferredAt = now;
@@ -126,7 +130,7 @@ public final class Fleet {
                 .filter(other -> !nodes.get(other).standing().isShunned())
                 .limit((long) FIRST_STAND_INS << Math.min((now - preferredAt) / DOUBLING_NANOS, 16))
                 .toArray();
-        return standIns.length == 0 ? server : draw(() -> standIns[random.nextInt(standIns.length)], now);
+        return standIns.length == 0 ? server : draw(() -> standIns[random.nextInt(standIns.length)], exchange, now);
     }
 
     private int lessBusyOfTwo() {
@@ -156,12 +160,12 @@ public final class Fleet {
     }
 
     /** Draws again, where walking on to the next node would double the load on a bad node's neighbour. */
-    private int draw(IntSupplier servers, long now) {
+    private int draw(IntSupplier servers, Exchange exchange, long now) {
         int best = servers.getAsInt();
-        int bestDoubt = doubt(nodes.get(best), now);
+        int bestDoubt = doubt(nodes.get(best), exchange, now);
         for (int tries = 0; bestDoubt > 0 && tries < (bestDoubt == 1 ? 3 : 32); tries++) {
             int other = servers.getAsInt();
-            int doubt = doubt(nodes.get(other), now);
+            int doubt = doubt(nodes.get(other), exchange, now);
             if (doubt < bestDoubt) {
                 best = other;
                 bestDoubt = doubt;
@@ -170,10 +174,10 @@ public final class Fleet {
         return best;
     }
 
-    private static int doubt(ConnectionPool node, long now) {
+    private static int doubt(ConnectionPool node, Exchange exchange, long now) {
         return (node.standing().isShunned() ? 4 : 0)
                 + (node.standing().isSilent(now) ? 2 : 0)
-                + (node.hasIdleConnection() ? 0 : 1);
+                + (node.hasRoomFor(exchange, now) ? 0 : 1);
     }
 
     boolean isReader(ConnectionPool node) {
@@ -191,6 +195,10 @@ public final class Fleet {
     /** The more servers a thread has, the more threads each server has too. */
     int openingsPerNode() {
         return Math.min(MOST_OPENINGS_PER_NODE, Math.ceilDiv(THREAD_OPENINGS, preferred.size()));
+    }
+
+    boolean sharesConnections() {
+        return sharesConnections;
     }
 
     boolean isSecure() {
@@ -232,23 +240,33 @@ public final class Fleet {
 
     void connect(InetSocketAddress address, Connection connection) {
         var decoding = new HttpDecoderConfig().setMaxChunkSize(MAX_BODY_BYTES);
-        ChannelFuture connecting = bootstrap(
-                        loop,
-                        tls,
-                        address,
-                        pipeline -> pipeline.addLast(
-                                new HttpResponseDecoder(decoding),
-                                new HttpObjectAggregator(MAX_BODY_BYTES),
-                                connection))
+        connect(
+                address,
+                tls,
+                pipeline -> pipeline.addLast(
+                        new HttpResponseDecoder(decoding), new HttpObjectAggregator(MAX_BODY_BYTES), connection),
+                connection::closed);
+    }
+
+    void connect(InetSocketAddress address, SharedConnection connection) {
+        connect(address, sharedTls, connection::addTo, connection::closed);
+    }
+
+    private void connect(
+            InetSocketAddress address,
+            @Nullable SslContext trust,
+            Consumer<ChannelPipeline> handlers,
+            Runnable closed) {
+        ChannelFuture connecting = bootstrap(loop, trust, address, handlers)
                 // A page should take one read, also after a run of short replies.
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 1 << 18))
                 .connect(address);
         // With no socket to be had, there is no channel that could close.
         ChannelFuture ended = connecting.cause() == null ? connecting.channel().closeFuture() : connecting;
         if (ended.isDone()) {
-            loop.execute(connection::closed);
+            loop.execute(closed);
         } else {
-            var _ = ended.addListener(_ -> connection.closed());
+            var _ = ended.addListener(_ -> closed.run());
         }
     }
 }

@@ -1,6 +1,10 @@
 package dev.stillframe.bench.http;
 
 import dev.stillframe.cluster.ClusterException;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
+import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetSocketAddress;
@@ -17,15 +21,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param weights each server's share. One with none is used only while all the others are shunned
  * @param ofReaders whether the servers that have a share are known to be readers
+ * @param sharedTls the same trust as {@code tls}, for connections that ask for HTTP/2
  */
 public record Target(
         List<URI> urls,
         List<Integer> weights,
         boolean ofReaders,
         @Nullable SslContext tls,
-        @Nullable String key) {
-    private Target(List<URI> urls, @Nullable SslContext tls, @Nullable String key) {
-        this(urls, Collections.nCopies(urls.size(), 1), false, tls, key);
+        @Nullable SslContext sharedTls,
+        @Nullable String key,
+        boolean sharesConnections) {
+    private Target(List<URI> urls, @Nullable SslContext tls, @Nullable SslContext sharedTls, @Nullable String key) {
+        this(urls, Collections.nCopies(urls.size(), 1), false, tls, sharedTls, key, true);
+    }
+
+    /** Without sharing, each connection carries one call at a time. */
+    public Target sharingConnections(boolean shares) {
+        return new Target(urls, weights, ofReaders, tls, sharedTls, key, shares);
     }
 
     /** The same servers, of which only some readers take requests, unless none is among them. */
@@ -37,11 +49,13 @@ public record Target(
                         urls.stream().map(url -> readers.getOrDefault(url, 0)).toList(),
                         true,
                         tls,
-                        key);
+                        sharedTls,
+                        key,
+                        sharesConnections);
     }
 
     public Target withKey(String clientKey) {
-        return new Target(urls, weights, ofReaders, tls, clientKey);
+        return new Target(urls, weights, ofReaders, tls, sharedTls, clientKey, sharesConnections);
     }
 
     public static Target plain(List<URI> urls) {
@@ -52,18 +66,17 @@ public record Target(
                 throw new ClusterException(url + " is not of the form http://host:port");
             }
         }
-        return new Target(urls, null, null);
+        return new Target(urls, null, null, null);
     }
 
     /** Trusts only this authority. Netty uses BoringSSL where it loads, and checks each node's name. */
     public static Target secure(List<URI> urls, Path authority, String key) {
         try {
+            SslContextBuilder trust = SslContextBuilder.forClient().trustManager(authority.toFile());
+            var http2 = new ApplicationProtocolConfig(
+                    Protocol.ALPN, SelectorFailureBehavior.NO_ADVERTISE, SelectedListenerFailureBehavior.ACCEPT, "h2");
             return new Target(
-                    urls,
-                    SslContextBuilder.forClient()
-                            .trustManager(authority.toFile())
-                            .build(),
-                    key);
+                    urls, trust.build(), trust.applicationProtocolConfig(http2).build(), key);
         } catch (SSLException | IllegalArgumentException e) {
             throw new ClusterException("cannot trust " + authority + ": " + e.getMessage(), e);
         }

@@ -7,4 +7,10 @@ package dev.stillframe.bench.report;
  * @param cpuCores all of its process, with the following of logs
  */
 public record GeneratorReport(
-        int index, int threads, double lateShare, double cpuCores, double checkSeconds, Hardware hardware) {}
+        int index,
+        int threads,
+        boolean sharesConnections,
+        double lateShare,
+        double cpuCores,
+        double checkSeconds,
+        Hardware hardware) {}

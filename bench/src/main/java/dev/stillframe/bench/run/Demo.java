@@ -54,7 +54,7 @@ public final class Demo {
 
     /** Loads pages while updates commit, and checks each. Go by {@link Report#wrong}: a busy machine is no fault. */
     public Report play() {
-        Job job = new Job("the demo", WORKLOAD, Map.of(), RATE, 1, Consistency.FRAME, Share.WHOLE, null, 1);
+        Job job = new Job("the demo", WORKLOAD, Map.of(), RATE, 1, Consistency.FRAME, Share.WHOLE, null, 1, true);
         return Report.of(run.run(job, null));
     }
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param workload as it is to be played, after the scale and the overrides
  * @param start when the warm-up is to start, or null for as soon as it can
  * @param threads the generator's, or 0 to go by the rate
+ * @param sharesConnections whether pages may share connections, as they do in the clients
  */
 public record Job(
         String file,
@@ -31,7 +32,8 @@ public record Job(
         Consistency consistency,
         Share generator,
         @Nullable Instant start,
-        int threads) {
+        int threads,
+        boolean sharesConnections) {
 
     /** Time to open connections. */
     private static final Duration RUN_UP = Duration.ofMillis(1500);

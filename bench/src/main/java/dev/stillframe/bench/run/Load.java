@@ -16,7 +16,13 @@ import java.time.Duration;
 import java.util.List;
 
 /** A load that has been played, while the servers and the generator itself were watched. */
-record Load(Plan plan, int threads, Recording recording, List<Usage> servers, List<Usage> generator) {
+record Load(
+        Plan plan,
+        int threads,
+        boolean sharesConnections,
+        Recording recording,
+        List<Usage> servers,
+        List<Usage> generator) {
 
     static Load play(Job job, Plan plan, Target target, List<Subject> servers, PrintWriter progress) {
         int threads = job.threads() > 0 ? job.threads() : Generator.lanesFor(plan);
@@ -30,8 +36,9 @@ record Load(Plan plan, int threads, Recording recording, List<Usage> servers, Li
         Watch theirs = new Watch(plan, servers);
         Watch own =
                 new Watch(plan, List.of(Subject.process(ProcessHandle.current().pid())));
-        Recording recording = Generator.play(plan, target, threads, progress);
-        return new Load(plan, threads, recording, theirs.finish(), own.finish());
+        Recording recording =
+                Generator.play(plan, target.sharingConnections(job.sharesConnections()), threads, progress);
+        return new Load(plan, threads, job.sharesConnections(), recording, theirs.finish(), own.finish());
     }
 
     GeneratorReport report(Checked checked, Duration checking) {
@@ -40,6 +47,7 @@ record Load(Plan plan, int threads, Recording recording, List<Usage> servers, Li
         return new GeneratorReport(
                 plan.generator().index(),
                 threads,
+                sharesConnections,
                 (double) all.count(PhaseTally.Count.SENT_LATE) / (double) Math.max(1, all.count(PhaseTally.Count.SENT)),
                 Usage.cpuSeconds(generator, 0, seconds) / seconds,
                 (double) checking.toMillis() / 1000,

@@ -69,7 +69,7 @@ class RecoveryTest {
                         false,
                         1,
                         Instant.ofEpochMilli(START_MS).toString()),
-                List.of(new GeneratorReport(0, 1, 0, 0, 0, Hardware.here())),
+                List.of(new GeneratorReport(0, 1, true, 0, 0, 0, Hardware.here())),
                 new Checked(),
                 Timeline.of(marks.stream().limit(1))
                         .plus(Timeline.of(marks.stream().skip(1))),

@@ -93,7 +93,7 @@ class ReportTest {
                         false,
                         generators,
                         Instant.ofEpochMilli(START_MS).toString()),
-                List.of(new GeneratorReport(generator, 1, lateShare, 0.1, 1, Hardware.here())),
+                List.of(new GeneratorReport(generator, 1, true, lateShare, 0.1, 1, Hardware.here())),
                 new Checked(tally, new Findings(), 0),
                 Timeline.NONE,
                 generator == 0 ? List.of(node) : List.of(),

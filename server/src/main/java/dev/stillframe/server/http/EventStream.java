@@ -4,22 +4,34 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.stillframe.core.base.wire.Encoder;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What follows a {@link Reply} that has no end, as server-sent events. It is its connection's last reply, and holds one event at a
- * time. Only the connection's lane may use it.
+ * What follows a {@link Reply} that has no end, as server-sent events. It holds one event at a
+ * time, and in HTTP/1.1 is its connection's last reply. Only the connection's lane may use it.
  */
 public final class EventStream {
     private static final byte[] LINE_END = "\r\n".getBytes(US_ASCII);
     private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(US_ASCII);
-    private static final int FRAMING_BYTES = 24;
+    static final int FRAMING_BYTES = 24;
+
+    /** Where its events go. */
+    interface Outlet {
+        /** Whether all that came before has been handed to the system. */
+        boolean isEmpty();
+
+        /** The event counts against the budget until the system has taken it. */
+        void push(byte[] event, boolean last);
+    }
+
+    /** The last keeps nginx from holding events back. */
+    static final Map<String, String> HEADERS = Map.of("cache-control", "no-store", "x-accel-buffering", "no");
 
     private final boolean chunked;
     private final Runnable whenOver;
-    private @Nullable HttpConnection connection;
+    private @Nullable Outlet connection;
 
     /** Set if it has ended before its reply's turn to be written. */
     private byte @Nullable [] lastEvent;
@@ -37,7 +49,7 @@ public final class EventStream {
 
     /** Whether all that came before has been handed to the system. */
     public boolean isReady() {
-        return !over && connection != null && connection.hasSentAll();
+        return !over && connection != null && connection.isEmpty();
     }
 
     /** Only once it has been {@linkplain #isReady ready}. */
@@ -63,7 +75,7 @@ public final class EventStream {
     }
 
     /** Hears that its reply has been written. */
-    void begin(HttpConnection own) {
+    void begin(Outlet own) {
         connection = own;
         if (lastEvent != null) {
             own.push(lastEvent, true);
@@ -77,15 +89,13 @@ public final class EventStream {
         }
     }
 
-    /** The last keeps nginx from holding events back. */
-    String headers() {
-        return (chunked ? "transfer-encoding: chunked\r\n" : "")
-                + "cache-control: no-store\r\nx-accel-buffering: no\r\n";
+    /** The line by which HTTP/1.1 says how the events are framed. */
+    String framing() {
+        return chunked ? "transfer-encoding: chunked\r\n" : "";
     }
 
-    ByteBuf encode(ByteBufAllocator buffers, String head, byte[] events, boolean last) {
-        ByteBuf out = buffers.directBuffer(head.length() + events.length + FRAMING_BYTES);
-        out.writeCharSequence(head, US_ASCII);
+    /** Adds events to a buffer, as HTTP/1.1 frames them. */
+    ByteBuf encode(ByteBuf out, byte[] events, boolean last) {
         if (!chunked) {
             return out.writeBytes(events);
         }

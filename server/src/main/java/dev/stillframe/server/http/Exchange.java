@@ -6,6 +6,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request, from its head until its reply is written. */
-final class Exchange {
+sealed class Exchange permits Http2Stream {
     /** Stands for the head and these objects, so that a flood of empty requests counts too. */
     private static final int OVERHEAD_BYTES = 512;
 
@@ -29,12 +30,13 @@ final class Exchange {
     private boolean last;
     private @Nullable Route route;
 
-    /** The body of a parsed head, or that of a known one. Both are null once it has been handed on or thrown away. */
+    /** The body, as it came in parts or all at once. Both are null once it has been handed on or thrown away. */
     private @Nullable Pieces arriving;
 
     private byte @Nullable [] whole;
 
     private int bodyBytes;
+    private long countedBytes;
     private @Nullable Reply reply;
     private @Nullable String nextTicket;
 
@@ -44,17 +46,22 @@ final class Exchange {
         posts = head.method().equals(HttpMethod.POST);
         awaitsContinue = HttpUtil.is100ContinueExpected(head);
         last = !HttpUtil.isKeepAlive(head);
-        arriving = new Pieces();
     }
 
-    Exchange(KnownHeads.Head head) {
+    /** For one of the {@link KnownHeads}. */
+    Exchange(Route route, int declaredBytes) {
         wantsBody = true;
         oldClient = false;
         posts = true;
-        follow(head.route(), head.bodyBytes());
+        follow(route, declaredBytes);
     }
 
-    void follow(Route chosen, long declaredBytes) {
+    /** Stands for a head that could not be read, so that it can be refused. */
+    static HttpRequest unreadableHead() {
+        return new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/");
+    }
+
+    final void follow(Route chosen, long declaredBytes) {
         route = chosen;
         if (declaredBytes > chosen.maxBodyBytes()) {
             finish(tooLarge(chosen));
@@ -63,7 +70,7 @@ final class Exchange {
 
     /** Memory follows the bytes that have arrived, never the length that was declared. */
     void append(ByteBuf content) {
-        if (arriving == null || route == null) {
+        if (reply != null || route == null) {
             return;
         }
         int count = content.readableBytes();
@@ -71,6 +78,7 @@ final class Exchange {
             finish(tooLarge(route));
             return;
         }
+        arriving = arriving == null ? new Pieces() : arriving;
         arriving.add(content::readBytes, count);
         bodyBytes += count;
     }
@@ -84,9 +92,14 @@ final class Exchange {
         return running < Objects.requireNonNull(route).sideBySide();
     }
 
+    /** Whether it is a read, which may wait for others so that they run together. An update has its block to wait for. */
+    boolean mayBeGathered() {
+        return route != null && route.reads();
+    }
+
     /** Only for a request that has arrived whole, and has not been refused. */
     void run(Consumer<Reply> done) {
-        byte[] body = whole != null ? whole : Objects.requireNonNull(arriving).join();
+        byte[] body = whole != null ? whole : arriving != null ? arriving.join() : new byte[0];
         arriving = null;
         whole = null;
         begun = true;
@@ -112,7 +125,7 @@ final class Exchange {
     }
 
     /** The first reply stands. */
-    void finish(Reply given) {
+    final void finish(Reply given) {
         if (reply == null) {
             reply = route == null ? given : Route.adding(route.headers(), given);
         }
@@ -134,6 +147,20 @@ final class Exchange {
         return OVERHEAD_BYTES + HeapBytes.of(reply == null ? bodyBytes : reply.body().length);
     }
 
+    /** How many more bytes it holds than when this was last called. */
+    long recount() {
+        long more = heldBytes() - countedBytes;
+        countedBytes += more;
+        return more;
+    }
+
+    /** All that has been counted, which is the caller's to give back. */
+    long uncount() {
+        long all = countedBytes;
+        countedBytes = 0;
+        return all;
+    }
+
     boolean wantsBody() {
         return wantsBody;
     }
@@ -152,8 +179,15 @@ final class Exchange {
     }
 
     /** Only caches need a date, and none should keep the reply to a POST. So calls are spared its cost. */
+    @Nullable
+    String date() {
+        return posts ? null : DateFormatter.format(Date.from(Instant.now()));
+    }
+
+    /** The lines that HTTP/1.1 adds to the reply's own. */
     String headers() {
-        return posts ? hopHeaders() : hopHeaders() + "date: " + DateFormatter.format(Date.from(Instant.now())) + "\r\n";
+        String date = date();
+        return date == null ? hopHeaders() : hopHeaders() + "date: " + date + "\r\n";
     }
 
     /** A proxy should drop these, and its clients then use no tickets. */

@@ -3,13 +3,10 @@ package dev.stillframe.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,31 +14,23 @@ import org.jspecify.annotations.Nullable;
  * its form. It judges only those values, more strictly than HTTP does. What a form means is for the parser to say.
  */
 final class HeadScanner {
-    static final int MOST_BYTES = 1024;
+    static final int MOST_BYTES = HeadForm.MOST_BYTES;
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
-    private static final int MOST_LENGTH_DIGITS = 4;
+    static final int MOST_LENGTH_DIGITS = 4;
     private static final int ABSENT = -1;
 
-    /** How the lines begin whose values are taken out: the length, the particulars in their order, and the ticket. */
-    private static final byte[][] NAMES = Stream.of(
-                    HttpHeaderNames.CONTENT_LENGTH,
-                    Particulars.TOKEN,
-                    Particulars.DEADLINE,
-                    Particulars.IDEMPOTENCY_KEY,
-                    Particulars.CALL,
-                    Tickets.HEADER)
-            .map(name -> name.toLowerCase().concat(":").toByteArray())
+    /** How the lines begin whose values are taken out. */
+    private static final byte[][] NAMES = KnownHeads.VARYING.stream()
+            .map(name -> name.concat(":").toByteArray())
             .toArray(byte[][]::new);
 
     private final byte[] head = new byte[MOST_BYTES + Long.BYTES];
-    private final byte[] form = new byte[MOST_BYTES + Long.BYTES];
+    private final HeadForm form = new HeadForm();
     private final int[] valueFrom = new int[NAMES.length];
     private final int[] valueTo = new int[NAMES.length];
-    private final CRC32C checksum = new CRC32C();
     private int headBytes;
-    private int formBytes;
     private int bodyBytes;
 
     /** Looks at the head that a buffer begins with. Returns false unless it is whole, short and plain, and has a short body. */
@@ -50,7 +39,7 @@ final class HeadScanner {
         in.getBytes(in.readerIndex(), head, 0, end);
         head[end] = '\r';
         Arrays.fill(valueFrom, ABSENT);
-        formBytes = 0;
+        form.clear();
         int copied = 0;
         for (int line = 0, to; ; line = to + 2) {
             to = endOfText(line);
@@ -60,7 +49,6 @@ final class HeadScanner {
             if (to == line) {
                 headBytes = to + 2;
                 addToForm(copied, headBytes);
-                WORDS.set(form, formBytes, 0L);
                 return readLength();
             }
             int name = nameAt(line, to);
@@ -94,28 +82,8 @@ final class HeadScanner {
         return value(5);
     }
 
-    int hashOfForm() {
-        checksum.reset();
-        checksum.update(form, 0, formBytes);
-        return (int) checksum.getValue();
-    }
-
-    long[] form() {
-        long[] words = new long[Math.ceilDiv(formBytes, Long.BYTES)];
-        Arrays.setAll(words, word -> (long) WORDS.get(form, word * Long.BYTES));
-        return words;
-    }
-
-    /** A form holds a client's key, so the time that this takes does not depend on where they differ. */
-    boolean hasForm(long[] words) {
-        if (words.length != Math.ceilDiv(formBytes, Long.BYTES)) {
-            return false;
-        }
-        long difference = 0;
-        for (int word = 0; word < words.length; word++) {
-            difference |= words[word] ^ (long) WORDS.get(form, word * Long.BYTES);
-        }
-        return difference == 0;
+    HeadForm form() {
+        return form;
     }
 
     /** The place of the next byte that is not printable ASCII. Carries can only mark bytes after the first such. */
@@ -150,8 +118,7 @@ final class HeadScanner {
     }
 
     private void addToForm(int from, int to) {
-        System.arraycopy(head, from, form, formBytes, to - from);
-        formBytes += to - from;
+        form.add(head, from, to - from);
     }
 
     private boolean readLength() {

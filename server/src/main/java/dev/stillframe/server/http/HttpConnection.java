@@ -1,7 +1,5 @@
 package dev.stillframe.server.http;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.server.net.HalfClose;
@@ -10,93 +8,119 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.codec.http.DefaultHttpRequest;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.ReferenceCountUtil;
-import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One client's connection. Pipelined requests run side by side, a few at a time, and their replies leave in order. */
+/**
+ * One client's connection, with the rules that hold in every version of HTTP: which requests are let in, what they may hold, how
+ * long a client may stall, and what a stopping node says. A subclass reads the requests and writes the replies.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-final class HttpConnection extends ChannelInboundHandlerAdapter {
+abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundHandlerAdapter
+        permits Http1Connection, Http2Connection {
+    static final int MAX_STALL_S = 30;
+    static final Reply CUT_SHORT = Reply.failure(Code.BAD_REQUEST, "the body ended before its declared length");
+
+    /** What the system may hold of a stream. The less that is, the sooner a slow client skips to the latest answer. */
+    static final int STREAM_BUFFER_BYTES = 64 << 10;
+
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
-    private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
     private static final Reply NO_ROOM =
             Reply.of(Overload.HTTP_BUFFERS.failure("this node has no room for more request bodies"));
     private static final Reply NO_ROOM_FOR_STREAM = Reply.of(
             Overload.WATCHES.failure(
                     "this node has as many streams as its connections allow. Add a reader, or put several watches in one stream"));
     private static final String NO_ROOM_FOR_REPLY = "this node has no room for so large a reply";
-    private static final int MAX_PIPELINED = 1_024;
-    private static final int MAX_STALL_S = 30;
+    private static final String STOPPING = "this node is stopping";
     private static final int MAX_IDLE_S = 600;
 
     /** What the kernel sends this soon after a write may only fill the buffer of a client that takes nothing. */
     private static final long FILLING_MS = 1_000;
 
-    /** What the system may hold of a stream. The less that is, the sooner a slow client skips to the latest answer. */
-    private static final int STREAM_BUFFER_BYTES = 64 << 10;
+    final Channel channel;
 
-    private final Channel channel;
-    private final RequestDecoder decoder;
     private final HttpListener.Seat seat;
-    private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(4);
-
-    /** Requests that have arrived and not begun. To stop reading holds none back: Netty parses all that it has read. */
-    private final ArrayDeque<Exchange> waiting = new ArrayDeque<>(1);
-
-    /** The request whose body is arriving. It may have been refused already, and then the body is thrown away. */
-    private @Nullable Exchange reading;
-
-    /** The rest of its last reply, if that has no end. It is {@link #streaming} once that reply has been written. */
-    private @Nullable EventStream events;
-
-    private boolean streaming;
-
     private HttpServer server;
     private @Nullable Tickets tickets;
 
     /** Whether its seat is at another server, where it goes as soon as it has no request under way. */
     private boolean leaving;
 
-    /** Whether the running request allows no other beside it, as a watch does, whose stream would leave them unanswered. */
-    private boolean runsAlone;
-
     private boolean moveQueued;
     private long heldBytes;
-    private long sentOfReply;
+    private long sentOfWrite;
     private long movedAtNanos = System.nanoTime();
     private long runningBytes;
-    private int running;
-    private int unsentReplies;
+    private int unsentWrites;
     private int quietSeconds;
     private int stalledSeconds;
-    private boolean takesRequests = true;
     private boolean inputEnded;
     private boolean outputEnded;
     private boolean flushQueued;
     private boolean closed;
 
-    HttpConnection(HttpServer server, Channel channel, RequestDecoder decoder, HttpListener.Seat seat) {
+    HttpConnection(HttpServer server, Channel channel, HttpListener.Seat seat) {
         this.server = server;
         this.channel = channel;
-        this.decoder = decoder;
         this.seat = seat;
     }
 
-    long heldBytes() {
+    abstract boolean owesReplies();
+
+    /** Whether a request has begun to arrive, or has yet to be answered. */
+    abstract boolean isInUse();
+
+    /** A copy of the requests whose replies have yet to be written. */
+    abstract List<E> exchanges();
+
+    /** A copy of those whose bodies are arriving, and have not been refused. */
+    abstract List<E> arriving();
+
+    /** Hears that a request has its reply. */
+    abstract void answered(E exchange);
+
+    /** Hears that a request's handler has replied, before that reply is taken. */
+    abstract void ran(E exchange);
+
+    /** Takes a stream that has a place in the budget, and must give that back. */
+    abstract void adopt(EventStream stream, E exchange);
+
+    /** Writes the replies that may leave, as far as the client keeps up. */
+    abstract void writeReplies();
+
+    /** Stops reading from a client that is too far ahead, and closes once nothing more is owed or expected. */
+    abstract void regulate();
+
+    /** Whether no request is under way, and more may come. */
+    abstract boolean isAtRest();
+
+    /** Hears that another server is about to have it. */
+    abstract void moved();
+
+    /** Counts a second against whatever the client is slow to send. */
+    abstract void countSecond();
+
+    /** Sends the clients of its streams to another node. It is called again each second. */
+    abstract void drain();
+
+    /** Hears that the client has finished sending. */
+    abstract void endOfInput();
+
+    /** Lets go of all its requests and streams. It is called once, before the channel closes. */
+    abstract void dropAll();
+
+    final HttpServer server() {
+        return server;
+    }
+
+    final long heldBytes() {
         return heldBytes;
     }
 
@@ -109,58 +133,34 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return quietSeconds;
     }
 
-    boolean owesReplies() {
-        return streaming
-                || unsentReplies > 0
-                || !(exchanges.isEmpty() || exchanges.element().equals(reading));
+    final boolean hasSentAll() {
+        return unsentWrites == 0;
     }
 
-    /** Whether a request has begun to arrive, or has yet to be answered. */
-    boolean isInUse() {
-        return owesReplies() || (takesRequests && decoder.isMidRequest());
+    final boolean hasInputEnded() {
+        return inputEnded;
     }
 
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        try {
-            if (!takesRequests) {
-                return;
-            }
-            if (message instanceof KnownHeads.Head head) {
-                begin(head);
-            } else if (message instanceof RequestDecoder.Body(byte[] body) && reading != null) {
-                receive(reading, body);
-            } else if (message instanceof HttpObject part
-                    && part.decoderResult().isFailure()) {
-                giveUp(RequestDecoder.refusalOf(part.decoderResult().cause()));
-            } else if (message instanceof HttpRequest head) {
-                begin(head);
-            } else if (message instanceof HttpContent content && reading != null) {
-                receive(reading, content);
-            }
-        } finally {
-            ReferenceCountUtil.release(message);
-        }
+    final boolean isLeaving() {
+        return leaving;
     }
 
-    private Exchange open(Exchange exchange, @Nullable String ticket) {
+    final boolean isClosed() {
+        return closed;
+    }
+
+    /** Hears a request's head, and refuses it if it has a ticket that is not good. */
+    final void open(E exchange, @Nullable String ticket) {
         if (ticket != null) {
             tickets = tickets == null ? new Tickets() : tickets;
             tickets.check(ticket, exchange);
         }
         quietSeconds = 0;
-        reading = exchange;
-        exchanges.add(exchange);
         server.requested();
-        return exchange;
     }
 
-    private void begin(KnownHeads.Head head) {
-        changed(open(new Exchange(head), head.ticket()), 0);
-    }
-
-    private void begin(HttpRequest head) {
-        Exchange exchange = open(new Exchange(head), head.headers().get(Tickets.HEADER));
+    /** Gives a request its route, or refuses it. */
+    final void route(E exchange, HttpRequest head) {
         try {
             long declaredBytes = HttpUtil.getContentLength(head, 0L);
             exchange.follow(server.route(head), declaredBytes);
@@ -170,234 +170,131 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } catch (Refusal refusal) {
             exchange.finish(refusal.reply());
         }
-        if (exchange.reply() != null && exchange.takeContinue()) {
-            exchange.makeLast(); // Nobody can tell whether the body will still come.
-            takesRequests = false;
-        }
-        inviteBody();
-        changed(exchange, 0);
     }
 
-    /** A {@code 100 Continue} belongs to the next reply, so it waits for those before. */
-    private void inviteBody() {
-        if (reading != null && reading.equals(exchanges.peek()) && reading.takeContinue()) {
-            channel.writeAndFlush(channel.alloc().directBuffer(CONTINUE.length).writeBytes(CONTINUE));
-        }
-    }
-
-    private void receive(Exchange exchange, HttpContent content) {
+    /** Takes a part of a body, unless its request has been refused. */
+    final void receive(E exchange, ByteBuf content) {
         quietSeconds = 0;
         if (exchange.reply() == null) {
-            long before = exchange.heldBytes();
             boolean small = !HttpBudget.isLarge(exchange.bodyBytes());
-            exchange.append(content.content());
+            exchange.append(content);
             // A body in chunks has declared no length.
             if (small && !server.budget().mayTake(exchange.bodyBytes())) {
                 exchange.finish(NO_ROOM);
             }
-            changed(exchange, before);
-        }
-        if (content instanceof LastHttpContent) {
-            arrived(exchange);
+            changed(exchange);
         }
     }
 
-    private void receive(Exchange exchange, byte[] body) {
+    /** Takes the whole of a known head's body. */
+    final void receive(E exchange, byte[] body) {
         if (exchange.reply() == null) {
-            long before = exchange.heldBytes();
             exchange.take(body);
-            changed(exchange, before);
+            changed(exchange);
         }
-        arrived(exchange);
     }
 
-    private void arrived(Exchange exchange) {
-        if (!closed) {
-            reading = null;
-            takesRequests &= !exchange.isLast();
+    /** Runs a request that has arrived whole, unless there is no room for it. */
+    final void run(E exchange) {
+        long bytes = exchange.heldBytes();
+        int bodyBytes = exchange.bodyBytes();
+        // Any number may have been let in while none was running.
+        if (!server.budget().mayTake(bodyBytes)) {
+            ran(exchange);
+            finish(exchange, NO_ROOM);
+            return;
+        }
+        runningBytes += bytes;
+        server.budget().began(bodyBytes);
+        exchange.run(reply -> {
+            runningBytes -= bytes;
+            server.budget().ended(bodyBytes);
+            ran(exchange);
+            boolean fits = server.budget().hasRoomFor(reply);
+            if (reply.events() != null) {
+                admit(reply.events(), exchange, fits);
+            }
             if (exchange.reply() == null) {
-                waiting.add(exchange);
+                // To shed this one would close the connection, with no word to any of its requests.
+                finish(exchange, fits ? reply : exchange.failure(Overload.HTTP_BUFFERS.failure(NO_ROOM_FOR_REPLY)));
             }
-            runWaiting();
-        }
+        });
     }
 
-    private void runWaiting() {
-        while (mayRunNext()) {
-            Exchange exchange = waiting.remove();
-            long before = exchange.heldBytes();
-            int bodyBytes = exchange.bodyBytes();
-            // Any number may have been let in while none was running.
-            if (!server.budget().mayTake(bodyBytes)) {
-                exchange.finish(NO_ROOM);
-                changed(exchange, before);
-                continue;
-            }
-            running++;
-            runsAlone = !exchange.mayRunBeside(1);
-            runningBytes += before;
-            server.budget().began(bodyBytes);
-            exchange.run(reply -> {
-                running--;
-                runsAlone = false;
-                runningBytes -= before;
-                server.budget().ended(bodyBytes);
-                if (reply.events() != null) {
-                    adopt(reply.events(), exchange, server.budget().hasRoomFor(reply));
-                }
-                if (exchange.reply() == null) {
-                    // To shed this one would close the connection, with no word to any of its requests.
-                    boolean fits = server.budget().hasRoomFor(reply);
-                    exchange.finish(fits ? reply : exchange.failure(Overload.HTTP_BUFFERS.failure(NO_ROOM_FOR_REPLY)));
-                    changed(exchange, before);
-                }
-            });
-        }
-        regulate();
-    }
-
-    /** No request after one that is answered with a stream is run. */
-    private void adopt(EventStream stream, Exchange exchange, boolean fits) {
+    private void admit(EventStream stream, E exchange, boolean fits) {
         if (closed || !fits || exchange.reply() != null) {
             stream.close();
-            return;
-        }
-        if (!server.budget().openStream()) {
+        } else if (server.budget().openStream()) {
+            // Heartbeats would go on fitting into the system's buffer for minutes after the client has vanished.
+            Transport.limitSilence(channel, MAX_STALL_S * 1000);
+            adopt(stream, exchange);
+        } else {
             stream.close();
-            long before = exchange.heldBytes();
-            exchange.finish(NO_ROOM_FOR_STREAM);
-            changed(exchange, before);
-            return;
-        }
-        events = stream;
-        exchange.makeLast();
-        takesRequests = false;
-        waiting.clear();
-        if (inputEnded) {
-            close();
+            finish(exchange, NO_ROOM_FOR_STREAM);
         }
     }
 
-    boolean hasSentAll() {
-        return unsentReplies == 0;
+    /** Gives back the place of a stream that it has adopted. */
+    final void release(EventStream stream) {
+        server.budget().closeStream();
+        stream.close();
     }
 
-    /** Writes an event of its stream, which counts against the budget until the system has taken it. */
-    void push(byte[] event, boolean last) {
-        if (!closed && events != null) {
-            long bytes = event.length;
-            streaming = !last;
-            write(events.encode(channel.alloc(), "", event, last), bytes);
-            queueFlush();
-            hold(bytes);
-        }
-    }
-
-    /** Sends a stream's client to another node. */
-    void endStream() {
-        if (events != null) {
-            events.end(Reply.failure(Code.UNAVAILABLE, "this node is stopping"));
-        }
-    }
-
-    private boolean mayRunNext() {
-        return !runsAlone && !waiting.isEmpty() && waiting.element().mayRunBeside(running);
-    }
-
-    /** Replies to the request that is arriving, and takes no more: where the next would begin is unknown. */
-    private void giveUp(Reply reply) {
-        takesRequests = false;
-        Exchange exchange = reading;
-        if (exchange != null && exchange.reply() != null) {
-            queueFlush();
-            return;
-        }
-        long before = exchange == null ? 0 : exchange.heldBytes();
-        if (exchange == null) {
-            exchange = new Exchange(new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/"));
-            exchanges.add(exchange);
-        }
-        exchange.makeLast();
-        exchange.finish(reply);
-        changed(exchange, before);
+    static void sendElsewhere(EventStream stream) {
+        stream.end(Reply.failure(Code.UNAVAILABLE, STOPPING));
     }
 
     /** Answers every request that is still open, since the node is about to stop. */
     void abandon() {
-        takesRequests = false;
-        waiting.clear();
-        for (Exchange exchange : List.copyOf(exchanges)) {
-            long before = exchange.heldBytes();
-            exchange.finish(exchange.failure(Code.UNAVAILABLE, "this node is stopping"));
-            changed(exchange, before);
-        }
-        reading = null;
-    }
-
-    private void changed(Exchange exchange, long bytesBefore) {
-        hold(exchange.heldBytes() - bytesBefore);
-        if (exchange.reply() != null) {
-            queueFlush();
+        for (E exchange : exchanges()) {
+            finish(exchange, exchange.failure(Code.UNAVAILABLE, STOPPING));
         }
     }
 
-    private void hold(long moreBytes) {
+    final void finish(E exchange, Reply reply) {
+        exchange.finish(reply);
+        changed(exchange);
+    }
+
+    /** Brings the budget up to date with what a request holds. That may close this connection. */
+    final void changed(E exchange) {
+        hold(exchange.recount());
+        if (exchange.reply() != null && !closed) {
+            answered(exchange);
+        }
+    }
+
+    final void hold(long moreBytes) {
         if (!closed) {
             heldBytes += moreBytes;
             server.hold(moreBytes);
         }
     }
 
-    private void queueFlush() {
+    final void queueFlush() {
         if (!flushQueued && !closed) {
             flushQueued = true;
             server.queueFlush(this);
         }
     }
 
-    /** Encodes and encrypts the replies that are next in line, as far as the client keeps up. {@link #send} must follow. */
-    void seal() {
+    /** Encodes and encrypts the replies that may leave. {@link #send} must follow. */
+    final void seal() {
         flushQueued = false;
         leaving = !seat.server().equals(server) && !server.isDraining();
-        while (!exchanges.isEmpty() && channel.isWritable()) {
-            Reply reply = exchanges.element().reply();
-            if (reply == null) {
-                break;
-            }
-            write(exchanges.remove(), reply);
-        }
-        inviteBody();
+        writeReplies();
     }
 
     void send() {
         channel.flush();
-        if (mayRunNext()) {
-            channel.eventLoop().execute(this::runWaiting); // As an event, so that the engine's turn follows it.
-        }
         regulate();
     }
 
-    private void write(Exchange exchange, Reply reply) {
-        if (server.isDraining() && exchanges.isEmpty() && !decoder.isMidRequest()) {
-            exchange.makeLast();
-            takesRequests = false;
-        }
-        ByteBuf bytes = reply.encode(channel.alloc(), exchange.wantsBody(), exchange.headers());
-        write(bytes, exchange.heldBytes());
-        if (reply.events() != null) {
-            exchanges.clear();
-            streaming = true;
-            channel.config().setOption(ChannelOption.SO_SNDBUF, STREAM_BUFFER_BYTES);
-            // Heartbeats would go on fitting into that buffer for minutes after the client has vanished.
-            Transport.limitSilence(channel, MAX_STALL_S * 1000);
-            reply.events().begin(this);
-        }
-    }
-
-    private void write(ByteBuf bytes, long countedBytes) {
-        unsentReplies++;
+    /** {@code countedBytes} count against the budget until the system has taken these. */
+    final void write(ByteBuf bytes, long countedBytes) {
+        unsentWrites++;
         channel.write(bytes).addListener(_ -> {
-            unsentReplies--;
+            unsentWrites--;
             quietSeconds = 0;
             stalledSeconds = 0;
             hold(-countedBytes);
@@ -405,26 +302,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         });
     }
 
-    /** Stops reading from a client that is too far ahead, and closes once nothing more is owed or expected. */
-    void regulate() {
-        if (!takesRequests && exchanges.isEmpty() && unsentReplies == 0 && !streaming) {
-            linger();
-        } else if (!inputEnded) { // To read again then would throw, and cost the client the replies that it is owed.
-            // Or a client that always has a request in the pipeline would never leave.
-            boolean emptying = leaving && reading == null && events == null;
-            channel.config().setAutoRead(waiting.isEmpty() && exchanges.size() < MAX_PIPELINED && !emptying);
-            if (leaving && !moveQueued && isAtRest()) {
-                moveQueued = true;
-                channel.eventLoop().execute(this::move);
-            }
-        }
-    }
-
     /**
      * A closed socket answers whatever still arrives with a reset, which destroys the replies that the client has yet to
      * read. So it only ends its own side, and throws input away until the client has ended too (RFC 9112, 9.6).
      */
-    private void linger() {
+    final void linger() {
         if (inputEnded) {
             close();
         } else if (!outputEnded && !closed) {
@@ -435,57 +317,59 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private boolean isAtRest() {
-        return takesRequests && reading == null && exchanges.isEmpty() && unsentReplies == 0 && !flushQueued;
+    final void moveIfDue() {
+        if (leaving && !moveQueued && mayMove()) {
+            moveQueued = true;
+            channel.eventLoop().execute(this::move);
+        }
+    }
+
+    private boolean mayMove() {
+        return isAtRest() && unsentWrites == 0 && !flushQueued && !closed;
     }
 
     private void move() {
         moveQueued = false;
-        if (isAtRest() && channel.isActive()) {
+        if (mayMove() && channel.isActive()) {
             leaving = false;
             HttpServer last = server;
             server = seat.server();
-            decoder.use(server.knownHeads());
+            moved();
             last.handOver(this, channel, server);
         }
     }
 
     /** Frees memory, with an explanation if that is possible. */
-    void shed() {
-        Exchange exchange = reading;
-        if (exchange == null
-                || exchange.reply() != null
-                || exchange.heldBytes() < (sheddableBytes() > 0 ? sheddableBytes() : heldBytes) / 2) {
-            close();
-            return;
-        }
-        long before = exchange.heldBytes();
-        exchange.finish(NO_ROOM);
-        changed(exchange, before);
+    final void shed() {
+        List<E> uploads = arriving();
+        long uploadBytes = uploads.stream().mapToLong(Exchange::heldBytes).sum();
+        uploads.stream()
+                .max(Comparator.comparingLong(Exchange::heldBytes))
+                .filter(_ -> uploadBytes >= (sheddableBytes() > 0 ? sheddableBytes() : heldBytes) / 2)
+                .ifPresentOrElse(largest -> finish(largest, NO_ROOM), this::close);
     }
 
     /** Called once a second. */
-    void sweep() {
+    final void sweep() {
         quietSeconds++;
         seat.closeGap();
         noteProgress();
         if (server.isDraining()) {
-            endStream();
+            drain();
         }
-        if (takesRequests && channel.config().isAutoRead() && decoder.waitedTooLong()) {
-            giveUp(RequestDecoder.TOO_SLOW);
-        } else if (quietSeconds > (outputEnded ? MAX_STALL_S : MAX_IDLE_S)
-                || (unsentReplies > 0 && stalledSeconds++ > MAX_STALL_S)) {
+        countSecond();
+        if (quietSeconds > (outputEnded ? MAX_STALL_S : MAX_IDLE_S)
+                || (unsentWrites > 0 && stalledSeconds++ > MAX_STALL_S)) {
             close();
         }
     }
 
     /** A client on a slow link that is taking a large reply has not stalled. */
     private void noteProgress() {
-        ChannelOutboundBuffer unsent = unsentReplies > 0 ? channel.unsafe().outboundBuffer() : null;
+        ChannelOutboundBuffer unsent = unsentWrites > 0 ? channel.unsafe().outboundBuffer() : null;
         long sent = unsent == null ? 0 : unsent.currentProgress();
-        if (sent != sentOfReply || (unsent != null && hasKernelSentMore())) {
-            sentOfReply = sent;
+        if (sent != sentOfWrite || (unsent != null && hasKernelSentMore())) {
+            sentOfWrite = sent;
             movedAtNanos = System.nanoTime();
             stalledSeconds = 0;
             quietSeconds = 0;
@@ -498,24 +382,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return Transport.millisSinceSent(channel).orElse(Long.MAX_VALUE) < stillMs - FILLING_MS;
     }
 
-    void close() {
+    final void close() {
         if (!closed) {
             hold(-heldBytes);
             closed = true;
-            takesRequests = false;
-            exchanges.clear();
-            waiting.clear();
             server.left(this);
+            dropAll();
             channel.close();
-            if (events != null) {
-                server.budget().closeStream();
-                events.close();
-            }
         }
     }
 
     @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
+    public final void channelWritabilityChanged(ChannelHandlerContext context) {
         if (channel.isWritable()) {
             queueFlush();
         }
@@ -523,16 +401,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** A client that has finished sending still gets its replies. A stream ends, since that is how its client leaves. */
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    public final void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
-            if (events != null) {
-                close();
-            }
-            if (takesRequests && reading != null) {
-                giveUp(Reply.failure(Code.BAD_REQUEST, "the body ended before its declared length"));
-            }
-            takesRequests = false;
+            endOfInput();
             regulate();
         }
     }

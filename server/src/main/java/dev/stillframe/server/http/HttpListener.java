@@ -24,10 +24,10 @@ public final class HttpListener {
     private final IntSupplier inUse;
     private final HttpBudget budget;
     private final InetSocketAddress address;
-    private final BitSet numbers = new BitSet();
+    private final Numbers plain = new Numbers();
+    private final Numbers shared = new Numbers();
     private @Nullable Channel socket;
     private boolean closed;
-    private volatile int open;
 
     public HttpListener(InetSocketAddress address, List<HttpServer> servers, IntSupplier inUse, HttpBudget budget) {
         this.servers = servers;
@@ -60,19 +60,23 @@ public final class HttpListener {
 
     /** Any thread may ask. */
     public Map<String, Long> gauges() {
-        var gauges = new HashMap<>(Map.of("http_connections", (long) open));
+        var gauges = new HashMap<>(Map.of("http_connections", (long) open()));
         servers.forEach(server -> server.gauges().forEach((name, value) -> gauges.merge(name, value, Long::sum)));
         return gauges;
     }
 
+    private int open() {
+        return plain.count + shared.count;
+    }
+
     private void place(Channel connection) {
-        int others = open;
+        int others = open();
         if (others >= budget.connections() + MOST_EXTRA_CONNECTIONS) {
             connection.unsafe().closeForcibly(); // It has no loop to be closed on.
             return;
         }
         var seat = new Seat();
-        var _ = connection.closeFuture().addListener(_ -> giveBack(seat.number));
+        var _ = connection.closeFuture().addListener(_ -> seat.leave());
         if (others >= budget.connections()) {
             replaceLongestIdle(connection, seat);
         } else {
@@ -99,38 +103,55 @@ public final class HttpListener {
                 Comparator.comparingInt(HttpServer::longestQuietSeconds).thenComparingInt(HttpServer::connectionCount));
     }
 
-    private synchronized int take() {
-        int number = numbers.nextClearBit(0);
-        numbers.set(number);
-        open = open + 1;
-        return number;
-    }
-
-    private synchronized void giveBack(int number) {
-        numbers.clear(number);
-        open = open - 1;
-    }
-
-    private synchronized int exchange(int number) {
-        numbers.clear(number);
-        int lowest = numbers.nextClearBit(0);
-        numbers.set(lowest);
-        return lowest;
-    }
-
     /** One connection's number. It is for the thread that has the connection. */
     final class Seat {
-        private int number = take();
+        private Numbers row = plain;
+        private int number = row.take();
 
         HttpServer server() {
             return servers.get(Seating.serverOf(number, inUse.getAsInt()));
         }
 
+        /** Shared connections are few and busy, so they are dealt by numbers of their own. */
+        void share() {
+            leave();
+            row = shared;
+            number = row.take();
+        }
+
         /** Takes the place of a connection that has closed, or those that remain might all be on one server. */
         void closeGap() {
-            if (number >= open) {
-                number = exchange(number);
+            if (number >= row.count) {
+                number = row.exchange(number);
             }
+        }
+
+        private void leave() {
+            row.giveBack(number);
+        }
+    }
+
+    private static final class Numbers {
+        private final BitSet taken = new BitSet();
+        private volatile int count;
+
+        synchronized int take() {
+            int number = taken.nextClearBit(0);
+            taken.set(number);
+            count = count + 1;
+            return number;
+        }
+
+        synchronized void giveBack(int number) {
+            taken.clear(number);
+            count = count - 1;
+        }
+
+        synchronized int exchange(int number) {
+            taken.clear(number);
+            int lowest = taken.nextClearBit(0);
+            taken.set(lowest);
+            return lowest;
         }
     }
 }

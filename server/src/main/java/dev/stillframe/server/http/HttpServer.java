@@ -38,17 +38,23 @@ public final class HttpServer {
     private final HttpBudget budget;
     private final HttpBudget.Share share;
     private final Function<HttpRequest, Route> router;
-    private final Set<HttpConnection> connections = new LinkedHashSet<>();
-    private final ArrayDeque<HttpConnection> toFlush = new ArrayDeque<>();
-    private final ArrayDeque<HttpConnection> sealed = new ArrayDeque<>();
+    private final Set<HttpConnection<?>> connections = new LinkedHashSet<>();
+    private final ArrayDeque<HttpConnection<?>> toFlush = new ArrayDeque<>();
+    private final ArrayDeque<HttpConnection<?>> sealed = new ArrayDeque<>();
+    private final Set<Http2Connection> shared = new LinkedHashSet<>();
+    private final Gathering gathering = new Gathering();
     private final KnownHeads knownHeads = new KnownHeads();
     private final AtomicLong movedCount = new AtomicLong();
     private final AtomicLong shedCount = new AtomicLong();
     private volatile int connectionCount;
+    private volatile int sharedCount;
     private volatile int longestQuietSeconds;
     private boolean shedding;
     private boolean draining;
     private long requestCount;
+    private long loneReads;
+    private long sharedReads;
+    private int sharers;
     private int activeConnections;
     private long seenStirs;
     private long drainNanos;
@@ -68,13 +74,30 @@ public final class HttpServer {
         return connectionCount;
     }
 
-    public long requestCount() {
-        return requestCount;
+    /**
+     * What a server's clients have asked.
+     *
+     * @param loneReads those that came by HTTP/1.1
+     * @param connections of HTTP/1.1, that were used or opened between the last two sweeps
+     * @param sharedReads those that came by shared connections that may be gathered
+     * @param sharers the callers of those connections
+     */
+    public record Demand(long loneReads, int connections, long sharedReads, int sharers) {}
+
+    /** Since this was last called. */
+    public Demand takeDemand() {
+        var demand = new Demand(loneReads, activeConnections, sharedReads, sharers);
+        loneReads = 0;
+        sharedReads = 0;
+        return demand;
     }
 
-    /** Those that were used, or opened, between the last two sweeps. */
-    public int activeConnections() {
-        return activeConnections;
+    public Gathering gathering() {
+        return gathering;
+    }
+
+    public boolean hasSharedConnections() {
+        return !shared.isEmpty();
     }
 
     public boolean hasUnflushed() {
@@ -97,16 +120,17 @@ public final class HttpServer {
     /** Call this once a second. */
     public void sweep() {
         activeConnections = (int) connections.stream()
-                .filter(connection -> connection.quietSeconds() == 0)
+                .filter(connection -> connection instanceof Http1Connection && connection.quietSeconds() == 0)
                 .count();
         List.copyOf(connections).forEach(HttpConnection::sweep);
+        sharers = shared.stream().mapToInt(Http2Connection::gatherable).sum();
         findQuietest();
     }
 
     /** Closes each connection after its next reply. */
     public void drain(long nowNanos) {
         draining = true;
-        List.copyOf(connections).forEach(HttpConnection::endStream);
+        List.copyOf(connections).forEach(HttpConnection::drain);
         drainNanos = nowNanos;
         quietSinceNanos = nowNanos;
     }
@@ -145,6 +169,7 @@ public final class HttpServer {
     /** Any thread may ask. */
     Map<String, Long> gauges() {
         return Map.of(
+                "http_connections_shared", (long) sharedCount,
                 "http_connections_moved", movedCount.get(),
                 "http_buffered_bytes", share.heldBytes(),
                 "http_connections_shed", shedCount.get());
@@ -168,14 +193,22 @@ public final class HttpServer {
             channel.config().setWriteBufferWaterMark(UNSENT_BYTES).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
             tls.acceptClient(channel);
             var decoder = new RequestDecoder(knownHeads);
-            var connection = new HttpConnection(this, channel, decoder, seat);
+            var connection = new Http1Connection(this, channel, decoder, seat);
             joined(connection, channel);
-            channel.pipeline().addLast(decoder, connection);
+            var preface = new Preface(() -> {
+                left(connection);
+                channel.pipeline().remove(connection).remove(decoder);
+                seat.share();
+                var successor = new Http2Connection(this, channel, seat);
+                joined(successor, channel);
+                successor.start();
+            });
+            channel.pipeline().addLast(preface, decoder, connection);
         });
     }
 
     /** For a connection with no request under way, from a task of this server's loop. {@code next} has it from then on. */
-    void handOver(HttpConnection connection, Channel channel, HttpServer next) {
+    void handOver(HttpConnection<?> connection, Channel channel, HttpServer next) {
         left(connection);
         movedCount.incrementAndGet();
         next.transport.takeOver(channel, () -> {
@@ -189,8 +222,8 @@ public final class HttpServer {
         return longestQuietSeconds;
     }
 
-    Optional<HttpConnection> findQuietest() {
-        var quietest = connections.stream()
+    Optional<HttpConnection<?>> findQuietest() {
+        Optional<HttpConnection<?>> quietest = connections.stream()
                 .filter(connection -> !connection.owesReplies())
                 .max(Comparator.comparingInt(HttpConnection::quietSeconds));
         longestQuietSeconds = quietest.map(HttpConnection::quietSeconds).orElse(0);
@@ -199,7 +232,7 @@ public final class HttpServer {
 
     boolean closeQuietest() {
         shedCount.incrementAndGet();
-        Optional<HttpConnection> quietest = findQuietest();
+        Optional<HttpConnection<?>> quietest = findQuietest();
         quietest.ifPresent(HttpConnection::close);
         return quietest.isPresent();
     }
@@ -208,9 +241,21 @@ public final class HttpServer {
         return knownHeads;
     }
 
+    long requestCount() {
+        return requestCount;
+    }
+
     void requested() {
         requestCount++;
         stirred();
+    }
+
+    void tookLoneRead() {
+        loneReads++;
+    }
+
+    void tookSharedRead() {
+        sharedReads++;
     }
 
     Route route(HttpRequest head) {
@@ -220,23 +265,33 @@ public final class HttpServer {
         return route;
     }
 
-    boolean isDraining() {
+    public boolean isDraining() {
         return draining;
     }
 
-    void queueFlush(HttpConnection connection) {
+    void queueFlush(HttpConnection<?> connection) {
         toFlush.add(connection);
     }
 
-    private void joined(HttpConnection connection, Channel channel) {
+    private void joined(HttpConnection<?> connection, Channel channel) {
         channel.config().setAllocator(transport.hotBuffers());
         connections.add(connection);
+        if (connection instanceof Http2Connection http2) {
+            shared.add(http2);
+            sharers += http2.gatherable();
+        }
         connectionCount = connections.size();
+        sharedCount = shared.size();
     }
 
-    void left(HttpConnection connection) {
+    void left(HttpConnection<?> connection) {
         connections.remove(connection);
+        if (connection instanceof Http2Connection http2) {
+            shared.remove(http2);
+            gathering.forget(http2);
+        }
         connectionCount = connections.size();
+        sharedCount = shared.size();
     }
 
     void hold(long moreBytes) {
@@ -249,7 +304,7 @@ public final class HttpServer {
             shedCount.incrementAndGet();
             Collections.max(
                             connections,
-                            Comparator.comparingLong(HttpConnection::sheddableBytes)
+                            Comparator.<HttpConnection<?>>comparingLong(HttpConnection::sheddableBytes)
                                     .thenComparingLong(HttpConnection::heldBytes))
                     .shed();
         }

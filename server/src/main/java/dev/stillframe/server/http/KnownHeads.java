@@ -6,8 +6,11 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,17 @@ import org.jspecify.annotations.Nullable;
  * for byte, goes to the parser. For one server's thread.
  */
 final class KnownHeads {
+    /** The headers whose values are no part of a form: the length, the particulars in their order, and the ticket. */
+    static final List<AsciiString> VARYING = Stream.of(
+                    HttpHeaderNames.CONTENT_LENGTH,
+                    Particulars.TOKEN,
+                    Particulars.DEADLINE,
+                    Particulars.IDEMPOTENCY_KEY,
+                    Particulars.CALL,
+                    Tickets.HEADER)
+            .map(AsciiString::toLowerCase)
+            .toList();
+
     private static final int MOST_FORMS = 512;
 
     /** The head of a POST that keeps its connection open and waits for nothing, and whose body has this length. */
@@ -26,8 +40,10 @@ final class KnownHeads {
     private final HeadScanner scanner = new HeadScanner();
     private final Map<Integer, Known> byHash = new HashMap<>();
 
-    /** The parser's reading of the head that the scanner holds. */
+    /** The head that is about to be routed, and its form. */
     private @Nullable HttpRequest parsed;
+
+    private HeadForm formOfParsed = scanner.form();
 
     /** Whether the scanner holds a head that was not taken, and that the parser has yet to read. */
     private boolean scanned;
@@ -37,9 +53,7 @@ final class KnownHeads {
     Head take(ByteBuf in) {
         parsed = null;
         scanned = scanner.scan(in);
-        Known known = scanned ? byHash.get(scanner.hashOfForm()) : null;
-        Route route =
-                known != null && scanner.hasForm(known.form()) ? known.repeat().with(scanner.particulars()) : null;
+        Route route = scanned ? routeOf(scanner.form(), scanner.particulars()) : null;
         if (route == null) {
             return null;
         }
@@ -48,20 +62,34 @@ final class KnownHeads {
         return new Head(route, scanner.bodyBytes(), scanner.ticket());
     }
 
+    /** Null unless a head of this form has been accepted, and would be again. */
+    @Nullable
+    Route routeOf(HeadForm form, Particulars particulars) {
+        Known known = byHash.get(form.hash());
+        return known != null && form.is(known.form()) ? known.repeat().with(particulars) : null;
+    }
+
+    /** Hears the form of a head that is routed next. */
+    void parsed(HttpRequest head, HeadForm form) {
+        parsed = head;
+        formOfParsed = form;
+    }
+
     /** Hears what the parser has made, in one go and of so many bytes, of the head that was just not taken. */
     void parsed(HttpRequest head, int bytes) {
         parsed = scanned && bytes == scanner.headBytes() ? head : null;
+        formOfParsed = scanner.form();
         scanned = false;
     }
 
     /** Hears that a parsed head has been given a route. */
-    @SuppressWarnings("ReferenceEquality") // It must be the very head whose bytes the scanner holds.
+    @SuppressWarnings("ReferenceEquality") // It must be the very head whose form it holds.
     void routed(HttpRequest head, Route route) {
         if (head == parsed && route.repeat() != null && isPlain(head)) {
             if (byHash.size() == MOST_FORMS) {
                 byHash.clear();
             }
-            byHash.put(scanner.hashOfForm(), new Known(scanner.form(), route.repeat()));
+            byHash.put(formOfParsed.hash(), new Known(formOfParsed.toWords(), route.repeat()));
         }
         parsed = null;
     }

@@ -20,6 +20,10 @@ public final class Refusal extends RuntimeException {
         this.reply = reply;
     }
 
+    Refusal(Reply reply) {
+        this("status " + reply.status(), reply);
+    }
+
     public Refusal(Code code, String message) {
         this(Reply.statusOf(code), code, message);
     }

@@ -12,12 +12,13 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An HTTP response.
  *
- * @param headers any others. They are written as they are, so they must hold nothing unchecked from a client
+ * @param headers any others. They are written as they are, with names in lower case, so they must hold nothing unchecked from a client
  * @param events what follows the body, if it has no end
  */
 public record Reply(
@@ -29,9 +30,9 @@ public record Reply(
     public static final Reply OK = json("{\"ok\":true}");
 
     private static final String JSON = "application/json";
-    private static final int MAX_HEAD_BYTES = 256;
-    private static final byte[] OK_JSON_HEAD = head(200, JSON);
-    private static final byte[] OVERLOADED_HEAD = head(429, JSON);
+    private static final int MAX_HEAD_BYTES = 512;
+    private static final byte[] OK_LINE = statusLine(200);
+    private static final byte[] OVERLOADED_LINE = statusLine(429);
 
     public Reply(int status, String contentType, byte[] body) {
         this(status, contentType, body, Map.of());
@@ -107,40 +108,40 @@ public record Reply(
         return new Reply(status, contentType, body, others, events);
     }
 
-    /** Head and body in one buffer, so that they leave in one TLS record and one system call. */
-    ByteBuf encode(ByteBufAllocator buffers, boolean withBody, String extraHeader) {
-        if (events != null) {
-            String head = opening(status, contentType) + events.headers() + lines() + extraHeader + "\r\n";
-            return events.encode(buffers, head, body, false);
+    /** Gives the headers that it has in every version of HTTP, but for its length. */
+    void forEachHeader(BiConsumer<String, String> header) {
+        if (status >= 400) {
+            header.accept("stillframe-verdict", "true");
         }
+        if (status == 401) {
+            header.accept("www-authenticate", "Bearer");
+        }
+        header.accept("content-type", contentType);
+        if (events != null) {
+            EventStream.HEADERS.forEach(header);
+        }
+        headers.forEach(header);
+    }
+
+    /** In HTTP/1.1. Head and body are in one buffer, so that they leave in one TLS record and one system call. */
+    ByteBuf encode(ByteBufAllocator buffers, boolean withBody, String extraHeaders) {
         ByteBuf out = buffers.directBuffer(MAX_HEAD_BYTES + (withBody ? body.length : 0));
-        out.writeBytes(head());
-        ByteBufUtil.writeAscii(out, body.length + "\r\n" + (headers.isEmpty() ? "" : lines()) + extraHeader + "\r\n");
+        out.writeBytes(status == 200 ? OK_LINE : status == 429 ? OVERLOADED_LINE : statusLine(status));
+        forEachHeader((name, value) -> {
+            ByteBufUtil.writeAscii(out, name);
+            out.writeShort(':' << 8 | ' ');
+            ByteBufUtil.writeAscii(out, value);
+            out.writeShort('\r' << 8 | '\n');
+        });
+        if (events != null) {
+            ByteBufUtil.writeAscii(out, events.framing() + extraHeaders + "\r\n");
+            return events.encode(out, body, false);
+        }
+        ByteBufUtil.writeAscii(out, "content-length: " + body.length + "\r\n" + extraHeaders + "\r\n");
         return withBody ? out.writeBytes(body) : out;
     }
 
-    private byte[] head() {
-        boolean json = contentType.equals(JSON);
-        return json && status == 200
-                ? OK_JSON_HEAD
-                : json && status == 429 ? OVERLOADED_HEAD : head(status, contentType);
-    }
-
-    private String lines() {
-        var lines = new StringBuilder();
-        headers.forEach(
-                (name, value) -> lines.append(name).append(": ").append(value).append("\r\n"));
-        return lines.toString();
-    }
-
-    private static byte[] head(int status, String contentType) {
-        return (opening(status, contentType) + "content-length: ").getBytes(UTF_8);
-    }
-
-    private static String opening(int status, String contentType) {
-        return "HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n"
-                + (status >= 400 ? "stillframe-verdict: true\r\n" : "")
-                + (status == 401 ? "www-authenticate: Bearer\r\n" : "")
-                + ("content-type: " + contentType + "\r\n");
+    private static byte[] statusLine(int status) {
+        return ("HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n").getBytes(UTF_8);
     }
 }

@@ -14,36 +14,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Netty's parser, which {@link KnownHeads} skip. It also knows whether the request that it is reading has been too slow to arrive. */
 final class RequestDecoder extends HttpRequestDecoder {
-    private static final int MAX_LINE_BYTES = 4 << 10;
-    private static final int MAX_HEADER_BYTES = 16 << 10;
+    static final int MAX_LINE_BYTES = 4 << 10;
+    static final int MAX_HEADER_BYTES = 16 << 10;
     private static final int MAX_CHUNK_BYTES = 64 << 10;
-    private static final int GRACE_S = 10;
 
-    /** The slowest link that the clients allow for. */
-    private static final int MIN_BYTES_PER_S = 8_000;
-
-    /** A client that sends nothing for this long has probably gone, so the room that it holds earns it less time. */
-    private static final int SILENCE_S = 15;
-
-    private static final int SILENT_BYTES_PER_S = 64 << 10;
-
-    static final Reply TOO_SLOW = Reply.failure(
-            408,
-            Code.BAD_REQUEST,
-            "the request came too slowly: it may take " + GRACE_S + " s, and 1 s more for each 8 KB");
+    static final Reply LINE_TOO_LONG =
+            Reply.failure(414, Code.BAD_REQUEST, "the request line is longer than " + MAX_LINE_BYTES + " bytes");
+    static final Reply HEADERS_TOO_LARGE =
+            Reply.failure(431, Code.BAD_REQUEST, "the headers are larger than " + MAX_HEADER_BYTES + " bytes");
 
     /** All the body of the known head before it. */
     record Body(byte[] bytes) {}
 
+    private final Arrival arrival = new Arrival();
     private KnownHeads knownHeads;
 
     /** The known head whose body comes next. */
     private KnownHeads.@Nullable Head known;
 
     private boolean midRequest;
-    private long bytes;
-    private int seconds;
-    private int silentSeconds;
 
     RequestDecoder(KnownHeads knownHeads) {
         super(new HttpDecoderConfig()
@@ -61,10 +50,8 @@ final class RequestDecoder extends HttpRequestDecoder {
     /** The parser's own message is left out, because it may quote a header that holds a key. */
     static Reply refusalOf(Throwable failure) {
         return switch (failure) {
-            case TooLongHttpLineException _ ->
-                Reply.failure(414, Code.BAD_REQUEST, "the request line is longer than " + MAX_LINE_BYTES + " bytes");
-            case TooLongHttpHeaderException _ ->
-                Reply.failure(431, Code.BAD_REQUEST, "the headers are larger than " + MAX_HEADER_BYTES + " bytes");
+            case TooLongHttpLineException _ -> LINE_TOO_LONG;
+            case TooLongHttpHeaderException _ -> HEADERS_TOO_LARGE;
             default ->
                 Reply.failure(
                         Code.BAD_REQUEST,
@@ -78,15 +65,17 @@ final class RequestDecoder extends HttpRequestDecoder {
             return;
         }
         int before = in.readableBytes();
-        silentSeconds = 0;
         known = midRequest ? known : knownHeads.take(in);
         if (known == null) {
             parse(context, in, out);
         } else {
             readKnown(known, in, out);
         }
-        bytes = midRequest ? bytes + before - in.readableBytes() : 0;
-        seconds = midRequest ? seconds : 0;
+        if (midRequest) {
+            arrival.heard(before - in.readableBytes());
+        } else {
+            arrival.ended();
+        }
     }
 
     private void parse(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
@@ -125,10 +114,6 @@ final class RequestDecoder extends HttpRequestDecoder {
 
     /** Counts one more second of waiting for the client, and returns whether that was one too many. */
     boolean waitedTooLong() {
-        if (!midRequest) {
-            return false;
-        }
-        int rate = ++silentSeconds > SILENCE_S ? SILENT_BYTES_PER_S : MIN_BYTES_PER_S;
-        return ++seconds > GRACE_S + bytes / rate;
+        return midRequest && arrival.waitedTooLong();
     }
 }

@@ -19,10 +19,23 @@ final class Batching {
      */
     private static final int CONNECTIONS_PER_REQUEST = 8;
 
+    /** Shared connections pause for this long at most. No update waits for that, and their replies leave together too. */
+    private static final long SHARED_NANOS = 4_000_000;
+
+    /** As for connections. Their callers are counted by the most calls at once, which is fewer than a pool has connections. */
+    private static final int SHARERS_PER_REQUEST = 4;
+
     private Batching() {}
 
+    /** How long shared connections gather, on a lane that has lately had so many reads by them, from so many callers. */
+    static long sharedPeriodNanos(long reads, long spanNanos, int sharers) {
+        long apartNanos = spanNanos / Math.max(1, reads);
+        long nanos = Math.min(SHARED_NANOS, sharers / SHARERS_PER_REQUEST * apartNanos);
+        return nanos >= LEAST_REQUESTS * apartNanos ? nanos : 0;
+    }
+
     /**
-     * From the start of one poll to the next, for a lane that has lately had so many requests, on so many connections. A lane
+     * From the start of one poll to the next, for a lane that has lately had so many reads, on so many connections of HTTP/1.1. A lane
      * that is one of several waits for a thinner load too, or the cost of their wake-ups would keep them all in use.
      */
     static long periodNanos(long requests, long spanNanos, int activeConnections, boolean oneOfSeveral) {

@@ -13,6 +13,7 @@ import dev.stillframe.server.http.HttpServer;
 import dev.stillframe.server.net.PolledLoop;
 import dev.stillframe.server.net.Transport;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -52,10 +53,13 @@ public final class HttpLane implements Executor {
 
     private final HttpServer http;
     private final CompletableFuture<Intake> intake = new CompletableFuture<>();
+    private final Backlog backlog = new Backlog();
+    private List<HttpLane> neighbours = List.of();
+    private List<Backlog> backlogs = List.of();
     private long sweptNanos = System.nanoTime();
     private long reportedNanos = sweptNanos;
     private long reportedWaitNanos;
-    private long reportedRequests;
+    private long socketsReadNanos = sweptNanos;
     private long periodNanos;
     private boolean stopping;
     private volatile boolean stopped;
@@ -75,8 +79,45 @@ public final class HttpLane implements Executor {
         loop.execute(task);
     }
 
+    /** {@code done} is called on this lane, though another may run the read. */
     public void read(Request request, Consumer<Response> done) {
-        intake.join().submit(request, done);
+        Intake reads = intake.join();
+        int other = -1;
+        if (http.hasSharedConnections() && !http.isDraining()) {
+            long periodNanos = http.gathering().periodNanos();
+            other = Backlog.shortest(backlogs, inUse.count(), noteQueue(reads), periodNanos, reads.nanosPerRead());
+        }
+        if (other < 0) {
+            reads.submit(request, done);
+        } else {
+            neighbours.get(other).host(request, response -> execute(() -> done.accept(response)));
+        }
+    }
+
+    /** Any thread: runs a read that came to another lane. */
+    private void host(Request request, Consumer<Response> done) {
+        backlog.expectGuest();
+        execute(() -> {
+            Intake reads = intake.join();
+            reads.submit(request, response -> {
+                backlog.guestLeft();
+                done.accept(response);
+            });
+            noteQueue(reads);
+            backlog.guestArrived();
+        });
+    }
+
+    private long noteQueue(Intake reads) {
+        long nanos = reads.queuedCount() * reads.nanosPerRead();
+        backlog.setQueued(nanos);
+        return nanos;
+    }
+
+    /** Tells it of all the lanes that take clients, itself among them, before it starts. */
+    void workWith(List<HttpLane> lanes) {
+        neighbours = lanes;
+        backlogs = lanes.stream().map(lane -> lane.backlog).toList();
     }
 
     /** Returns null if the watcher has heard a refusal already. */
@@ -125,16 +166,16 @@ public final class HttpLane implements Executor {
             parsing.done().accept(null);
         }
         long endedNanos = System.nanoTime();
-        long polledNanos = endedNanos;
         long waitMicros = 0;
         while (!stopped) {
             boolean behind = reads.hasQueue();
             boolean idle = !behind && !http.hasUnflushed() && unparsed.isEmpty();
-            poll(idle ? Math.min(waitMicros * 1000, untilTidyNanos()) : 0, polledNanos + periodNanos - endedNanos);
+            long gatheringNanos = http.gathering().endIfDue(endedNanos);
+            poll(idle ? Math.min(waitMicros * 1000, Math.min(gatheringNanos, untilTidyNanos())) : 0, endedNanos);
             if (behind) {
                 http.flush();
             }
-            polledNanos = System.nanoTime();
+            long polledNanos = System.nanoTime();
             long pollingNanos = behind ? polledNanos - endedNanos : 0;
             long untilNanos = polledNanos + Math.min(READING_PER_POLLING * pollingNanos, LONGEST_READING_NANOS);
             if (!parseAll(lane)) {
@@ -145,6 +186,7 @@ public final class HttpLane implements Executor {
                 if (lane.isRelieved()) {
                     return;
                 }
+                noteQueue(reads);
                 http.flush();
                 endedNanos = System.nanoTime();
             } while (reads.hasQueue() && endedNanos - untilNanos < 0);
@@ -152,12 +194,13 @@ public final class HttpLane implements Executor {
         }
     }
 
-    private void poll(long waitNanos, long gatherNanos) {
-        long pauseNanos = Math.clamp(gatherNanos, 0, waitNanos);
-        if (pauseNanos > 0) {
-            loop.pause(pauseNanos);
+    /** Reads by HTTP/1.1 gather while no socket is read. The replies to updates come as tasks, and leave meanwhile. */
+    private void poll(long waitNanos, long nowNanos) {
+        long pauseNanos = Math.clamp(socketsReadNanos + periodNanos - nowNanos, 0, waitNanos);
+        if (pauseNanos == 0 || !loop.awaitTasks(pauseNanos)) {
+            loop.run(waitNanos - pauseNanos);
+            socketsReadNanos = System.nanoTime();
         }
-        loop.run(waitNanos - pauseNanos);
     }
 
     /** Returns false if this thread has been relieved. */
@@ -184,9 +227,9 @@ public final class HttpLane implements Executor {
         long spanNanos = nowNanos - reportedNanos;
         if (spanNanos >= LanesInUse.REPORT_NANOS) {
             inUse.report(spanNanos - (loop.waitedNanos() - reportedWaitNanos), spanNanos, nowNanos);
-            periodNanos = Batching.periodNanos(
-                    http.requestCount() - reportedRequests, spanNanos, http.activeConnections(), inUse.count() > 1);
-            reportedRequests = http.requestCount();
+            HttpServer.Demand demand = http.takeDemand();
+            periodNanos = Batching.periodNanos(demand.loneReads(), spanNanos, demand.connections(), inUse.count() > 1);
+            http.gathering().setPeriod(Batching.sharedPeriodNanos(demand.sharedReads(), spanNanos, demand.sharers()));
             reportedNanos = nowNanos;
             reportedWaitNanos = loop.waitedNanos();
         }
@@ -194,7 +237,7 @@ public final class HttpLane implements Executor {
             sweptNanos = nowNanos;
             http.sweep();
         }
-        if (stopping && http.finishDraining(nowNanos)) {
+        if (stopping && http.finishDraining(nowNanos) && !backlog.hasGuests()) {
             stopped = true;
         }
     }

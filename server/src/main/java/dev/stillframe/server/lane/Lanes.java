@@ -56,6 +56,7 @@ public final class Lanes {
                 .mapToObj(number -> new HttpLane("lane-" + number, setup, budget, inUse, stats))
                 .toList();
         listener = new HttpListener(address, lanes.stream().map(HttpLane::http).toList(), inUse::count, budget);
+        lanes.forEach(lane -> lane.workWith(lanes));
         lanes.forEach(lane -> lane.start(false));
         for (String name : List.of("slow-lane", "update-lane")) {
             new HttpLane(name, setup, budget, new LanesInUse(1, Compilers.ofThisProcess(), System.nanoTime()), stats)
@@ -116,6 +117,12 @@ public final class Lanes {
     public Map<String, Long> gauges() {
         var gauges = new HashMap<>(listener.gauges());
         gauges.put("lanes", (long) lanes.size());
+        gauges.put(
+                "lanes_gathering",
+                lanes.stream()
+                        .limit(inUse.count())
+                        .filter(lane -> lane.http().gathering().periodNanos() > 0)
+                        .count());
         gauges.put("lanes_in_use", (long) inUse.count());
         return gauges;
     }

@@ -72,6 +72,7 @@ final class ClientTls extends ChannelDuplexHandler {
                             | SSL.SSL_OP_NO_TLSv1
                             | SSL.SSL_OP_NO_TLSv1_1
                             | SSL.SSL_OP_NO_TLSv1_2);
+            SSLContext.setAlpnProtos(context, new String[] {"h2", "http/1.1"}, SSL.SSL_SELECTOR_FAILURE_NO_ADVERTISE);
             return new Identity(context, chain, parsedKey);
         } catch (Exception e) {
             SSL.freeX509Chain(chain);

@@ -43,6 +43,8 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
     private final IoHandler sockets;
     private volatile Thread owner = Thread.currentThread();
 
+    private volatile boolean awaitsTasks;
+
     PolledLoop(IoHandlerFactory factory) {
         if (!factory.isChangingThreadSupported()) {
             throw new IllegalArgumentException(factory + " is tied to one thread");
@@ -64,6 +66,10 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
         wait.nanos = waitNanos;
         wait.beganNanos = waitNanos > 0 ? System.nanoTime() : 0;
         sockets.run(wait);
+        return runTasks();
+    }
+
+    private boolean runTasks() {
         fetchFromScheduledTaskQueue(tasks);
         long endNanos = System.nanoTime() + LONGEST_RUN_NANOS;
         int count = 0;
@@ -83,6 +89,16 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
         long beganNanos = System.nanoTime();
         LockSupport.parkNanos(nanos);
         wait.totalNanos += System.nanoTime() - beganNanos;
+    }
+
+    /** Sleeps through the sockets' events, but only until a task comes. Runs any tasks, and returns whether there were some. */
+    public boolean awaitTasks(long nanos) {
+        awaitsTasks = true;
+        if (tasks.isEmpty()) {
+            pause(nanos);
+        }
+        awaitsTasks = false;
+        return runTasks();
     }
 
     /** How long it has waited or paused, in all. */
@@ -107,7 +123,11 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
-        sockets.wakeup();
+        if (awaitsTasks) {
+            LockSupport.unpark(owner);
+        } else {
+            sockets.wakeup();
+        }
     }
 
     @Override

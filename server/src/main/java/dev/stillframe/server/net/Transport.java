@@ -144,6 +144,13 @@ public final class Transport {
         }
     }
 
+    /** Has the kernel, where it can, take no more from a connection while it holds so much that it has yet to send. */
+    public static void limitUnsent(Channel channel, long bytes) {
+        if (channel instanceof EpollSocketChannel && channel.isOpen()) {
+            channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, bytes);
+        }
+    }
+
     /** How long ago the kernel last sent on some of what it holds for a connection, if it can tell and is not repeating itself. */
     public static OptionalLong millisSinceSent(Channel channel) {
         if (channel instanceof EpollSocketChannel socket && socket.isActive()) {

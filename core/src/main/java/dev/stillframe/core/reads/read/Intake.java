@@ -117,6 +117,11 @@ public final class Intake {
         inbox.post(letter);
     }
 
+    /** What a read has lately taken. */
+    public long nanosPerRead() {
+        return (long) (1000 * delay.microsPerRead());
+    }
+
     public boolean hasQueue() {
         return !queued.isEmpty() || !ofUpdates.isEmpty();
     }
@@ -137,7 +142,7 @@ public final class Intake {
     }
 
     /** Any thread may ask, for a gauge. */
-    int queuedCount() {
+    public int queuedCount() {
         return queued.size() + ofUpdates.size();
     }
 

@@ -74,7 +74,7 @@ final class QueueDelay {
         return queued < FEW ? Math.max(FEW_MICROS, leftMicros / 2) : longestMicros(sender);
     }
 
-    private double microsPerRead() {
+    double microsPerRead() {
         return recentMicros / Math.max(1, recentReads);
     }
 }

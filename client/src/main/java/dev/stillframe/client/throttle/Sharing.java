@@ -1,0 +1,56 @@
+package dev.stillframe.client.throttle;
+
+/**
+ * When a client opens a connection of HTTP/2 to one address, for its reads to share. No read waits for that: each goes by a
+ * connection of its own until a shared one is ready and has room. Updates always do, since they need tickets and must not wait for
+ * the node to gather reads (journal/shared-connections.md).
+ */
+public final class Sharing {
+    /** A longer request would hold up the others on a slow link. */
+    public static final int MOST_REQUEST_BYTES = 8 << 10;
+
+    public static final int MOST_READS_PER_CONNECTION = 256;
+
+    /** A connection that has said nothing for this long, though it was asked, takes no more reads. */
+    public static final long SILENCE_NANOS = 1_000_000_000;
+
+    /** With fewer at once, too few replies would leave together to save anything. */
+    private static final int LEAST_READS = 8;
+
+    private static final int MOST_CONNECTIONS = 8;
+    private static final long FIRST_PAUSE_NANOS = 1_000_000_000;
+    private static final long LONGEST_PAUSE_NANOS = 600_000_000_000L;
+
+    private boolean opening;
+    private long pauseNanos = FIRST_PAUSE_NANOS;
+    private long notBeforeNanos;
+
+    public Sharing(long nowNanos) {
+        notBeforeNanos = nowNanos;
+    }
+
+    /** Whether to open one now. If so, {@link #opened} or {@link #failed} must follow. */
+    public boolean takeTurn(int unsharedReads, int connections, long nowNanos) {
+        boolean due = unsharedReads >= LEAST_READS && connections < MOST_CONNECTIONS && isAtRest(nowNanos);
+        opening |= due;
+        return due;
+    }
+
+    public void opened(long nowNanos) {
+        opening = false;
+        pauseNanos = FIRST_PAUSE_NANOS;
+        notBeforeNanos = nowNanos + pauseNanos;
+    }
+
+    /** The address may be that of a node of an earlier release, or of a proxy that speaks only HTTP/1.1. */
+    public void failed(long nowNanos) {
+        opening = false;
+        notBeforeNanos = nowNanos + pauseNanos;
+        pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
+    }
+
+    /** Whether it is neither opening one, nor pausing after that. */
+    public boolean isAtRest(long nowNanos) {
+        return !opening && nowNanos - notBeforeNanos >= 0;
+    }
+}

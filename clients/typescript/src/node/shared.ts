@@ -1,0 +1,240 @@
+import http2 from "node:http2";
+import { now } from "../platform.js";
+import { type Head, type Headers, type Lost, MAX_ANSWER_BYTES, OBEYED, VERDICT } from "../transport.js";
+import { afterReading } from "./timer.js";
+
+/** With fewer reads at once, too few replies would leave together to save anything. */
+const LEAST_READS = 8;
+const MOST_CONNECTIONS = 8;
+const MOST_READS_PER_CONNECTION = 256;
+/** A longer request would hold up the others on a slow link. */
+const MOST_REQUEST_CHARS = 8 << 10;
+const READ_PATH = /\/v1\/read\/[^/]+\/[^/]+$/;
+const FIRST_PAUSE_MS = 1_000;
+const LONGEST_PAUSE_MS = 600_000;
+const OPENING_MS = 5_000;
+const IDLE_MS = 30_000;
+/** A connection that has said nothing for this long, though it was asked, takes no more reads. */
+const SILENCE_MS = 1_000;
+const LONG_REPLY_BYTES = 16 << 10;
+const WINDOW_BYTES = 1 << 24;
+/** These differ from call to call, and would push the others out of the table of headers. */
+const VARYING = ["stillframe-token", "traceparent"];
+
+export interface SharedReply {
+  readonly kind: "reply";
+  readonly head: Head;
+  readonly json: string;
+}
+
+/** One read. */
+export interface Asked {
+  readonly url: URL;
+  readonly headers: Headers;
+  readonly body: string;
+  readonly waitMs: number;
+  /** How long it may take while its answer keeps arriving. */
+  readonly mostMs: number;
+  readonly abandon: AbortSignal;
+}
+
+export function mayShare(url: string, headers: Headers, body: string): boolean {
+  const chars = Object.values(headers).reduce((sum, value) => sum + value.length, url.length + body.length);
+  return READ_PATH.test(url) && chars <= MOST_REQUEST_CHARS;
+}
+
+/**
+ * The connections of HTTP/2 that reads to one address share. No read waits for one: each goes by a connection of its own
+ * until a shared one is ready and has room. Updates always do, since they need tickets and must not wait for the node to
+ * gather reads.
+ */
+export class SharedConnections {
+  readonly #origin: string;
+  readonly #all = new Set<SharedConnection>();
+  #unsharedReads = 0;
+  #pauseMs = FIRST_PAUSE_MS;
+  #notBefore = 0;
+
+  constructor(origin: string) {
+    this.#origin = origin;
+  }
+
+  /** Undefined at once if none has room, and later if its connection could not bring the reply. */
+  send(read: Asked, authority: string | undefined): Promise<SharedReply | Lost | undefined> | undefined {
+    for (const connection of this.#all) {
+      if (connection.hasRoom(authority)) {
+        return connection.send(read);
+      }
+    }
+    return undefined;
+  }
+
+  /** Counts a read that goes by a connection of its own. */
+  async unshared<T>(authority: string | undefined, read: () => Promise<T>): Promise<T> {
+    this.#unsharedReads++;
+    try {
+      if (this.#unsharedReads >= LEAST_READS && this.#all.size < MOST_CONNECTIONS && now() >= this.#notBefore) {
+        this.#open(authority);
+      }
+      return await read();
+    } finally {
+      this.#unsharedReads--;
+    }
+  }
+
+  close(): void {
+    for (const connection of this.#all) {
+      connection.close();
+    }
+  }
+
+  /** The address may be that of a node of an earlier release, or of a proxy that speaks only HTTP/1.1. */
+  #open(authority: string | undefined): void {
+    const connection: SharedConnection = new SharedConnection(
+      this.#origin,
+      authority,
+      (works) => {
+        this.#notBefore = now() + (works ? FIRST_PAUSE_MS : this.#pauseMs);
+        this.#pauseMs = works ? FIRST_PAUSE_MS : Math.min(2 * this.#pauseMs, LONGEST_PAUSE_MS);
+      },
+      () => this.#all.delete(connection),
+    );
+    this.#notBefore = Number.POSITIVE_INFINITY;
+    this.#all.add(connection);
+  }
+}
+
+class SharedConnection {
+  readonly #session: http2.ClientHttp2Session;
+  readonly #authority: string | undefined;
+  /** Each read under way, by what tells it that its answer is coming. */
+  readonly #reads = new Set<() => void>();
+  #ready = false;
+  #retired = false;
+  /** When the first request left since anything was heard. */
+  #askedAt = Number.POSITIVE_INFINITY;
+
+  constructor(origin: string, authority: string | undefined, opened: (works: boolean) => void, closed: () => void) {
+    const session = http2.connect(origin, {
+      ca: authority,
+      rejectUnauthorized: true,
+      settings: { enablePush: false, initialWindowSize: WINDOW_BYTES },
+    });
+    this.#session = session;
+    this.#authority = authority;
+    const opening = setTimeout(() => session.destroy(), OPENING_MS).unref();
+    // Its reads go by connections of their own, which will tell their callers of any lasting trouble.
+    session.on("error", () => {});
+    session.once("remoteSettings", () => {
+      clearTimeout(opening);
+      session.setLocalWindowSize(WINDOW_BYTES);
+      this.#ready = true;
+      opened(true);
+    });
+    session.once("close", () => {
+      clearTimeout(opening);
+      closed();
+      if (!this.#ready) {
+        opened(false);
+      }
+    });
+    session.setTimeout(IDLE_MS, () => session.destroy());
+    session.unref(); // A read that is under way has a timer, which keeps the program alive.
+  }
+
+  /** Once the authority has changed, its peer may be one that was to be shut out. */
+  hasRoom(authority: string | undefined): boolean {
+    const session = this.#session;
+    if (this.#ready && (authority !== this.#authority || now() - this.#askedAt > SILENCE_MS)) {
+      this.#retired = true;
+      this.#closeIfDone();
+    }
+    if (!this.#ready || this.#retired || session.closed || session.destroyed) {
+      return false;
+    }
+    const allowed = session.remoteSettings.maxConcurrentStreams ?? MOST_READS_PER_CONNECTION;
+    return this.#reads.size < Math.min(allowed, MOST_READS_PER_CONNECTION);
+  }
+
+  send({ url, headers, body, waitMs, mostMs, abandon }: Asked): Promise<SharedReply | Lost | undefined> {
+    let stream: http2.ClientHttp2Stream;
+    try {
+      stream = this.#session.request({
+        ":method": "POST",
+        ":path": url.pathname + url.search,
+        ...headers,
+        "content-length": Buffer.byteLength(body),
+        [http2.sensitiveHeaders]: VARYING,
+      });
+    } catch {
+      return Promise.resolve(undefined);
+    }
+    this.#askedAt = Math.min(this.#askedAt, now());
+    return new Promise((resolve) => {
+      const end = now() + mostMs;
+      const chunks: Buffer[] = [];
+      let size = 0;
+      let head: Head | undefined;
+      let length = Number.NaN;
+      const finish = (outcome: SharedReply | Lost | undefined) => {
+        stopWaiting();
+        abandon.removeEventListener("abort", giveUp);
+        this.#reads.delete(heard);
+        resolve(outcome);
+        this.#closeIfDone();
+      };
+      const lose = (code: Lost["code"], message: string) => {
+        stream.close(http2.constants.NGHTTP2_CANCEL);
+        finish({ kind: "lost", code, message, sent: true });
+      };
+      const giveUp = () => lose("deadline", "abandoned");
+      const expire = () => lose("deadline", `no answer in ${waitMs} ms`);
+      let stopWaiting = afterReading(waitMs, expire);
+      const heard = () => {
+        if (now() < end) {
+          stopWaiting();
+          stopWaiting = afterReading(Math.min(waitMs, end - now()), expire);
+        }
+      };
+      this.#reads.add(heard);
+      abandon.addEventListener("abort", giveUp);
+      stream.on("response", (fields) => {
+        this.#askedAt = Number.POSITIVE_INFINITY;
+        head = { status: fields[":status"], isVerdict: VERDICT in fields, obeyed: fields[OBEYED]?.toString() };
+        length = Number(fields["content-length"]);
+      });
+      stream.on("data", (chunk: Buffer) => {
+        this.#askedAt = Number.POSITIVE_INFINITY;
+        chunks.push(chunk);
+        size += chunk.length;
+        if (size > MAX_ANSWER_BYTES) {
+          lose("unavailable", "the answer has no end");
+        } else if (size >= LONG_REPLY_BYTES) {
+          // On a slow link the others are waiting for this one.
+          for (const other of this.#reads) {
+            other();
+          }
+        } else if (size !== length && this.#reads.has(heard)) {
+          heard();
+        }
+      });
+      // Node also ends a stream that was cut off. One that declares no length is then found not to be JSON.
+      stream.on("end", () =>
+        finish(head && !(size < length) ? { kind: "reply", head, json: Buffer.concat(chunks).toString() } : undefined),
+      );
+      stream.on("error", () => finish(undefined));
+      stream.on("close", () => finish(undefined));
+      stream.end(body);
+    });
+  }
+
+  close(): void {
+    this.#session.destroy();
+  }
+
+  #closeIfDone(): void {
+    if (this.#retired && this.#reads.size === 0) {
+      this.close();
+    }
+  }
+}
