@@ -17,10 +17,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -309,6 +311,12 @@ public final class Machine {
             holder.note("drains");
             holder.process.drain();
         }
+    }
+
+    /** Until its process ends, holds back what these replicas send to seats of other groups. That makes one group late on shared nodes. */
+    public void hearLate(Set<Integer> senders, long micros) {
+        Map<Integer, Long> delays = senders.stream().collect(Collectors.toMap(sender -> sender, _ -> micros));
+        Objects.requireNonNull(process).replicas().lateReplicas().delay(delays, Long.MAX_VALUE);
     }
 
     /** Freezes the process and its workers. Its clocks go on, and whatever arrives waits for it. */

@@ -26,6 +26,7 @@ public final class Network {
     /** The same, each among processes. */
     private final List<LinkFault> faults = new ArrayList<>();
 
+    private final List<PoorLinks> poor = new ArrayList<>();
     private @Nullable Tag lostKind;
     private long[][] lastArrivalMicros = {};
 
@@ -48,6 +49,19 @@ public final class Network {
         faults.add(fault.amongProcesses(cluster.topology()));
     }
 
+    public void add(PoorLinks links) {
+        cluster.trace().note(() -> "network adds that " + links);
+        poor.add(links);
+    }
+
+    /** What they hold back now stays as late, but holds up nothing further, as when a link is dialled again. */
+    public void remove(PoorLinks links) {
+        cluster.trace().note(() -> "network removes that " + links);
+        if (poor.remove(links)) {
+            redial(links.process);
+        }
+    }
+
     /** From now on, every message of one kind between separate nodes is lost, whatever else is healed. Null ends that. */
     public void loseEvery(@Nullable Tag kind) {
         lostKind = kind;
@@ -66,10 +80,16 @@ public final class Network {
         cluster.trace().note(() -> "network heals");
         given.clear();
         faults.clear();
+        List.copyOf(poor).forEach(this::remove);
     }
 
     /** Whether every batch gets from one node to another, delayed by faults for no more than {@code micros}. */
     public boolean delivers(int from, int to, long micros) {
+        int sender = cluster.topology().holderOf(from);
+        int receiver = cluster.topology().holderOf(to);
+        if (poor.stream().anyMatch(links -> links.liesBetween(sender, receiver))) {
+            return false;
+        }
         long delayMicros = 0;
         for (LinkFault fault : faults) {
             if (liesBetween(fault, from, to)) {
@@ -115,8 +135,14 @@ public final class Network {
                 jitterMicros += fault.jitterMicros();
             }
         }
-        long inOrderMicros =
-                Math.max(cluster.timeline().nowMicros() + afterMicros + latencyMicros(), lastArrivalMicros[from][to]);
+        long throughMicros = cluster.timeline().nowMicros() + afterMicros;
+        for (PoorLinks links : poor) {
+            if (links.liesBetween(from, to)) {
+                throughMicros =
+                        links.arrivalMicros(from, batch.length, throughMicros, lastArrivalMicros[from][to], random);
+            }
+        }
+        long inOrderMicros = Math.max(throughMicros + latencyMicros(), lastArrivalMicros[from][to]);
         lastArrivalMicros[from][to] = inOrderMicros;
         for (int copy = 0; copy < copies; copy++) {
             long arrivalMicros = inOrderMicros + lagMicros + random.nextLong(jitterMicros + 1);
@@ -132,6 +158,14 @@ public final class Network {
                     hint(peer, node);
                 }
             }
+        }
+    }
+
+    private void redial(int process) {
+        long now = cluster.timeline().nowMicros();
+        for (int peer = 0; peer < lastArrivalMicros.length; peer++) {
+            lastArrivalMicros[process][peer] = Math.min(lastArrivalMicros[process][peer], now);
+            lastArrivalMicros[peer][process] = Math.min(lastArrivalMicros[peer][process], now);
         }
     }
 

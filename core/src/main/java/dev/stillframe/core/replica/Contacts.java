@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.link.Bundles;
+import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.updates.block.Identity;
 import dev.stillframe.core.updates.submit.Redirect;
 import java.util.stream.Stream;
@@ -37,10 +38,19 @@ final class Contacts {
     }
 
     void announce(int leader, long term) {
-        var news = new Redirect(NO_ATTEMPT, 0, false, leader, term);
+        send(leader, batchOf(new Redirect(NO_ATTEMPT, 0, false, leader, term)));
+    }
+
+    /** Sends a message from the process's own seat, outside any turn of that. */
+    void tell(int process, LinkMessage message) {
+        Encoder batch = batchOf(message);
+        bundles.send(settings.self(), process, batch.buffer(), batch.size());
+    }
+
+    private static Encoder batchOf(LinkMessage message) {
         var body = new Encoder();
-        news.write(body);
-        send(leader, emptyBatch().u8(news.tag().ordinal()).bytes(body.toBytes()));
+        message.write(body);
+        return emptyBatch().u8(message.tag().ordinal()).bytes(body.toBytes());
     }
 
     /** It says nothing of the cluster clock. */

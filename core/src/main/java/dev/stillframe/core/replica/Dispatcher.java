@@ -19,6 +19,7 @@ import dev.stillframe.core.runtime.frame.Confirmation;
 import dev.stillframe.core.runtime.frame.Raise;
 import dev.stillframe.core.runtime.frame.Raised;
 import dev.stillframe.core.runtime.frame.Rides;
+import dev.stillframe.core.runtime.health.Ping;
 import dev.stillframe.core.runtime.link.Probe;
 import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.link.Via;
@@ -64,6 +65,7 @@ final class Dispatcher {
     void receive(int from, byte[] batch, int offset, int length) {
         node.timers().refresh();
         node.outbox().routes().heard(from, node.now());
+        node.health().heard(from, length, node.now());
         Decoder in = new Decoder(batch, offset, length);
         node.clock().hear(in.i64());
 
@@ -87,6 +89,10 @@ final class Dispatcher {
                 if (!protocols.horizon.merge(in) && onlyAwaitsTick()) {
                     return;
                 }
+            }
+            case PING -> {
+                node.health().receive(from, Ping.read(in, topology), node.now());
+                return;
             }
             case CONFIRMATION -> protocols.frames.receive(from, Confirmation.read(in));
             case RAISE -> protocols.horizon.register().receive(from, Raise.read(in));
@@ -141,7 +147,7 @@ final class Dispatcher {
         return protocols.voter != null
                 && protocols.voter.replication.awaitsTick()
                 && !node.settings().isReader()
-                && protocols.frames.count() == 0;
+                && protocols.frames.count() + protocols.frames.lateCount() == 0;
     }
 
     private void pass(int from, Via via) {

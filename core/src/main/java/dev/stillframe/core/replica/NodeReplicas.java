@@ -8,6 +8,7 @@ import dev.stillframe.core.group.ledger.DiskLedger;
 import dev.stillframe.core.group.log.LogWriter;
 import dev.stillframe.core.group.log.SharedLogs;
 import dev.stillframe.core.group.state.DamagedPage;
+import dev.stillframe.core.runtime.health.Health;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.FolderHangs;
 import dev.stillframe.core.runtime.host.Host;
@@ -58,6 +59,7 @@ public final class NodeReplicas {
     final Bundles bundles;
     final LogWriter logs;
     final Contacts contacts;
+    final Health health;
     private final @Nullable SharedLogs sharedLogs;
     final NodeHost nodeHost;
     private final Settings settings;
@@ -95,6 +97,7 @@ public final class NodeReplicas {
         this.late = new LateReplicas(settings, timers, this::deliver);
         this.bundles = new Bundles(settings, host, late);
         this.contacts = new Contacts(settings, bundles, now());
+        this.health = new Health(settings, contacts::tell);
         this.sharedLogs = settings.topology().isShared(settings.self()) ? openLogs(settings, nodeHost) : null;
         this.logs = sharedLogs == null ? LogWriter.single(host.logWorker()) : sharedLogs.writer();
         this.own = new HostedReplica(this, settings, now());
@@ -263,6 +266,10 @@ public final class NodeReplicas {
         for (int passes = 1; bundles.deliverLocal(); passes++) {
             dueAt = passes < MOST_PASSES ? pass() : 0;
         }
+        if (health.turn(host.monotonicMicros())) {
+            runAll(_ -> {});
+            dueAt = 0;
+        }
         if (draining != null && draining.left().stream().noneMatch(HostedReplica::isRunning)) {
             Runnable done = draining.done();
             draining = null;
@@ -271,7 +278,7 @@ public final class NodeReplicas {
         flushIfDue();
         awake = false;
         long ownMicros = timers.untilNextTurn();
-        return Math.clamp(dueAt - now(), 0, ownMicros);
+        return Math.max(0, health.nextTurnBy(Math.clamp(dueAt, now(), now() + ownMicros)) - now());
     }
 
     private long pass() {

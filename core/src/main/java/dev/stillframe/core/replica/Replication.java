@@ -8,7 +8,6 @@ import dev.stillframe.core.group.catalog.Catalogs;
 import dev.stillframe.core.group.certify.Certifier;
 import dev.stillframe.core.group.certify.Report;
 import dev.stillframe.core.group.certify.Reporter;
-import dev.stillframe.core.group.certify.RoundTrips;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.DiskRoom;
@@ -52,7 +51,6 @@ final class Replication implements Raft.Events {
     final Raft raft;
     final Applier applier;
     final Reporter reporter;
-    final RoundTrips roundTrips;
     final Reproducer reproducer;
     final Foresight foresight;
     final Census census;
@@ -89,7 +87,6 @@ final class Replication implements Raft.Events {
         this.foresight = new Foresight(node, ledger);
         this.census = new Census(node, ledger, catalogs);
         this.room = new DiskRoom(node, recovered.room());
-        this.roundTrips = new RoundTrips(node);
         this.replies = new Replies(node, leaders, -1);
         this.raft = Raft.open(node.settings(), node.host(), Applier.positionOf(base), recovered.log(), this);
         this.applier = new Applier(node, ledger, catalogs, recovered.checkpoints(), raft, jobs, room, this::rebuilt);
@@ -260,12 +257,14 @@ final class Replication implements Raft.Events {
             proposer.cut();
         }
         node.timers().chores().run(this::keepHouse);
-        roundTrips.turn(certifier != null && certifier.isSlow() && !raft.sharesAStarvedNode());
-        if (node.load().isSaturated() || roundTrips.isOutrun()) {
+        if (certifier == null && raft.joined() && horizon.isContactLate()) {
+            node.health().alarm(node.now());
+        }
+        if (node.load().isSaturated()) {
             // One that has just started is cold, and would stall every group if the lead came back to it under load.
             raft.decline();
         }
-        if (abstaining != (draining || applier.isRebuilding() || roundTrips.isOutrun())) {
+        if (abstaining != (draining || applier.isRebuilding())) {
             abstaining = !abstaining;
             raft.abstain(abstaining);
         }
@@ -368,6 +367,16 @@ final class Replication implements Raft.Events {
     @Override
     public boolean isVouchedFor() {
         return vouching.isVouchedFor();
+    }
+
+    @Override
+    public boolean isIll(int replica) {
+        return node.health().isIll(node.sibling(replica));
+    }
+
+    @Override
+    public boolean isDoubted(int replica) {
+        return node.health().isDoubted(node.sibling(replica));
     }
 
     private void rebuilt() {

@@ -7,6 +7,7 @@ import dev.stillframe.core.group.ledger.DiskLedger;
 import dev.stillframe.core.group.log.LogWriter;
 import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.core.runtime.health.Health;
 import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.DiskLease;
@@ -70,6 +71,11 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
     @Override
     public Precedence precedence() {
         return node.precedence;
+    }
+
+    @Override
+    public Health health() {
+        return node.health;
     }
 
     @Override

@@ -120,7 +120,8 @@ final class Statuses {
         protocols.reads.gauges(gauges::put);
         gauges.put("era", protocols.horizon.register().eraNumber());
         gauges.put("timekeeper", protocols.horizon.register().isTimekeeper() ? 1L : 0L);
-        gauges.put("reads_awaiting_frames", (long) protocols.frames.count());
+        gauges.put("slow_nodes", (long) node.health().doubted().size());
+        gauges.put("reads_awaiting_frames", (long) protocols.frames.count() + protocols.frames.lateCount());
         gauges.put("open_updates", (long) protocols.updates.count());
         gauges.put("busy_percent", (long) node.load().busyPercent());
         protocols.feeds.gauges(gauges::put);

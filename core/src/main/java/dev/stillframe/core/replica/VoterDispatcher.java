@@ -9,7 +9,6 @@ import dev.stillframe.core.across.reshard.ReshardNote;
 import dev.stillframe.core.across.witness.WitnessNote;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
-import dev.stillframe.core.group.certify.Ping;
 import dev.stillframe.core.group.certify.Pulse;
 import dev.stillframe.core.group.certify.Report;
 import dev.stillframe.core.group.ledger.DiskRoom;
@@ -57,7 +56,6 @@ final class VoterDispatcher {
         switch (tag) {
             case TRANSFER -> replication.applier.receiveTransfer(from, in);
             case PULSE -> replication.reporter.receive(Pulse.read(in));
-            case PING -> replication.roundTrips.receive(from, Ping.read(in));
             case ASK -> replication.receive(from, Ask.read(in, topology));
             case PROPOSAL -> replication.reproducer.receive(from, Proposal.read(in));
             case MISSED_ROWS -> replication.foresight.receive(MissedRows.read(in));

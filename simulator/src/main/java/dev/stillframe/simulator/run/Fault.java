@@ -25,6 +25,7 @@ public enum Fault {
     ONE_WAY_CUT,
     /** Batches are lost, repeated and reordered. */
     FLAKY_LINKS,
+    /** Some links are late, or those of one process stall or crawl as TCP does on a poor network. */
     LAG,
     SLOW_DISK,
     /** A write, sync, rename or deletion fails, in the middle of whatever job it belongs to. */

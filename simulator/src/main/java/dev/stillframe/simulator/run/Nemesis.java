@@ -10,6 +10,7 @@ import dev.stillframe.history.Span;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
+import dev.stillframe.simulator.PoorLinks;
 import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.simulator.run.DiskDamage.Kind;
 import java.util.ArrayList;
@@ -173,7 +174,13 @@ final class Nemesis implements Observer {
                         dice.oneOf(0, 10, 50) / 100.0,
                         0,
                         dice.duration(1, 1_000)));
-            case LAG -> impose(LinkFault.lag(someNodes(victim), someNodes(victim), dice.duration(10, 3_000)));
+            case LAG -> {
+                if (dice.chance(0.4)) {
+                    worsenLinks(victim.holder().node());
+                } else {
+                    impose(LinkFault.lag(someNodes(victim), someNodes(victim), dice.duration(10, 3_000)));
+                }
+            }
             case SLOW_DISK -> {
                 dice.some(members, dice.oneOf(1, 1, members.size())).forEach(this::slowDown);
                 slowDown(victim);
@@ -417,6 +424,14 @@ final class Nemesis implements Observer {
     private void impose(LinkFault fault, long lengthMicros) {
         cluster.network().add(fault);
         after(lengthMicros, () -> cluster.network().remove(fault));
+    }
+
+    private void worsenLinks(int process) {
+        PoorLinks links = dice.chance(0.7)
+                ? PoorLinks.lossy(process, dice.oneOf(5, 20, 40) / 100.0)
+                : PoorLinks.crawling(process, dice.oneOf(64, 256, 2_000));
+        cluster.network().add(links);
+        after(faultMicros(), () -> cluster.network().remove(links));
     }
 
     private void pause(List<Machine> machines) {

@@ -220,22 +220,6 @@ final class OrderBugs {
                     "kept = Vantage.NONE;",
                     "LateGroupTest",
                     "norDoesAFeedThatStopsWhileItsGroupsWordsGoOn"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "Order: a follower claims the reach that it had before its links slowed down",
-                            "group/certify/RoundTrips.java",
-                            "return reachMicros(atLeast);",
-                            "return reachMicros(trips);"),
-                    "LateGroupTest",
-                    "aLeaderWhoseFollowersHaveBecomeAsSlowKeepsItsPlace"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "Order: a leader goes by the reaches from before its rest",
-                            "group/certify/RoundTrips.java",
-                            "surveyedAt > 2 * SURVEY_MICROS",
-                            "surveyAt > SURVEY_MICROS"),
-                    "LateGroupTest",
-                    "soDoesOneWhoseSurveysRestJustAsTheLinksSlowDown"),
             bug(
                     "a voucher of any era will do",
                     "OrderGate",

@@ -36,6 +36,7 @@ class ScriptedBugsTest {
                     FieldBugs.ALL,
                     FrameBugs.ALL,
                     GroupBugs.ALL,
+                    HealthBugs.ALL,
                     HistoryBugs.ALL,
                     IndexBugs.ALL,
                     JournalBugs.ALL,

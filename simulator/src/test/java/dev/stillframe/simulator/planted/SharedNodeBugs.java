@@ -9,8 +9,8 @@ final class SharedNodeBugs {
     static final List<ScriptedBug> ALL = List.of(
             bug(
                     "starvation is taken for slow links",
-                    "replica/Replication",
-                    "&& !raft.sharesAStarvedNode()",
+                    "runtime/health/Neighbour",
+                    "+ 2 * stalledMicros",
                     "",
                     SCENARIO,
                     "aNodesLinksAreNotJudgedWhileItIsStarved"),

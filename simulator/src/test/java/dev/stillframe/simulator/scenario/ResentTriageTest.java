@@ -92,7 +92,8 @@ class ResentTriageTest {
         stage.cluster.network().add(LinkFault.lag(senders, heirs, 5_000_000));
         var reply = new AtomicReference<Response>();
         stage.cluster.administer(0, 1, new Command.Messages(triage), reply::set);
-        stage.runFor(700);
+        // The leader first waits out timekeepers that may only be slow.
+        stage.runFor(1_700);
         stage.cluster.network().add(LinkFault.cut(Set.of(old), heirs));
         stage.cluster.await("the reply", () -> reply.get() != null);
         assertThat(reply.get())

@@ -63,11 +63,6 @@ public final class Certifier {
         return earlier != 0 && node.load().sharedPercent() + pulses.busiestPercent(earlier) >= 100;
     }
 
-    /** Whether its last pulse took long to be echoed by a majority. */
-    public boolean isSlow() {
-        return pulses.tripMicros() > RoundTrips.SLOW_MICROS;
-    }
-
     /** Whether so many followers computed another digest that this leader's can never be certified. */
     public boolean isOutvoted() {
         return differing.get(0, node.topology().voting()).cardinality()

@@ -4,6 +4,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.ledger.Ledger;
 import dev.stillframe.core.runtime.frame.Horizon;
+import dev.stillframe.core.runtime.health.Health;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,6 @@ final class Pulses {
     /** A ledger that is being rebuilt goes back, and this does not. */
     private long sealed;
 
-    private long tripMicros;
     private long askedRoundAt;
     private long askAllAt = Long.MAX_VALUE;
 
@@ -110,12 +110,14 @@ final class Pulses {
         follower.toldAt = newlyEager ? 0 : follower.toldAt;
         follower.report = report;
         follower.reportedAt = node.now();
-        follower.echo = report.echo() > 0 ? Math.max(follower.echo, report.echo()) : follower.echo;
+        if (report.echo() > Math.max(0, follower.echo)) {
+            follower.echo = report.echo();
+            if (node.now() - report.echo() - report.heldMicros() > Health.SLOW_MICROS) {
+                node.health().alarm(node.now());
+            }
+        }
         long before = followedAt;
         countEchoes();
-        if (followedAt > before) {
-            tripMicros = node.now() - report.echo() - report.heldMicros();
-        }
         if (follower.pendingAt == LONG_AGO) {
             follower.pendingAt = report.askedAt();
             follower.pendingSince = horizon.pulseAt();
@@ -147,11 +149,6 @@ final class Pulses {
             }
             follower.asked = false;
         }
-    }
-
-    /** The round trip of the last echo that completed a majority. */
-    long tripMicros() {
-        return tripMicros;
     }
 
     private void countEchoes() {

@@ -95,8 +95,9 @@ final class EagerFollowers {
     }
 
     private int placeOf(Progress follower) {
-        int tier = (member.nowMicros() < passedOverUntil[follower.replica] ? 2 : 0)
-                + (has(insisted, follower.replica) ? 0 : 1);
+        boolean passedOver =
+                member.nowMicros() < passedOverUntil[follower.replica] || member.isDoubted(follower.replica);
+        int tier = (passedOver ? 2 : 0) + (has(insisted, follower.replica) ? 0 : 1);
         return tier * Topology.MOST_REPLICAS + member.rank(follower.replica);
     }
 

@@ -19,6 +19,7 @@ final class Election {
     final Waiver waiver;
 
     private final RaftMember member;
+    private final Shunning shunning;
     private Role role;
 
     /** Until a running peer answers, or the first role ends. */
@@ -46,6 +47,7 @@ final class Election {
     Election(RaftMember member) {
         this.member = member;
         this.waiver = new Waiver(member);
+        this.shunning = new Shunning(member);
         this.announcedTerm = member.term();
         this.listening = member.replicas() == 1 && member.entries.lastIndex() > 0;
         this.role = new Following(member, RaftMember.NOBODY, firstWaitMicros());
@@ -81,7 +83,12 @@ final class Election {
         boolean current = message.term() == member.term();
         switch (message) {
             case FromProcess wrapped -> receive(from, wrapped);
-            case Append append when current -> follow(from, append);
+            case Append append
+            when current -> {
+                if (!shunning.shuns(from)) {
+                    follow(from, append);
+                }
+            }
             // A ballot for no campaign: it tells a deposed leader the term, and can be mistaken for nothing else.
             case Append _ -> answer(from, Vote.NOBODY, false);
             case Ack ack -> {
@@ -162,10 +169,11 @@ final class Election {
     /** Returns when it next needs a turn. */
     long turn() {
         if (owedBallot != RaftMember.NOBODY && member.log.isVoteDurable()) {
-            answer(owedBallot, member.log.vote().campaign(), true);
+            grant(owedBallot, member.log.vote().campaign());
             owedBallot = RaftMember.NOBODY;
             postponeCampaign(Timing.CAMPAIGN_MICROS + patienceMicros());
         }
+        shunIllLeader();
         boolean abstaining = member.isAbstaining() && !(member.mayStandIn() && member.nowMicros() >= standInMicros);
         boolean mayCampaign = !abstaining && !member.isDiskStalled() && member.log.isVoteDurable();
         if (role instanceof Campaign && abstaining) {
@@ -181,9 +189,11 @@ final class Election {
             if (campaign.isPreVote()) {
                 campaign(campaign.mayLoseEntries());
             } else {
-                if (!campaign.isSound() && !waiver.isActive()) {
-                    throw new IllegalStateException("an election that may lose entries was won without consent");
-                }
+                Invariant.check(
+                        campaign.isSound() || waiver.isActive(), "an election that may lose entries needs consent");
+                Invariant.check(member.log.isVoteDurable(), "a leader's vote for itself is on its disk");
+                Invariant.check(
+                        member.entries.lastTerm() < member.term(), "a term has no entry before its leader's first");
                 become(new Leadership(member, !campaign.isSound(), campaign.needsWitnesses()));
             }
         }
@@ -192,6 +202,14 @@ final class Election {
             waiver.renewConsent();
         }
         return role.turn();
+    }
+
+    private void shunIllLeader() {
+        if (role.leader() != RaftMember.NOBODY && !member.isIll(role.leader())) {
+            shunning.end();
+        } else if (role instanceof Following following && shunning.shuns(following.leader())) {
+            following.shunLeader();
+        }
     }
 
     private void follow(int leader, Append append) {
@@ -214,6 +232,7 @@ final class Election {
     }
 
     private void preVote(int candidate, VoteRequest request) {
+        shunIllLeader();
         if (role instanceof Following following) {
             following.hearCandidate(candidate);
         }
@@ -222,7 +241,7 @@ final class Election {
         }
         int comparison = member.compareLog(request.lastIndex(), request.lastTerm());
         boolean voting = owedBallot != RaftMember.NOBODY || (role instanceof Campaign own && !own.isPreVote());
-        boolean granted = comparison >= 0 && !role.isLoyal() && !voting;
+        boolean granted = comparison >= 0 && !role.isLoyal() && !voting && !shunning.shuns(candidate);
         answer(candidate, request.campaign(), granted);
         if (comparison < 0 && !role.isLoyal()) {
             standInMicros = Math.min(standInMicros, member.nowMicros() + Timing.STAND_IN_MICROS);
@@ -249,8 +268,15 @@ final class Election {
         } else if (vote.campaign() != request.campaign()) {
             answer(candidate, request.campaign(), false);
         } else if (member.log.isVoteDurable()) {
-            answer(candidate, request.campaign(), true);
+            grant(candidate, request.campaign());
         }
+    }
+
+    private void grant(int candidate, long campaign) {
+        Invariant.check(
+                member.log.isVoteDurable() && member.log.vote().campaign() == campaign,
+                "a vote is on disk before it is given");
+        answer(candidate, campaign, true);
     }
 
     private void answer(int candidate, long campaign, boolean granted) {
@@ -277,6 +303,7 @@ final class Election {
     }
 
     private void become(Role next) {
+        Invariant.check(member.term() >= announcedTerm, "terms only rise");
         boolean changed = next.leader() != role.leader() || member.term() != announcedTerm;
         if (role instanceof Following last) {
             last.endWait();

@@ -35,6 +35,7 @@ final class Following implements Role {
     private long ackDueMicros = NEVER;
     private boolean needsCheckpoint;
     private boolean diverged;
+    private boolean shunned;
 
     Following(RaftMember member, int leader, long waitMicros) {
         this.member = member;
@@ -69,10 +70,11 @@ final class Following implements Role {
         member.notePeerWasLate(Math.min(member.nowMicros() - dueMicros, graceMicros));
     }
 
-    /** Puts off campaigning for at least {@code waitMicros}, and then until this replica's place in the line. */
+    /** Puts off campaigning for at least {@code waitMicros}, and then until this replica's place in the line. A doubted one comes last. */
     void postpone(long waitMicros) {
         int rank = member.rank(member.self);
         int ahead = leader != RaftMember.NOBODY && member.rank(leader) < rank ? rank - 1 : rank;
+        ahead += member.isDoubted(member.self) ? member.voting() : 0;
         expiresMicros = Math.max(
                 expiresMicros,
                 member.nowMicros() + waitMicros + ahead * (Timing.STAGGER_MICROS + member.shortAllowanceMicros()));
@@ -81,18 +83,35 @@ final class Following implements Role {
     /** The link to the leader broke, or it has stopped leading. If the leader lives, the other followers stay loyal and nothing comes of this. */
     void suspectLeader() {
         if (isLoyal()) {
-            loyalUntilMicros = 0;
-            expiresMicros = 0;
-            postpone(Timing.STAGGER_MICROS / 3);
+            campaignSoon();
             // What a dead leader sent may still be arriving.
             suspectUntilMicros = member.nowMicros() + Timing.HEARTBEAT_MICROS / 2;
         }
+    }
+
+    /** The leader is ill, and is treated as if its link had broken. */
+    void shunLeader() {
+        dueMicros = NEVER;
+        heardMicros = NEVER;
+        member.forgetPeersLateness();
+        if (!shunned) {
+            shunned = true;
+            graceMicros = member.graceMicros();
+            campaignSoon();
+        }
+    }
+
+    private void campaignSoon() {
+        loyalUntilMicros = 0;
+        expiresMicros = 0;
+        postpone(Timing.STAGGER_MICROS / 3);
     }
 
     void renewLoyalty(Append append) {
         long now = member.nowMicros();
         if (now >= suspectUntilMicros) {
             endWait();
+            shunned = false;
             long gapMicros =
                     append.patienceMicros() + (append.brisk() ? Timing.HEARTBEAT_MICROS : Timing.IDLE_HEARTBEAT_MICROS);
             dueMicros = now + gapMicros;
@@ -168,6 +187,7 @@ final class Following implements Role {
             return;
         }
         if (replaces) {
+            Invariant.check(firstNew > member.commitIndex, "no committed entry is replaced");
             member.log.dropAfter(firstNew - 1);
         }
         for (int i = known; i < slice.size(); i++) {
@@ -196,6 +216,7 @@ final class Following implements Role {
     public long turn() {
         long index = Math.min(matchIndex, member.log.durableIndex());
         if (index > ackedIndex || member.nowMicros() >= ackDueMicros) {
+            Invariant.check(index <= entries.lastIndex(), "only entries that the log holds are acknowledged");
             member.send(leader, new Ack(member.term(), member.receipt(round), index));
             ackedIndex = index;
             ackDueMicros = NEVER;

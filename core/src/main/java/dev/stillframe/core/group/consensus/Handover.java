@@ -74,7 +74,7 @@ final class Handover {
         }
         long backOffMicros = Timing.HAND_BACK_MICROS << Math.min(failures, MAX_DOUBLINGS);
         if (member.isAbstaining()
-                || ((member.hung || isOutrunByFollowers())
+                || ((member.hung || (member.isDoubted(member.self) && hasFitHeir()) || isOutrunByFollowers())
                         && (failures == 0 || now - deadlineMicros >= backOffMicros))) {
             begin(RaftMember.NOBODY);
         } else if (better != null
@@ -110,8 +110,15 @@ final class Handover {
         return follower.readiness() == Readiness.WILLING && isNear(follower);
     }
 
-    /** A replica cannot tell that its own links are slow until it leads, and would then have to hand over again. */
+    private boolean hasFitHeir() {
+        return followers.stream().anyMatch(follower -> isFit(follower) && !member.isReader(follower.replica));
+    }
+
+    /** A replica whose links are slow would only have to hand over again. */
     private boolean isNear(Progress follower) {
+        if (member.isDoubted(follower.replica)) {
+            return false;
+        }
         for (Progress other : followers) {
             if (follower.tripMicros() > other.tripMicros() + FAR_MICROS && other.readiness() != Readiness.UNAVAILABLE) {
                 return false;

@@ -22,6 +22,10 @@ final class Lateness {
         peakMicros = Math.max(micros(nowMicros), lateMicros);
     }
 
+    void forget() {
+        peakMicros = 0;
+    }
+
     long micros(long nowMicros) {
         for (; nowMicros - fadedAtMicros >= STEP_MICROS; fadedAtMicros += STEP_MICROS) {
             long usualMicros = Math.min(peakMicros, USUAL_MICROS);

@@ -165,6 +165,7 @@ final class Leadership implements Role {
             }
         }
         if (suffices(holders)) {
+            Invariant.check(entries.termAt(index) == member.term(), "a leader commits only by entries of its own term");
             member.commitIndex = index;
             waived &= !holders.isReached();
         }

@@ -34,6 +34,12 @@ public final class Raft {
 
         /** Whether other groups have confirmed that this log lacks nothing that they know of. */
         boolean isVouchedFor();
+
+        /** Whether most of the group finds a replica's links far slower than its own now. No quorum depends on this. */
+        boolean isIll(int replica);
+
+        /** Whether it does, or did of late. */
+        boolean isDoubted(int replica);
     }
 
     public static final int EVERY_FOLLOWER = -1;
@@ -87,6 +93,7 @@ public final class Raft {
         Message taken = Message.read(message);
         long committed = member.commitIndex;
         election.receive(replica, taken);
+        Invariant.check(member.commitIndex >= committed, "no message undoes a commit");
         Message inner = taken instanceof Message.FromProcess wrapped ? wrapped.message() : taken;
         return !(inner instanceof Message.Ack
                 && member.commitIndex == committed
@@ -123,6 +130,10 @@ public final class Raft {
         owner.check();
         member.readClock();
         long nextMicros = election.turn();
+        Invariant.check(
+                entries.startIndex() <= member.commitIndex && member.commitIndex <= entries.lastIndex(),
+                "the log drops only what is committed, and holds all of that");
+        Invariant.check(entries.lastTerm() <= term(), "no entry is from a later term than the replica's");
         if (deferredIndex > 0 && laggard() == null) {
             compact(deferredIndex);
         }
@@ -272,11 +283,6 @@ public final class Raft {
     /** For a while, declines to be handed the lead, unless no other replica can take it. */
     public void decline() {
         member.becomeReluctant(isLeader() ? Timing.LEADERS_RELUCTANCE_MICROS : Timing.RELUCTANCE_MICROS);
-    }
-
-    /** Whether it is on a shared node that is short of processor time. Its slowness then says nothing of its links, and would follow the lead. */
-    public boolean sharesAStarvedNode() {
-        return member.isStarved() && member.isHeld();
     }
 
     /** Begins to hand the lead to a follower that has time for it. Returns false if it does not lead, or there is none. */

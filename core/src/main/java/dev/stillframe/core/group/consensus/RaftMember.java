@@ -157,12 +157,25 @@ final class RaftMember {
     }
 
     /** Whether its own turns have been very late in the last few seconds. */
-    boolean isStarved() {
+    private boolean isStarved() {
         return ownLateness.micros(nowMicros) > Lateness.USUAL_MICROS;
     }
 
     void notePeerWasLate(long micros) {
         peersLateness.note(micros, nowMicros);
+    }
+
+    /** The lateness was one ill leader's, and must not slow down the election that replaces it. */
+    void forgetPeersLateness() {
+        peersLateness.forget();
+    }
+
+    boolean isIll(int replica) {
+        return events.isIll(replica);
+    }
+
+    boolean isDoubted(int replica) {
+        return events.isDoubted(replica);
     }
 
     /** The time for which this replica has been awake. A pause of its own is no evidence that others are silent. */

@@ -95,6 +95,11 @@ final class Timing {
     /** How long a replica with no vote and the best log leaves the election to those that have one. */
     static final long STAND_IN_MICROS = 1_000_000;
 
+    /** How long a replica ignores an ill leader or candidate, and from when it does so again if no other has been elected. */
+    static final long SHUN_MICROS = 400_000;
+
+    static final long SHUN_AGAIN_MICROS = 3_000_000;
+
     /** How long an operator's override waits for a majority. */
     static final long OVERRIDE_MICROS = 10_000_000;
 

@@ -107,6 +107,9 @@ final class ReadTask extends Task {
     /** That of its latest run, as a proof names it. */
     private int firstGroup;
 
+    /** The late group that it last waited for, if any. */
+    private int lateGroup = Topology.NO_GROUP;
+
     private int deferrals;
     /** Set once the {@link FetchBudget} has let it in. */
     private long deposit = FetchBudget.REFUSED;
@@ -316,7 +319,7 @@ final class ReadTask extends Task {
         boolean mayWait =
                 deferrals == 0 ? budget.allowsSecondTry(lane.now()) : deferrals < MOST_DEFERRALS && budget.isPrompt();
         if (!mayWait) {
-            shed(NO_TIME_TO_FETCH);
+            shed(Objects.requireNonNullElse(reads.frames.whyLate(chain().enteredGroups()), NO_TIME_TO_FETCH));
             return;
         }
         closeChain();
@@ -461,12 +464,13 @@ final class ReadTask extends Task {
         long untilMicros = fresh || waiting.awaitsLateGroup()
                 ? deadlineAt
                 : Math.min(deadlineAt, lane.now() + FRAME_PATIENCE_MICROS);
+        lateGroup = waiting.lateGroup();
         state = State.AWAITING_FRAME;
         lane.toReplica(() -> {
             if (reads.frames.count() < Reads.MOST_AWAITING_FRAMES) {
                 reads.frames.await(waiting, untilMicros, judged -> lane.post(() -> judged(judged)));
             } else {
-                lane.post(() -> shed(NO_ROOM_TO_WAIT));
+                lane.post(() -> shed(Objects.requireNonNullElse(waiting.whyLate(), NO_ROOM_TO_WAIT)));
             }
         });
         if (!reads.frames.isPrompt()) {
@@ -539,6 +543,8 @@ final class ReadTask extends Task {
             late = failure;
         } else if (state == State.RUNNING) {
             late = chain().lateness();
+        } else if (state == State.AWAITING_FRAME && lateGroup != Topology.NO_GROUP) {
+            late = Choice.late(lateGroup);
         } else if (state == State.AWAITING_FRAME) {
             late = new Failure(Code.UNAVAILABLE, "this node could not vouch for a frame by the read's deadline");
         } else {

@@ -284,7 +284,7 @@ public final class Reads {
         }
         credit -= OFFER_COST;
         // A busy reader's excess would set every voter filling a store and compiling, and so slow the seals it awaits.
-        boolean flooded = node.settings().isReader() && frames.count() >= FLOOD;
+        boolean flooded = node.settings().isReader() && frames.count() + frames.lateCount() >= FLOOD;
         relays.send(work, deadlineAt, flooded ? targets.readers() : targets.others(), outcome -> {
             if (outcome instanceof Outcome.Replied(Answer _, int _)) {
                 credit = Math.min(MOST_CREDIT, credit + 2 * OFFER_COST);

@@ -4,8 +4,8 @@ import dev.stillframe.core.runtime.node.Node;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One leader's watch over the timekeepers of an era, so that one that has failed is replaced before a second does. One that only
- * answers late stays. No round waits for it, whereas its group would be slow to enter another era.
+ * One leader's watch over the timekeepers of an era, so that one that has failed is replaced before a second does. So is one that its
+ * peers find ill. One that answers late with its whole group stays: no round waits for it, whereas that group would be slow to enter another era.
  */
 final class Audit {
     private static final long GAP_MICROS = 500_000;

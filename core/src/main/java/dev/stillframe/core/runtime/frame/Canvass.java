@@ -126,7 +126,10 @@ final class Canvass {
     private long worthOf(List<Integer> processes) {
         return processes.size()
                 + Era.MOST_KEEPERS * node.spread().zonesAmong(processes)
-                + processes.stream().map(this::circleOf).distinct().count();
+                + processes.stream().map(this::circleOf).distinct().count()
+                + processes.stream()
+                        .filter(process -> !node.health().isDoubted(process))
+                        .count();
     }
 
     /** The first so many, taking a second of any zone or group only once each has one, and the busiest kinds of node last. */
@@ -145,11 +148,13 @@ final class Canvass {
         Topology topology = node.topology();
         boolean leads = topology.isVoter(process)
                 && topology.replicaOf(process) == topology.preferredLeader(topology.groupOf(process));
-        return topology.isReader(process) ? 2 : leads ? 1 : 0;
+        return node.health().isDoubted(process) ? 3 : topology.isReader(process) ? 2 : leads ? 1 : 0;
     }
 
-    /** What one group's trouble may strike together. */
+    /** What one group's trouble may strike together. If it struck two timekeepers, the era would change just when that group is slow to follow. */
     private int circleOf(int process) {
-        return node.topology().isVoter(process) ? node.topology().groupOf(process) : ~process;
+        Topology topology = node.topology();
+        List<Integer> groups = topology.groupsOn(process);
+        return groups.isEmpty() || groups.size() == topology.groupCount() ? ~process : groups.getFirst();
     }
 }

@@ -5,6 +5,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,6 +169,17 @@ public final class Choice {
                                 + ", and cannot tell how old its state is");
     }
 
+    /** While it waits: the refusal that names a late group which it waits for, if there is one. */
+    public @Nullable Failure whyLate() {
+        return frames.whyLate(IntStream.of(late, lacking).filter(group -> group != Topology.NO_GROUP));
+    }
+
+    public static Failure late(int group) {
+        return new Failure(
+                Code.UNAVAILABLE,
+                "this read needs " + Topology.groupName(group) + ", which is late or down: see `stillframe status`");
+    }
+
     public boolean isFresh() {
         return since == arrivedAt;
     }
@@ -214,7 +226,8 @@ public final class Choice {
         return Math.max(oldest, needed);
     }
 
-    int lateGroup() {
+    /** The group that it {@linkplain #awaitsLateGroup waits for}, or {@link Topology#NO_GROUP}. */
+    public int lateGroup() {
         return late;
     }
 

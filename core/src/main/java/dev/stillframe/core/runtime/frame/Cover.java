@@ -71,6 +71,14 @@ record Cover(
         return attestationOf(attestations, group);
     }
 
+    /** Whether a group's attestation is well behind the newest seal, or joins it with no other group. */
+    boolean isLate(int group) {
+        Attestation attestation = attestationOf(group);
+        return all.count() > 1
+                && all.has(group)
+                && (attestation.high() < newest - SealTable.LAG_MICROS || attestation.era() == Era.ALONE);
+    }
+
     /**
      * Whether some group surely ran at a frame. A frame that is no block's stamp may be given out only then, or its token would later
      * look like one of a {@linkplain TokenCheck lost history}.

@@ -1,5 +1,6 @@
 package dev.stillframe.core.runtime.frame;
 
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.runtime.node.Node;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class EraSearch {
     private final Eras eras;
     private final Register register;
     private final OrderGate gate;
+    private final SealTable table;
     private final Audit audit;
 
     private @Nullable Canvass search;
@@ -56,6 +58,7 @@ final class EraSearch {
         this.eras = horizon.eras;
         this.register = horizon.register();
         this.gate = gate;
+        this.table = horizon.table;
         this.audit = new Audit(node, register);
         this.jitterMicros = drawJitter();
         this.adoptedAt = node.now();
@@ -82,10 +85,17 @@ final class EraSearch {
             drawNearer();
         } else if (audits && eras.inUse().exists() && hasRested()) {
             Canvass better = audit.turn(eras.inUse());
-            if (better != null) {
+            if (better != null && !isAnyGroupLate()) {
                 name(better, false);
             }
         }
+    }
+
+    /** A late group would take two of its long trips to enter another era, and no page could touch it meanwhile. A lost one has no pages. */
+    private boolean isAnyGroupLate() {
+        long lostBefore = table.newest() - node.limits().micros(Limit.STALENESS_MS);
+        return node.topology().groupNumbers().stream()
+                .anyMatch(group -> table.isLagging(group) && table.sealed(group) > lostBefore);
     }
 
     private void tryRival(boolean nothingToLose) {

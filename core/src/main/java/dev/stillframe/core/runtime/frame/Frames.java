@@ -3,12 +3,15 @@ package dev.stillframe.core.runtime.frame;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.thread.Owner;
+import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Picks and judges the frames of one node's reads, with or without a group. Each method says which threads may call it. */
 public final class Frames {
@@ -36,12 +39,7 @@ public final class Frames {
     /** How far a late group's feed may trail its attestation, and still be waited for. */
     private static final long FEED_MICROS = 100_000;
 
-    /** Reads that wait for a late group leave the rest of the room to those that do not touch it. */
-    private static final int MOST_BEFORE_FETCHING = 512;
-
     private static final int MOST_SOUGHT = 64;
-
-    private record Waiting(Choice choice, long sinceMicros, long untilMicros, Consumer<Verdict> done) {}
 
     private record Sought(long frame, Heights groups, long sinceMicros) {}
 
@@ -57,10 +55,11 @@ public final class Frames {
     private final long[] followed;
 
     private final LastCompleteFrame refuge;
+    private final LateReads lateReads;
     private final RecentLeast leastWallLead;
     private final Delayed pastFeeds = new Delayed();
     private final List<Sought> sought = new ArrayList<>();
-    private final List<Waiting> waiting = new ArrayList<>();
+    private final List<WaitingRead> waiting = new ArrayList<>();
     private Cover cover = Cover.NONE;
     private long coverVersion = -1;
     private boolean fed;
@@ -99,6 +98,7 @@ public final class Frames {
         this.stalenessMicros = node.limits().micros(Limit.STALENESS_MS) / 100 * 99;
         this.followed = new long[node.settings().groupRoom()];
         this.refuge = new LastCompleteFrame(node);
+        this.lateReads = new LateReads(node.timers());
         this.wallLeadMicros = wallLead(node.now());
         this.leastWallLead = new RecentLeast(stalenessMicros, wallLeadMicros, node.now());
     }
@@ -157,6 +157,12 @@ public final class Frames {
         return view.stable().frame();
     }
 
+    /** Any thread: a refusal that names the first of these groups that is late, lost or alone, or null if none is. */
+    public @Nullable Failure whyLate(IntStream groups) {
+        Cover now = view.cover();
+        return groups.filter(now::isLate).mapToObj(Choice::late).findFirst().orElse(null);
+    }
+
     /** The replica's thread: the seal in a group's latest attestation, which most of its replicas have heard of, or 0. */
     public long sealOf(int group) {
         owner.check();
@@ -202,7 +208,7 @@ public final class Frames {
             return;
         }
         node.clock().hearToken(choice.token);
-        waiting.add(new Waiting(choice, node.now(), untilMicros, done));
+        waiting.add(new WaitingRead(choice, node.now(), untilMicros, done));
     }
 
     /** The replica's thread: this node's store has a group's changes through a stamp. Frames will not outrun that. */
@@ -227,9 +233,14 @@ public final class Frames {
         return node.now() - demandAt < DEMAND_MICROS;
     }
 
-    /** How many reads wait for a frame. */
+    /** How many reads wait for a frame, apart from those of {@link #lateCount}. */
     public int count() {
         return waiting.size();
+    }
+
+    /** How many wait for a late group to reach their token. */
+    public int lateCount() {
+        return lateReads.count();
     }
 
     /** Call it after anything that may have brought seals or attestations, and before the turn's batches leave. */
@@ -251,6 +262,7 @@ public final class Frames {
         if (!waiting.isEmpty()) {
             reviewWaiting();
         }
+        lateReads.turn(this::reachOf, this::askLateGroup);
         sought.removeIf(this::isFound);
         horizon.register().turn();
     }
@@ -359,21 +371,21 @@ public final class Frames {
         boolean all = node.timers().isDue(reviewAt);
         boolean askingAround = all && node.now() >= askAroundAt;
         askAroundAt = askingAround ? node.now() + ASK_AROUND_MICROS : askAroundAt;
-        List<Waiting> due = waiting.subList(all ? 0 : reviewed, waiting.size());
-        List<Waiting> taken = List.copyOf(due);
+        List<WaitingRead> due = waiting.subList(all ? 0 : reviewed, waiting.size());
+        List<WaitingRead> taken = List.copyOf(due);
         due.clear();
         taken.forEach(read -> review(read, askingAround));
         reviewed = waiting.size();
         reviewAt = all ? node.now() + REVIEW_MICROS_EACH * (reviewed - FEW_WAITING) : reviewAt;
     }
 
-    private void review(Waiting read, boolean askingAround) {
+    private void review(WaitingRead read, boolean askingAround) {
         Choice choice = read.choice();
         Heights touched = choice.touched();
         Verdict verdict =
                 choice.awaitsLateGroup() ? choice.catchUp(reachOf(choice.lateGroup())) : choice.reconsider(view);
         if (verdict == Verdict.WAIT && choice.awaitsLateGroup()) {
-            verdict = waiting.size() < MOST_BEFORE_FETCHING ? verdict : choice.losePatience();
+            verdict = lateReads.isFull() ? choice.losePatience() : verdict;
         } else if (verdict == Verdict.WAIT && touched == null && node.timers().isDue(giveUpAt(read))) {
             verdict = choice.guess(view);
         }
@@ -382,10 +394,12 @@ public final class Frames {
             read.done().accept(verdict == Verdict.WAIT ? Verdict.REFUSE : verdict);
             return;
         }
-        waiting.add(read);
         if (choice.awaitsLateGroup()) {
-            askLateGroup(read);
-        } else if (touched != null) {
+            lateReads.add(read);
+            return;
+        }
+        waiting.add(read);
+        if (touched != null) {
             askAfterRun(read, touched, askingAround);
         } else {
             askBeforeRun(read, askingAround);
@@ -398,7 +412,7 @@ public final class Frames {
     }
 
     /** If yet another group is late, the read will be judged as a fresh one, and then needs an anchor that is hardly newer than itself. */
-    private void askLateGroup(Waiting read) {
+    private void askLateGroup(WaitingRead read) {
         Choice choice = read.choice();
         if (view.anchors().last().atMicros() < choice.arrivedAt) {
             questions.round(choice.arrivedAt, choice.earliest(), view.prompt().groups());
@@ -410,7 +424,7 @@ public final class Frames {
     }
 
     /** While every group is prompt, a token's attestations are most likely on their way, and it needs no anchor of its own. */
-    private void askBeforeRun(Waiting read, boolean askingAround) {
+    private void askBeforeRun(WaitingRead read, boolean askingAround) {
         Choice choice = read.choice();
         boolean overdue = node.timers().isDue(read.sinceMicros() + ROUND_MICROS);
         if (overdue || straggling || choice.isFresh() || view.prompt().vouchedAt() < choice.since) {
@@ -423,7 +437,7 @@ public final class Frames {
         }
     }
 
-    private void askForAnchor(Waiting read) {
+    private void askForAnchor(WaitingRead read) {
         Choice choice = read.choice();
         boolean timed = node.topology().groupCount() > 1;
         if (timed) {
@@ -445,7 +459,7 @@ public final class Frames {
     }
 
     /** For a read that has run. One group is asked at once. For several, one round serves all, unless it is slow to come. */
-    private void askAfterRun(Waiting read, Heights touched, boolean askingAround) {
+    private void askAfterRun(WaitingRead read, Heights touched, boolean askingAround) {
         Choice choice = read.choice();
         int only = touched.onlyGroup();
         if (only != Topology.NO_GROUP) {
@@ -483,7 +497,7 @@ public final class Frames {
     }
 
     /** A read with little time keeps half of it for running. */
-    private static long giveUpAt(Waiting read) {
+    private static long giveUpAt(WaitingRead read) {
         return read.sinceMicros() + Math.min(PATIENCE_MICROS, (read.untilMicros() - read.sinceMicros()) / 2);
     }
 

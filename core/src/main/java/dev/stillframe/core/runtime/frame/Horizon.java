@@ -101,6 +101,11 @@ public final class Horizon {
         return node.now() <= inTouchUntil();
     }
 
+    /** Whether that contact is older than it should be. In a crowd, a follower that others read from hears of every block. */
+    public boolean isContactLate() {
+        return (isEager() && isCrowded()) ? node.now() - contactAt > IDLE_STEP_MICROS : !isInTouch();
+    }
+
     /** Has every group behave as in a crowd for a while. The news rides on the seals. */
     public void announce(Crowd crowd, long forMicros) {
         table.crowd(node.clock().now() + forMicros + crowd.leastMicrosLeft());

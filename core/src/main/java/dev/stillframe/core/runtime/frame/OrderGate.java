@@ -3,6 +3,8 @@ package dev.stillframe.core.runtime.frame;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 
 /**
  * One term's standing with the {@link Register}, which puts its updates in order with other groups' without hearing from them.
@@ -34,6 +36,9 @@ final class OrderGate {
 
     private record Arrival(Runnable start, long atMicros) {}
 
+    /** By when the work with this number in the count of arrivals must start, if its caller's deadline is to be met. */
+    private record Haste(long arrival, long byMicros) {}
+
     /** A round has returned {@code most} for so many arrivals. */
     private record Result(long upTo, long most) {}
 
@@ -44,6 +49,7 @@ final class OrderGate {
     private final SealTable table;
     private final Pledge pledge;
     private final ArrayDeque<Arrival> waiting = new ArrayDeque<>();
+    private final PriorityQueue<Haste> hasty = new PriorityQueue<>(Comparator.comparingLong(Haste::byMicros));
     private final ArrayDeque<Result> belated = new ArrayDeque<>();
     private final ArrayDeque<Runnable> changes = new ArrayDeque<>();
     private State state = State.ENTERING;
@@ -78,6 +84,11 @@ final class OrderGate {
     private long askedAt;
     private long probeAt;
     private long silentSince = NEVER;
+
+    /** When it last heard that the timekeepers had answered some node, and what they had stored by then. */
+    private long heardAt;
+
+    private long heardStored;
     private long longestWaitMicros;
     private long longestWaitAt;
     private long lastStartAt;
@@ -98,6 +109,8 @@ final class OrderGate {
         this.low = inherited;
         // Its first updates have waited for the election too.
         this.spellBeganAt += node.limits().micros(Limit.HOLD_MS) / 2 - patienceMicros();
+        this.heardAt = spellBeganAt;
+        this.heardStored = eras.stored();
     }
 
     boolean isIn() {
@@ -136,6 +149,14 @@ final class OrderGate {
             waiting.add(new Arrival(start, node.now()));
             arrived++;
         }
+    }
+
+    void admit(Runnable start, long deadlineAt) {
+        long byMicros = deadlineAt - patienceMicros();
+        if (state != State.ALONE && byMicros < node.now() + longestTripMicros()) {
+            hasty.add(new Haste(arrived, byMicros));
+        }
+        admit(start);
     }
 
     void admit(Voucher voucher, Runnable start) {
@@ -246,6 +267,7 @@ final class OrderGate {
         register.raise(era, stamp, (least, most) -> {
             if (spell == during) {
                 silentSince = NEVER;
+                heardAt = node.now();
                 done.returned(least, most);
             }
         });
@@ -255,6 +277,11 @@ final class OrderGate {
     void turn(long ownSeal, long heldSince) {
         lastStamp = Math.max(lastStamp, ownSeal);
         pledge.inherit(table.attestation(node.group()));
+        heardAt = eras.stored() > heardStored ? node.now() : heardAt;
+        heardStored = eras.stored();
+        while (!hasty.isEmpty() && hasty.element().arrival() < cleared) {
+            hasty.remove();
+        }
         if (state != State.ALONE && (isOnlyGroup() || node.timers().isDue(giveUpAt(heldSince)))) {
             change(State.ALONE);
             low = lastStamp + 1;
@@ -314,11 +341,22 @@ final class OrderGate {
         });
     }
 
-    /** An update's two waits together must leave it time to commit, but the second may be as long as rounds are by now. */
+    /**
+     * Going alone fails every read that joins this group with another. So once work is overdue, it gives up timekeepers that are
+     * silent, but waits on for those that are only slow, as far as its callers' deadlines allow.
+     */
     private long giveUpAt(long heldSince) {
         if (hurried) {
             return node.now();
         }
+        long overdueAt = overdueAt(heldSince);
+        long silentAt = heardAt + patienceMicros();
+        long hasteAt = hasty.isEmpty() ? NEVER : hasty.element().byMicros();
+        return Math.clamp(Math.min(silentAt, hasteAt), overdueAt, overdueAt + longestTripMicros() - patienceMicros());
+    }
+
+    /** An update's two waits together must leave it time to commit, but the second may be as long as rounds are by now. */
+    private long overdueAt(long heldSince) {
         long since = waiting.isEmpty() || arrived - waiting.size() < cleared
                 ? NEVER
                 : waiting.element().atMicros();
@@ -385,7 +423,7 @@ final class OrderGate {
     private void probe() {
         long beganAt = node.now();
         raise(0, (_, _) -> {
-            if (node.now() - beganAt < patienceMicros() / 8 * 7) {
+            if (node.now() - beganAt < longestTripMicros() / 8 * 7) {
                 change(State.ENTERING);
             }
         });
@@ -407,6 +445,11 @@ final class OrderGate {
     /** A leader that is itself the slow one is more patient, since its group's pages fail once it is alone. */
     private long patienceMicros() {
         return node.limits().micros(Limit.HOLD_MS) / 2 * (dependsOnOneGroup() ? 2 : 3);
+    }
+
+    /** With slower rounds its attestations would reach the readers too late for the usual staleness limit anyway. */
+    private long longestTripMicros() {
+        return 3 * node.limits().micros(Limit.HOLD_MS);
     }
 
     /** In a small cluster, one group may have most of the timekeepers. */

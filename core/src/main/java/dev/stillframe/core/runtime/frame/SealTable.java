@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SealTable {
     /** A group that is this far behind the newest seal lags. It is more than an idle group's step. */
-    private static final long LAG_MICROS = 2 * Seals.IDLE_MICROS;
+    static final long LAG_MICROS = 2 * Seals.IDLE_MICROS;
 
     static final long STRAGGLER_MICROS = 10_000;
 

@@ -72,6 +72,11 @@ public final class Seals {
         gate.admit(start);
     }
 
+    /** The same for a call, whose deadline no slow timekeepers may make it miss. */
+    public void admit(Runnable start, long deadlineAt) {
+        gate.admit(start, deadlineAt);
+    }
+
     /** The same for the effect of another group's work, such as a message, with the voucher that came along. */
     public void admit(Voucher voucher, Runnable start) {
         gate.admit(voucher, start);

@@ -6,6 +6,7 @@ import dev.stillframe.core.base.cluster.MemoryLedger;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.health.Health;
 import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.link.LinkMessage;
@@ -28,7 +29,8 @@ public record Node(
         Peers peers,
         Counters counters,
         Memory memory,
-        Precedence precedence) {
+        Precedence precedence,
+        Health health) {
     /** A host that has several seats in one process. */
     public interface Sharing {
         ClusterClock.Offset clockOffset();
@@ -36,16 +38,29 @@ public record Node(
         MemoryLedger memoryLedger();
 
         Precedence precedence();
+
+        Health health();
     }
 
     public static Node of(Settings settings, Host host) {
         return host instanceof Sharing shared
-                ? of(settings, host, shared.clockOffset(), shared.memoryLedger(), shared.precedence())
-                : of(settings, host, new ClusterClock.Offset(), new MemoryLedger(), new Precedence());
+                ? of(settings, host, shared.clockOffset(), shared.memoryLedger(), shared.precedence(), shared.health())
+                : of(
+                        settings,
+                        host,
+                        new ClusterClock.Offset(),
+                        new MemoryLedger(),
+                        new Precedence(),
+                        new Health(settings, (_, _) -> {}));
     }
 
     private static Node of(
-            Settings settings, Host host, ClusterClock.Offset offset, MemoryLedger ledger, Precedence precedence) {
+            Settings settings,
+            Host host,
+            ClusterClock.Offset offset,
+            MemoryLedger ledger,
+            Precedence precedence,
+            Health health) {
         Timers timers = new Timers(host);
         ClusterClock clock = new ClusterClock(timers, offset);
         Counters counters = new Counters();
@@ -59,7 +74,8 @@ public record Node(
                 new Peers(settings.nodeRoom(), timers),
                 counters,
                 ledger.open(settings),
-                precedence);
+                precedence,
+                health);
     }
 
     /** Where the nodes run, as far as its host knows. */

@@ -52,6 +52,11 @@ public record LeaderContext(
         seals.admit(() -> turnstile.pass(start));
     }
 
+    /** The same for a call with a deadline. */
+    public void admit(Runnable start, long deadlineAt) {
+        seals.admit(() -> turnstile.pass(start), deadlineAt);
+    }
+
     /** The same for what another group's leader has sent. */
     public void admit(Voucher voucher, Runnable start) {
         seals.admit(voucher, () -> turnstile.pass(start));

@@ -91,13 +91,13 @@ public final class Panel {
         this.usual = after(node.settings().replica());
     }
 
-    /** The next voter in line that is no reader, if there is one. It would reproduce the blocks of this one. */
+    /** The next voter in line that is not spared, if there is one. It would reproduce the blocks of this one. */
     private int after(int leader) {
         int voting = node.topology().voting();
         int next = (leader + 1) % voting;
         return IntStream.range(0, voting - 1)
                 .map(step -> (next + step) % voting)
-                .filter(replica -> !isReader(replica))
+                .filter(replica -> !isSpared(replica))
                 .findFirst()
                 .orElse(next);
     }
@@ -141,7 +141,7 @@ public final class Panel {
     private boolean comesBeforeUsual(int replica) {
         int first = node.settings().replica() + 1;
         int voting = node.topology().voting();
-        return !isReader(replica) && Math.floorMod(replica - first, voting) < Math.floorMod(usual - first, voting);
+        return !isSpared(replica) && Math.floorMod(replica - first, voting) < Math.floorMod(usual - first, voting);
     }
 
     public void receive(int replica, Finding finding) {
@@ -183,7 +183,7 @@ public final class Panel {
     private void record(Hearing hearing, int replica, Finding finding) {
         if (finding.kind() == Finding.Kind.SAME) {
             hearing.reproduced = true;
-            usual = hearing.rounds > 0 || (isReader(usual) && !isReader(replica)) ? replica : usual;
+            usual = hearing.rounds > 0 || (isSpared(usual) && !isSpared(replica)) ? replica : usual;
             usualMicros += (Math.min(node.now() - hearing.openedAt, SLOWEST_USUAL_MICROS) - usualMicros) / 8;
             // A follower that works through a queue is not silent, and every other would have the same queue.
             for (Hearing later : open) {
@@ -238,7 +238,7 @@ public final class Panel {
                 .mapToObj(step -> (usual + step) % voting)
                 .filter(replica ->
                         replica != usual && replica != node.settings().replica())
-                .sorted(Comparator.comparing(this::isReader))
+                .sorted(Comparator.comparing(this::isSpared))
                 .limit(hearing.rounds)
                 .reduce(1 << usual, (panel, replica) -> panel | 1 << replica);
     }
@@ -269,9 +269,10 @@ public final class Panel {
         }
     }
 
-    /** A reader's cores are for reads, and every reply in the cluster would wait for them. */
-    private boolean isReader(int replica) {
-        return node.topology().isOnReader(node.sibling(replica));
+    /** A reader's cores are for reads, and every reply in the cluster would wait for them. So it would for slow links. */
+    private boolean isSpared(int replica) {
+        return node.topology().isOnReader(node.sibling(replica))
+                || node.health().isDoubted(node.sibling(replica));
     }
 
     private long patienceMicros(Proposal proposal) {

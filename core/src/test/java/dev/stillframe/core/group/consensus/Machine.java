@@ -28,6 +28,10 @@ final class Machine implements Host, Worker, Raft.Events {
     FusedDisk fuse;
     LogPosition checkpoint = LogPosition.ORIGIN;
     boolean vouchedFor = true;
+
+    /** A bit for each replica. */
+    int thinksIll;
+
     long syncMicros = 1_000;
     int turns;
     int restores;
@@ -211,6 +215,16 @@ final class Machine implements Host, Worker, Raft.Events {
     @Override
     public boolean isVouchedFor() {
         return vouchedFor;
+    }
+
+    @Override
+    public boolean isIll(int replica) {
+        return (thinksIll & (1 << replica)) != 0;
+    }
+
+    @Override
+    public boolean isDoubted(int replica) {
+        return isIll(replica);
     }
 
     @Override

@@ -59,7 +59,7 @@ class RandomFaultsTest {
             int paceMillis = 10 << random.nextInt(6);
             int kinds = random.ints(2).reduce(0, (some, more) -> some | more);
             for (int step = 0; step < 200; step++) {
-                int kind = random.nextInt(20);
+                int kind = random.nextInt(21);
                 if ((kinds >> kind & 1) == 1) {
                     strike(kind, random.nextInt(3) == 0 ? group.leader().orElseGet(this::anyone) : anyone());
                 }
@@ -102,6 +102,11 @@ class RandomFaultsTest {
                     });
                 case 17 -> victim.handOver();
                 case 18 -> victim.input(raft -> raft.abstain(random.nextInt(3) == 0));
+                // Any opinion at all, which no safety may rest on.
+                case 19 -> {
+                    int ill = random.nextInt(1 << size);
+                    group.machines.stream().filter(_ -> random.nextInt(4) > 0).forEach(each -> each.thinksIll = ill);
+                }
                 default -> victim.input(raft -> raft.linkDown(random.nextInt(size)));
             }
         }
@@ -137,6 +142,7 @@ class RandomFaultsTest {
                     each.start();
                 }
                 each.syncMicros = 1_000;
+                each.thinksIll = 0;
                 each.fuse.blowAfter(Long.MAX_VALUE);
                 each.input(raft -> raft.abstain(false));
             }

@@ -74,12 +74,28 @@ class PledgeTest {
     @Test
     void p8WordsOfALeaderWhoseRoundsAreLostDoNotProlongItsPause() {
         pledge();
-        work();
-        run(600, 1, 2, 3, 4);
-        sealed = leader.node.clock().now();
-        leader.horizon.eras.hear(era, sealed);
+        seals.admit(() -> stamps.add(seals.stampFor(0)), leader.node.now() + 1_000_000);
+        hearOfTimekeepersAfter(600);
         run(170, 1, 2, 3, 4);
         assertThat(stamps).hasSize(1);
+    }
+
+    @Test
+    void workWithTimeToSpareWaitsLongerWhileOtherNodesReachTheTimekeepers() {
+        pledge();
+        work();
+        hearOfTimekeepersAfter(600);
+        hearOfTimekeepersAfter(600);
+        hearOfTimekeepersAfter(200);
+        assertThat(stamps).isEmpty();
+        run(120, 1, 2, 3, 4);
+        assertThat(stamps).hasSize(1);
+    }
+
+    private void hearOfTimekeepersAfter(int millis) {
+        run(millis, 1, 2, 3, 4);
+        sealed = leader.node.clock().now();
+        leader.horizon.eras.hear(era, sealed);
     }
 
     @Test

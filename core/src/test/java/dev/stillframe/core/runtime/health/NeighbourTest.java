@@ -1,0 +1,60 @@
+package dev.stillframe.core.runtime.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NeighbourTest {
+    private static final long TRIP_MICROS = 120_000;
+
+    private final Neighbour neighbour = new Neighbour(1);
+    private long now;
+
+    @Test
+    void itIsSuspectedAtItsSecondLateEchoAndForTwoSeconds() {
+        assertThat(isSuspectedAfterLateEcho(100, 0)).isFalse();
+        assertThat(isSuspectedAfterLateEcho(100, 0)).isTrue();
+        assertThat(neighbour.isSuspected(now + 2_000_000)).isFalse();
+    }
+
+    @Test
+    void orAtItsFirstIfThatIsVeryLate() {
+        neighbour.pinged(-TRIP_MICROS);
+        neighbour.receive(new Ping(Ping.Kind.ECHO, -TRIP_MICROS, 0, List.of()), TRIP_MICROS);
+        neighbour.judge(Health.SLOW_MICROS, TRIP_MICROS);
+        assertThat(neighbour.isSuspected(TRIP_MICROS)).isTrue();
+    }
+
+    @Test
+    void notIfItsOwnThreadStoodStill() {
+        isSuspectedAfterLateEcho(100, 150_000);
+        assertThat(isSuspectedAfterLateEcho(100, 150_000)).isFalse();
+    }
+
+    @Test
+    void norIfItsLinkWasFull() {
+        isSuspectedAfterLateEcho(4 << 20, 0);
+        assertThat(isSuspectedAfterLateEcho(4 << 20, 0)).isFalse();
+    }
+
+    @Test
+    void norIfItIsOnlySilent() {
+        for (; now < 5 * TRIP_MICROS; now += TRIP_MICROS) {
+            neighbour.pinged(now);
+            neighbour.judge(Health.SLOW_MICROS, now);
+        }
+        assertThat(neighbour.isSuspected(now)).isFalse();
+        assertThat(neighbour.tripMicros(now)).isEqualTo(now);
+    }
+
+    private boolean isSuspectedAfterLateEcho(int bytes, int stalledMicros) {
+        neighbour.pinged(now);
+        var echo = new Ping(Ping.Kind.ECHO, now, stalledMicros, List.of());
+        now += TRIP_MICROS;
+        neighbour.heard(bytes, now);
+        neighbour.receive(echo, now);
+        neighbour.judge(Health.SLOW_MICROS, now);
+        return neighbour.isSuspected(now);
+    }
+}

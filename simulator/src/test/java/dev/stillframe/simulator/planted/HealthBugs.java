@@ -1,0 +1,93 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** The scripted bugs that misjudge a slow node or a late group. */
+final class HealthBugs {
+    private static final String POOR_LINKS = "PoorLinksTest";
+
+    static final List<ScriptedBug> ALL = List.of(
+            bug(
+                    "a ping that is still out counts for nothing",
+                    "runtime/health/Neighbour",
+                    "return awaited.isEmpty() ?",
+                    "return now > 0 ?",
+                    "dev.stillframe.core.runtime.health.NeighbourTest",
+                    "norIfItIsOnlySilent"),
+            bug(
+                    "trips are judged by a fixed time",
+                    "runtime/health/Health",
+                    "3 * majorityTripMicros(now)",
+                    "0 * majorityTripMicros(now)",
+                    "LateGroupTest",
+                    "aLeaderWhoseFollowersHaveBecomeAsSlowKeepsItsPlace"),
+            bug(
+                    "one accuser is enough",
+                    "runtime/health/Health",
+                    "2 * accusers > neighbours.size() + 1",
+                    "accusers > 0",
+                    POOR_LINKS,
+                    "neitherOneHiccupNorOneBadLinkMovesALeader"),
+            bug(
+                    "an ill leader is followed",
+                    "group/consensus/Shunning",
+                    "return member.nowMicros() < untilMicros;",
+                    "return false;",
+                    "dev.stillframe.core.group.consensus.IllLeaderTest",
+                    "itsFollowersReplaceItWithoutItsHelp"),
+            bug(
+                    "an ill leader is shunned for good",
+                    "group/consensus/Shunning",
+                    "return member.nowMicros() < untilMicros;",
+                    "return true;",
+                    "dev.stillframe.core.group.consensus.IllLeaderTest",
+                    "itIsFollowedAgainIfNoOtherCanBeElected"),
+            bug(
+                    "a doubted node is handed the lead",
+                    "group/consensus/Handover",
+                    "if (member.isDoubted(follower.replica))",
+                    "if (follower.replica < 0)",
+                    POOR_LINKS,
+                    "itLeadsAgainOnlyOnceItHasBeenWellForAMinute"),
+            bug(
+                    "an ill timekeeper stays",
+                    "runtime/frame/Canvass",
+                    "!node.health().isDoubted(process)",
+                    "process >= 0",
+                    POOR_LINKS,
+                    "anIllTimekeeperIsReplaced"),
+            bug(
+                    "slow timekeepers count as silent",
+                    "runtime/frame/OrderGate",
+                    "heardAt + patienceMicros()",
+                    "0",
+                    "SlowTimekeepersTest",
+                    "noPageWithoutATokenFailsWhileItSharesItsNodes"),
+            bug(
+                    "work outwaits its deadline for slow timekeepers",
+                    "runtime/frame/OrderGate",
+                    "hasty.add(new Haste(arrived, byMicros));",
+                    "",
+                    "dev.stillframe.core.runtime.frame.PledgeTest",
+                    "p8WordsOfALeaderWhoseRoundsAreLostDoNotProlongItsPause"),
+            bug(
+                    "the era changes under a late group",
+                    "runtime/frame/EraSearch",
+                    "&& !isAnyGroupLate()",
+                    "",
+                    "SlowTimekeepersTest",
+                    "norIfItsNodesAreItsOwnAndOneIsATimekeeper"),
+            bug(
+                    "a lost group is reported as overload",
+                    "runtime/frame/Cover",
+                    "return all.count() > 1",
+                    "return all.count() < 1",
+                    "SlowTimekeepersTest",
+                    "aPageThatIsRefusedForALostGroupNamesIt"));
+
+    private HealthBugs() {}
+
+    private static ScriptedBug bug(String name, String file, String right, String wrong, String scenario, String test) {
+        return new ScriptedBug(new PlantedBug("Health: " + name, file + ".java", right, wrong), scenario, test);
+    }
+}
