@@ -3,20 +3,24 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.ApplicationJar;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.replica.Replica;
+import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.examples.probe.Probe;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
+import dev.stillframe.simulator.scale.ProbeCalls;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** Who leads and who counts, while a group changes its size or its readers. */
@@ -60,6 +64,22 @@ class ResizingTest {
 
         assertThat(cluster.machine(2).epoch()).isZero();
         assertThat(List.of(0, 1, 2, 3, 4)).map(this::role).containsOnlyOnce("leader");
+    }
+
+    @Test
+    void aReaderReproducesBlocksOnceTheUsualFollowerHasLeft() {
+        cluster = SimulatedCluster.start(
+                new Topology(1, 3).withReaders(List.of(0)), Limits.DEFAULTS.with(Limit.REPRODUCE_ALL_MS, 60_000), 1);
+        var probe = new ProbeCalls(cluster.topology(), new SplittableRandom(1));
+        probe.deployOn(cluster);
+
+        while (!NextEpoch.hasSize(cluster.topology(), 2)) {
+            settle(NextEpoch.resize(cluster.topology(), 2));
+        }
+
+        for (int update = 0; update < 6; update++) {
+            assertThat(cluster.call(1, probe.put())).isInstanceOf(Answer.class);
+        }
     }
 
     @Test
