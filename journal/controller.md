@@ -85,10 +85,8 @@ number. Nodes then refuse each other's rosters, and that node must be replaced. 
 
 ## What remains
 
-1. **Client keys and limits** are still in each host's file, so `apply` refuses edits of them, and `key add` needs the file copied. Keep the rule that a node obeys its own file's revocations.
-   They can travel as the dates do: a version in the `Notice`, agreed through the row. `KeyCheck`, `TomlEdit` and `TomlLayout` can then go.
-2. **Only changes of nodes, `replace` and `config` update a stale file.** `messages`, `timers`, `backup`, `bootstrap`, `rotate` and `upgrade` refuse it, and name `config --save`. Self-repair makes files stale
-   with no operator, so by then they must call `Refresh` themselves. A folder whose every listed node has left cannot find the cluster at all.
+1. **Limits** are still in each host's file. The [client keys](keys-in-the-cluster.md) have moved into the cluster, though not through the row.
+2. **A folder whose every listed node has left** needs `config --from`. Commands update any other stale file themselves.
 3. **Zones** are done: see [zones and spares](zones-and-spares.md).
 4. **So are spares.**
 5. **A wish cannot simply be withdrawn.** A waiting `group remove` ends only when another wish takes its place.

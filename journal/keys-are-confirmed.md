@@ -1,5 +1,7 @@
 # A change of keys counts once the nodes have taken it
 
+The keys have since [moved into the cluster](keys-in-the-cluster.md), which replaces what this says of other hosts.
+
 ## The problem
 
 `key revoke` edited `cluster.toml` and exited with 0. Nothing checked that any node read the result. Bugs
@@ -53,7 +55,6 @@ Bugs 2107 and 1413 had one cause: a key was judged once, by one node, on what th
 ## Limits
 
 - A majority of a group with old disks and old files, which the group takes for sound, vouches for those files' keys.
-- A key whose table is deleted by hand is unknown to a leader that has restarted since, which would run a call of it that was still on its way.
 - A copy of the folder from which nothing has ever reached a node looks like one that was never started. If every node is out of its reach, a key
   command there succeeds. It says that the cluster is not running, and names the nodes.
 - After a loss of power in the middle of a write in place, only the name that the command used has the copy beside it.

@@ -8,7 +8,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "apply",
-        description = "Gives the running cluster the readers, hosts, ports and zones of an edited cluster.toml.",
+        description =
+                "Gives the running cluster the client keys, readers, hosts, ports and zones of an edited cluster.toml.",
         footer = "Edit what `stillframe config` prints. Any other edit is refused.")
 final class ApplyCommand implements Runnable {
     @Parameters(paramLabel = "FILE", description = "The edited file.")

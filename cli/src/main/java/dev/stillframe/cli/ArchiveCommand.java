@@ -3,7 +3,6 @@ package dev.stillframe.cli;
 import dev.stillframe.cluster.ArchiveFolder;
 import dev.stillframe.cluster.ArchiveRun;
 import dev.stillframe.cluster.ClusterException;
-import dev.stillframe.cluster.ClusterFolder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -74,7 +73,7 @@ final class ArchiveCommand implements Runnable {
         }
         Duration kept = spanOf(keep);
         ArchiveRun.keep(
-                ClusterFolder.open(cluster),
+                ClusterOption.current(cluster),
                 path,
                 kept,
                 baseEvery == null ? Collections.min(List.of(kept, USUAL_BASE_EVERY)) : spanOf(baseEvery),

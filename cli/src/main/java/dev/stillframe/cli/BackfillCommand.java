@@ -39,7 +39,7 @@ final class BackfillCommand implements Runnable {
         if (!parts.matches()) {
             throw new ClusterException("name a service and its method, such as users.split_name");
         }
-        ClusterFolder folder = cluster.open();
+        ClusterFolder folder = cluster.current();
         try (var admin = new AdminClient(folder)) {
             System.out.println(new Backfiller(folder.config(), admin, wait.watch())
                     .run(parts.group(1), parts.group(2), restart, rowsPerSecond));

@@ -33,7 +33,7 @@ final class BackupCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterFolder folder = cluster.open();
+        ClusterFolder folder = cluster.current();
         try (var _ = Backup.lock(path)) {
             take(folder);
         }

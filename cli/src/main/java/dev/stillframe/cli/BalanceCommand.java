@@ -35,7 +35,7 @@ final class BalanceCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterFolder folder = cluster.open();
+        ClusterFolder folder = cluster.current();
         ClusterConfig config = folder.config();
         List<Integer> groups = new ArrayList<>(config.topology().groupNumbers());
         groups.removeAll(emptied.stream().map(config::group).toList());

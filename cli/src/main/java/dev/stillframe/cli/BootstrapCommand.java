@@ -19,7 +19,7 @@ final class BootstrapCommand implements Runnable {
 
     @Override
     public void run() {
-        List<String> started = Bootstrap.run(cluster.open(), wait.watch()).stream()
+        List<String> started = Bootstrap.run(cluster.current(), wait.watch()).stream()
                 .map(Topology::groupName)
                 .toList();
         System.out.println(

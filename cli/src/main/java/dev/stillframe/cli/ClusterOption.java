@@ -1,7 +1,9 @@
 package dev.stillframe.cli;
 
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.StaleFile;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** Names the cluster that a command acts on. */
@@ -16,5 +18,24 @@ final class ClusterOption {
 
     ClusterFolder open() {
         return ClusterFolder.open(path);
+    }
+
+    /** With the nodes and keys that the cluster has now, which it also writes into the file. */
+    ClusterFolder current() {
+        return current(path);
+    }
+
+    static ClusterFolder current(Path path) {
+        ClusterFolder before = ClusterFolder.open(path);
+        ClusterFolder now = StaleFile.mend(before);
+        List<String> overruled = before.config().keyNotes().isOfEarlierRelease()
+                ? List.of()
+                : before.config().keyFile().overruledIn(now.config().keyFile().tables());
+        if (!overruled.isEmpty()) {
+            System.err.println("Your edits of the keys " + overruled
+                    + " count only where they take rights away, since the cluster has"
+                    + " changed those keys. cluster.toml is now up to date, so make them again.");
+        }
+        return now;
     }
 }

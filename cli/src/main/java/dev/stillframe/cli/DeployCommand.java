@@ -55,7 +55,7 @@ final class DeployCommand implements Runnable {
     @Override
     public void run() {
         Path jar = Installation.current().application(application);
-        ClusterFolder folder = cluster.open();
+        ClusterFolder folder = cluster.current();
         try (var admin = new AdminClient(folder)) {
             JsonNode answer = Progress.during(
                     "deploying " + jar.getFileName(),

@@ -20,7 +20,7 @@ final class DropCommand implements Runnable {
 
     @Override
     public void run() {
-        try (var admin = new AdminClient(cluster.open())) {
+        try (var admin = new AdminClient(cluster.current())) {
             admin.drop(name);
         }
         System.out.println("dropped " + name);

@@ -67,7 +67,7 @@ final class ExportCommand implements Runnable {
         if (cluster == null) {
             throw new ClusterException("name the cluster's folder with --cluster, or its archive with --from");
         }
-        ClusterFolder folder = ClusterFolder.open(cluster);
+        ClusterFolder folder = ClusterOption.current(cluster);
         try (var client = new AdminClient(folder, keyFile == null ? folder.adminKey() : PrivateFile.read(keyFile))) {
             var export = TableExport.through(client, folder.config().processes(), System.err::println);
             long frame = Progress.during("exporting", () -> export.write(tables, format, target));

@@ -65,15 +65,15 @@ final class KeyCommand {
                 throw new ClusterException("--services names no service. Leave it out to allow them all");
             }
             List<String> allowed = services == null ? List.of() : services;
+            ClusterFolder folder = cluster.current();
             if (!users.areGiven()) {
-                ClientKeys.add(cluster.open(), name, admin, proofs, readsOnly, allowed, tables, Output::key);
+                ClientKeys.add(folder, name, admin, proofs, readsOnly, allowed, tables, Output::key);
             } else if (admin || proofs || tables) {
                 throw new ClusterException("a key for end users cannot have --admin, --proofs or --tables");
             } else {
-                ClientKeys.addForUsers(
-                        cluster.open(), name, readsOnly, allowed, users.terms(cluster.open(), name), users.newUsers);
+                ClientKeys.addForUsers(folder, name, readsOnly, allowed, users.terms(folder, name), users.newUsers);
             }
-            wait.confirm(cluster.open(), false);
+            wait.confirm(cluster.open(), name, false);
         }
     }
 
@@ -85,7 +85,7 @@ final class KeyCommand {
         @Override
         public void run() {
             var seen = new HashSet<String>();
-            for (ClientKey key : cluster.open().config().clientKeys()) {
+            for (ClientKey key : cluster.current().config().clientKeys()) {
                 System.out.println(key.name() + (seen.add(key.name()) ? ": " : " (its old key): ") + rights(key));
             }
         }
@@ -120,14 +120,14 @@ final class KeyCommand {
 
         @Override
         public void run() {
-            ClientKeys.revoke(cluster.open(), name);
-            wait.confirm(cluster.open(), true);
+            ClientKeys.revoke(cluster.current(), name);
+            wait.confirm(cluster.open(), name, true);
         }
     }
 
     @Command(
             name = "check",
-            description = "Waits until every node has the keys of cluster.toml, or names those that do not.")
+            description = "Gives every node the keys of cluster.toml, or names those that do not take them.")
     static final class Check implements Runnable {
         @Mixin
         ClusterOption cluster = new ClusterOption();
@@ -137,9 +137,10 @@ final class KeyCommand {
 
         @Override
         public void run() {
-            ClusterFolder folder = cluster.open();
-            System.out.println(
-                    wait.check(folder, !folder.config().revocations().keys().isEmpty()));
+            ClusterFolder folder = cluster.current();
+            System.out.println(wait.check(
+                    folder,
+                    !folder.config().keyFile().keyring().revocations().keys().isEmpty()));
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.KeyCheck;
 import dev.stillframe.cluster.Watch;
 import java.time.Duration;
+import java.util.Objects;
 import picocli.CommandLine.Option;
 
 /** How long a command waits for the nodes to take a change of client keys. */
@@ -29,9 +30,16 @@ final class KeyWait {
     }
 
     /** For a command that has changed the cluster file. Its own output is a key or nothing. */
-    void confirm(ClusterFolder folder, boolean revokes) {
+    void confirm(ClusterFolder folder, String name, boolean revokes) {
         try {
-            System.err.println("Changed cluster.toml. " + check(folder, revokes));
+            String taken = check(folder, revokes);
+            if (!Objects.equals(
+                    folder.config().keyFile().table(name),
+                    ClusterFolder.open(folder.path()).config().keyFile().table(name))) {
+                throw new ClusterException(
+                        "another command has changed the key '" + name + "' too. See `stillframe key list`");
+            }
+            System.err.println("Changed cluster.toml. " + taken);
         } catch (ClusterException e) {
             throw new ClusterException("cluster.toml is changed, but " + e.getMessage(), e);
         }

@@ -40,7 +40,7 @@ final class LogCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        ClusterFolder folder = cluster.open();
+        ClusterFolder folder = cluster.current();
         List<Member> replicas = folder.config().membersOf(folder.config().group(group));
         try (var admin = new AdminClient(folder)) {
             NodeStatus source = furthest(admin, replicas);

@@ -65,7 +65,7 @@ final class MessagesCommand {
 
         @Override
         public void run() {
-            MessageAdmin.Answers found = MessageAdmin.ask(cluster.open(), new Triage(Triage.Verb.LIST, ""));
+            MessageAdmin.Answers found = MessageAdmin.ask(cluster.current(), new Triage(Triage.Verb.LIST, ""));
             System.out.println(json ? json(found) : text(found));
             found.requireAll();
         }
@@ -116,7 +116,7 @@ final class MessagesCommand {
 
         @Override
         public void run() {
-            choice.apply(cluster.open(), Triage.Verb.RETRY, "retried");
+            choice.apply(cluster.current(), Triage.Verb.RETRY, "retried");
         }
     }
 
@@ -130,7 +130,7 @@ final class MessagesCommand {
 
         @Override
         public void run() {
-            choice.apply(cluster.open(), Triage.Verb.DROP, "dropped");
+            choice.apply(cluster.current(), Triage.Verb.DROP, "dropped");
         }
     }
 
@@ -144,7 +144,7 @@ final class MessagesCommand {
 
         @Override
         public void run() {
-            ClusterFolder folder = cluster.open();
+            ClusterFolder folder = cluster.current();
             MessageAdmin.Answers done = MessageAdmin.ask(folder, new Triage(Triage.Verb.SKIP, queue));
             if (done.sum("result") == 0) {
                 done.requireAll();

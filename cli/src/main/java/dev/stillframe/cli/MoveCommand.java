@@ -24,7 +24,7 @@ final class MoveCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterFolder folder = cluster.open();
+        ClusterFolder folder = cluster.current();
         int to = folder.config().group(group);
         try (var admin = new AdminClient(folder)) {
             new ShardMover(folder.config(), admin, System.err::println).move(shard, to);

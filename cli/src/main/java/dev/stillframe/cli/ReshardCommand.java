@@ -24,7 +24,7 @@ final class ReshardCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterFolder folder = cluster.open();
+        ClusterFolder folder = cluster.current();
         try (var admin = new AdminClient(folder)) {
             new ServiceResharder(folder, admin, System.err::println).reshard(service, shards);
         }

@@ -23,11 +23,11 @@ final class RotateCommand {
             @Mixin ClusterOption cluster,
             @Mixin KeyWait wait) {
         if (finish) {
-            ClientKeys.finishRotation(cluster.open(), name);
+            ClientKeys.finishRotation(cluster.current(), name);
         } else {
-            ClientKeys.rotate(cluster.open(), name, Output::key);
+            ClientKeys.rotate(cluster.current(), name, Output::key);
         }
-        wait.confirm(cluster.open(), finish);
+        wait.confirm(cluster.open(), name, finish);
     }
 
     @Command(name = "certificates", description = "Gives each node a new TLS key, from the same authority.")
@@ -44,10 +44,10 @@ final class RotateCommand {
             @Mixin ClusterOption cluster,
             @Mixin WaitOption wait) {
         if (renamed) {
-            issueRenamed(cluster.open(), latestKeys, wait.watch(KeyWait.DEFAULT_SECONDS));
+            issueRenamed(cluster.current(), latestKeys, wait.watch(KeyWait.DEFAULT_SECONDS));
             return;
         }
-        new Rotation(cluster.open(), wait.watch()).certificates();
+        new Rotation(cluster.current(), wait.watch()).certificates();
         System.out.println("Every node has a new certificate, and refuses the old ones."
                 + " For clients to refuse them too, run `stillframe rotate authority`.");
     }
@@ -72,7 +72,7 @@ final class RotateCommand {
                     boolean finish,
             @Mixin ClusterOption cluster,
             @Mixin WaitOption wait) {
-        var rotation = new Rotation(cluster.open(), wait.watch());
+        var rotation = new Rotation(cluster.current(), wait.watch());
         if (finish) {
             rotation.finishAuthority();
             System.out.println(
@@ -87,7 +87,7 @@ final class RotateCommand {
 
     @Command(name = "cluster-key", description = "Replaces cluster.key. Clients keep their tokens.")
     void clusterKey(@Mixin ClusterOption cluster, @Mixin WaitOption wait) {
-        new Rotation(cluster.open(), wait.watch()).clusterKey();
+        new Rotation(cluster.current(), wait.watch()).clusterKey();
         System.out.println("Every node has the new cluster.key, and refuses the old one.");
     }
 }

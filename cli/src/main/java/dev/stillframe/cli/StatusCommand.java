@@ -10,6 +10,7 @@ import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.cluster.Replacement;
 import dev.stillframe.cluster.RunningLimits;
 import dev.stillframe.cluster.ShardLoad;
+import dev.stillframe.cluster.StaleFile;
 import dev.stillframe.cluster.UnfinishedRotations;
 import dev.stillframe.core.base.cluster.Topology;
 import java.time.Duration;
@@ -31,7 +32,8 @@ final class StatusCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterFolder folder = cluster.open();
+        ClusterFolder file = cluster.open();
+        ClusterFolder folder = StaleFile.view(file);
         try (var admin = new AdminClient(folder)) {
             List<NodeStatus> nodes = KeyCheck.annotate(
                     folder, admin, admin.survey(folder.config().members()));
@@ -56,6 +58,11 @@ final class StatusCommand implements Runnable {
             } else {
                 System.out.println(report.text());
                 unfinished.forEach(System.out::println);
+                if (folder.config().topology().epoch()
+                        > file.config().topology().epoch()) {
+                    System.out.println(
+                            "This cluster.toml is out of date, so this shows the nodes that the cluster has now. `stillframe config --save` updates it.");
+                }
                 RunningLimits.differences(folder.config(), nodes).forEach(System.out::println);
             }
             if (!json && nodes.stream().noneMatch(NodeStatus::isUnknown)) {

@@ -138,8 +138,9 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
                     + " go on with `stillframe restore`.");
         }
         if (!withOtherKeys().isEmpty()) {
-            lines.add("These nodes use other keys than this folder has: " + String.join(", ", withOtherKeys())
-                    + ". Copy the latest cluster.toml and their folders to their hosts, and let their user read them.");
+            lines.add(
+                    "These nodes use other keys than this folder has: " + String.join(", ", withOtherKeys())
+                            + ". For client keys, run `stillframe key check`. For the others, copy their folders to their hosts.");
         }
         if (nodes.stream().anyMatch(node -> node.epoch() > topology.epoch())) {
             lines.add(

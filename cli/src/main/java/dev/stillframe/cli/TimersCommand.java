@@ -76,7 +76,7 @@ final class TimersCommand {
             if (limit < 1) {
                 throw new ClusterException("--limit must be at least 1");
             }
-            try (var admin = new TimerAdmin(cluster.open())) {
+            try (var admin = new TimerAdmin(cluster.current())) {
                 admin.list(filter.query(0), this::show);
             }
             if (shown == 0 && !json) {
@@ -128,7 +128,7 @@ final class TimersCommand {
         @Override
         public void run() {
             var count = new AtomicLong();
-            try (var admin = new TimerAdmin(cluster.open())) {
+            try (var admin = new TimerAdmin(cluster.current())) {
                 if (choice.all) {
                     admin.cancel(filter.query(0), count::addAndGet);
                 }

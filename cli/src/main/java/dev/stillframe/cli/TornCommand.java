@@ -38,7 +38,7 @@ final class TornCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        ClusterFolder folder = cluster.open();
+        ClusterFolder folder = cluster.current();
         try (var admin = new AdminClient(folder)) {
             TornUpdates torn = TornUpdates.of(
                     admin,

@@ -68,7 +68,7 @@ public record Backup(
                 throw new ClusterException("it has been damaged or edited, since it fails its checksum. Copy it again."
                         + " To change a limit, edit the restored cluster's " + ClusterFile.NAME);
             }
-            boolean keysRequired = fields.flag(Revocations.KEYS_REQUIRED);
+            boolean keysRequired = fields.flag(KeyText.KEYS_REQUIRED);
             Fields digests = fields.table("digests");
             Topology topology = format == 1 ? ClusterFile.shape(fields) : topology(fields, digests);
             var backup = new Backup(
@@ -232,7 +232,7 @@ public record Backup(
         text.append("format = " + FORMAT + "\nframe = " + frame + "\n");
         text.append("groups = " + topology.groupBound() + "\nreplicas = " + topology.voting() + "\n");
         text.append("founding_groups = " + topology.foundingGroups() + "\nversion = " + Version.CURRENT + "\n");
-        text.append(Revocations.KEYS_REQUIRED + " = " + Objects.requireNonNull(keysRequired) + "\n");
+        text.append(KeyText.KEYS_REQUIRED + " = " + Objects.requireNonNull(keysRequired) + "\n");
         int headLength = text.length();
         text.append("\n[digests]\n");
         for (int group : topology.groupNumbers()) {

@@ -68,7 +68,7 @@ public record ClientKey(
         return Sha256.of(key.getBytes(UTF_8));
     }
 
-    /** Names its secret, or its users' issuer and audience, to other nodes and in {@link Revocations}. */
+    /** Names its secret, or its users' issuer and audience, to other nodes and in revocations. */
     public long mark() {
         return ByteBuffer.wrap(users == null ? sha256 : hash(users.issuer() + "\n" + users.audience()))
                 .getLong();

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Adds, rotates and revokes client keys. It changes only the cluster file, which each node has yet to read. */
+/** Adds, rotates and revokes client keys. It changes only the cluster file, and {@link KeyCheck} then tells the nodes. */
 public final class ClientKeys {
 
     private ClientKeys() {}
@@ -52,7 +52,7 @@ public final class ClientKeys {
         ClientKey key = ClientKey.forUsers(name, readsOnly, services, users);
         add(folder, key, () -> {
             List<String> former =
-                    ClusterFolder.open(folder.path()).config().revocations().formerNamesOf(key);
+                    ClusterFolder.open(folder.path()).config().revocations().formerNamesOf(key.mark());
             if (!newUsers && !former.isEmpty() && !former.equals(List.of(name))) {
                 throw new ClusterException("these tokens were taken by the revoked keys " + former
                         + ", and a key's name is part of who its users are. Use the name that they last had. Add --new-users"

@@ -3,6 +3,10 @@ package dev.stillframe.cluster;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.keys.KeyFile;
+import dev.stillframe.core.base.keys.KeyNotes;
+import dev.stillframe.core.base.keys.Keyring;
+import dev.stillframe.core.base.keys.Revocations;
 import java.net.URI;
 import java.util.List;
 
@@ -21,7 +25,7 @@ public record ClusterConfig(
         List<ClientKey> clientKeys,
         List<String> names,
         Changes changes,
-        Revocations revocations) {
+        KeyNotes keyNotes) {
 
     public ClusterConfig(
             Topology topology, boolean tls, Limits limits, List<Member> everyMember, List<ClientKey> clientKeys) {
@@ -33,12 +37,37 @@ public record ClusterConfig(
                 clientKeys,
                 List.of(),
                 Changes.NONE,
-                Revocations.NONE.given(clientKeys));
+                KeyFile.first(KeyText.tablesOf(clientKeys), false).notes());
     }
 
     /** Whether a call that bears no key is refused. */
     public boolean needsKeys() {
-        return tls || revocations.keysRequired();
+        return tls || revocations().keysRequired() || clientKeys.stream().anyMatch(key -> key.users() != null);
+    }
+
+    public Revocations revocations() {
+        return keyNotes.revocations();
+    }
+
+    public KeyFile keyFile() {
+        return new KeyFile(KeyText.tablesOf(clientKeys), keyNotes);
+    }
+
+    /** With what others know of the client keys, and with its own edits of them noted. */
+    ClusterConfig hearing(Keyring heard) {
+        return with(keyFile().and(heard));
+    }
+
+    ClusterConfig with(KeyFile keys) {
+        return new ClusterConfig(
+                topology,
+                tls,
+                limits,
+                everyMember,
+                KeyText.keysOf(keys.tables(), clientKeys),
+                names,
+                changes,
+                keys.notes());
     }
 
     public Roster roster() {
@@ -48,18 +77,11 @@ public record ClusterConfig(
     /** It keeps its own dates of keys, and adds the roster's. */
     public ClusterConfig with(Roster roster) {
         return new ClusterConfig(
-                roster.topology(),
-                tls,
-                limits,
-                roster.everyMember(),
-                clientKeys,
-                names,
-                changes.and(roster),
-                revocations);
+                roster.topology(), tls, limits, roster.everyMember(), clientKeys, names, changes.and(roster), keyNotes);
     }
 
     ClusterConfig with(Changes changed) {
-        return new ClusterConfig(topology, tls, limits, everyMember, clientKeys, names, changed, revocations);
+        return new ClusterConfig(topology, tls, limits, everyMember, clientKeys, names, changed, keyNotes);
     }
 
     /** Those members that are a process each, with a folder, ports and keys. */

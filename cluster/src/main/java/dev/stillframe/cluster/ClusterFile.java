@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.keys.KeyNotes;
 import dev.stillframe.core.base.wire.Sha256;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,10 +63,9 @@ public final class ClusterFile {
         List<String> names = file.texts("names");
         names.forEach(Authority::requireName);
         Changes changes = Changes.read(file, roster);
-        Revocations revocations = Revocations.read(file).given(keys);
+        KeyNotes notes = KeyText.notes(file);
         file.done();
-        return new ClusterConfig(
-                roster.topology(), tls, limits, roster.everyMember(), keys, names, changes, revocations);
+        return new ClusterConfig(roster.topology(), tls, limits, roster.everyMember(), keys, names, changes, notes);
     }
 
     static Fields fields(String text) throws IOException {

@@ -29,18 +29,14 @@ final class ClusterFileText {
 
     static String of(ClusterConfig config) {
         var text = new StringBuilder(head(config))
-                .append(config.revocations().toToml())
+                .append(KeyText.of(config.keyNotes()))
                 .append(of(config.limits()));
         return text.append(of(config.clientKeys())).append(nodes(config)).toString();
     }
 
     /** What only the file says, and the cluster does not store. */
     static String ownPartOf(ClusterConfig config) {
-        return config.tls()
-                + config.names().toString()
-                + config.revocations().toToml()
-                + of(config.limits())
-                + of(config.clientKeys());
+        return config.tls() + config.names().toString() + of(config.limits());
     }
 
     private static String head(ClusterConfig config) {
@@ -96,7 +92,7 @@ final class ClusterFileText {
                 .collect(joining());
     }
 
-    /** Changes the roster and the notes as they are in the file now, and returns the folder as it then is. */
+    /** Changes the roster, the keys and the notes as they are in the file now, and returns the folder as it then is. */
     static ClusterFolder update(ClusterFolder folder, UnaryOperator<ClusterConfig> change) {
         edit(folder, text -> rewritten(text, change));
         return ClusterFolder.open(folder.path());
@@ -120,14 +116,25 @@ final class ClusterFileText {
         if (!Objects.equals(written.get("format"), old.get("format"))) {
             // An earlier format leaves unsaid what this one spells out.
             old = written;
-            old.keySet().removeAll(List.of("limits", "client_keys"));
+            old.keySet()
+                    .removeAll(TomlEdit.tree(keys(found) + of(found.limits())).keySet());
         }
         Signers signers =
                 changed.changes().signers().withLimitsOnlyFor(changed.roster().retiredKeys());
         return TomlEdit.apply(
-                withObeyedLimits(text, found.limits()),
+                withKeys(withObeyedLimits(text, found.limits()), found, changed),
                 old,
                 head(changed.with(changed.changes().with(signers))) + nodes(changed));
+    }
+
+    private static String withKeys(String text, ClusterConfig found, ClusterConfig changed) {
+        return found.keyFile().equals(changed.keyFile())
+                ? text
+                : TomlEdit.apply(text, TomlEdit.tree(keys(found)), keys(changed));
+    }
+
+    private static String keys(ClusterConfig config) {
+        return KeyText.of(config.keyNotes()) + of(config.clientKeys());
     }
 
     /** Only an earlier release's file can have other limits than those that are obeyed. */
@@ -140,7 +147,7 @@ final class ClusterFileText {
         return TomlEdit.apply(text, old, of(obeyed));
     }
 
-    /** Changes the client keys as they are in the file now, and notes what that takes away. */
+    /** Changes the client keys as they are in the file now, and notes what that gives and takes away. */
     static void editKeys(ClusterFolder folder, UnaryOperator<List<ClientKey>> change) {
         edit(folder, text -> {
             ClusterConfig found = parse(text);
@@ -152,9 +159,7 @@ final class ClusterFileText {
                 }
                 return TomlEdit.apply(text, TomlEdit.tree(of(found.clientKeys())), of(keys));
             }
-            String written = Revocations.read(fields(text)).toToml() + of(found.clientKeys());
-            Revocations revocations = found.revocations().afterChange(found.clientKeys(), keys);
-            return TomlEdit.apply(text, TomlEdit.tree(written), revocations.toToml() + of(keys));
+            return withKeys(text, found, found.with(found.keyFile().with(KeyText.tablesOf(keys))));
         });
     }
 

@@ -24,7 +24,7 @@ record FileEdit(ClusterConfig edited, ClusterConfig folders, Roster running) {
         }
     }
 
-    /** Refuses every edit but those of readers, addresses and zones. */
+    /** Refuses every edit but those of readers, addresses and zones, and of the keys, which are for {@link KeyEdit}. */
     List<String> differences() {
         Topology now = running.topology();
         Topology wanted = edited.topology();
@@ -43,9 +43,8 @@ record FileEdit(ClusterConfig edited, ClusterConfig folders, Roster running) {
                     "nodes come and go only by `stillframe reader`, `group`, `replicas`, `layout` and `replace`, which make their keys");
         }
         if (!ClusterFileText.ownPartOf(edited).equals(ClusterFileText.ownPartOf(folders))) {
-            throw refusal(
-                    "the cluster does not store limits, client keys, `names` or `tls`. Change those in this folder's"
-                            + " cluster.toml, and copy it to the hosts");
+            throw refusal("the cluster does not store limits, `names` or `tls`. Change those in this folder's"
+                    + " cluster.toml, and copy it to the hosts");
         }
         if (!edited.changes()
                 .signers()

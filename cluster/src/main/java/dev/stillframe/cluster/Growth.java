@@ -41,9 +41,13 @@ public final class Growth implements AutoCloseable {
     }
 
     private final WishRun run;
+    private final Path cluster;
+    private final Watch watch;
 
     public Growth(Path cluster, Watch watch) {
         this.run = new WishRun(cluster, watch);
+        this.cluster = cluster;
+        this.watch = watch;
     }
 
     public ClusterConfig config() {
@@ -225,14 +229,21 @@ public final class Growth implements AutoCloseable {
         return ChangePlan.of(config(), where).requireFirstToMove(inTurn, sets);
     }
 
-    /** Gives the cluster the readers, addresses and zones of an edited copy of its file. Returns a line for each difference. */
+    /** Gives the cluster the readers, addresses, zones and client keys of an edited copy of its file. Returns a line for each difference. */
     public List<String> apply(Path file, Sharing allowed) {
         var edit = new FileEdit(ClusterFile.read(file), config(), run.rosterOfController());
         List<String> differences = edit.differences();
+        var keys = new KeyEdit(
+                edit.edited().keyFile(),
+                Refresh.askAll(config(), run.admin()).requireAny(run.admin()).keys());
+        List<String> ofKeys = keys.differences();
         if (!differences.isEmpty()) {
             run.fulfilAnew("apply", () -> edit.plan(run.admin(), allowed));
         }
-        return differences;
+        if (!ofKeys.isEmpty()) {
+            keys.apply(ClusterFolder.open(cluster), watch); // Last, since it may end the command's own key.
+        }
+        return Stream.concat(differences.stream(), ofKeys.stream()).toList();
     }
 
     private List<Member> wish(String command, Newcomers where, Supplier<Goal> goal) {

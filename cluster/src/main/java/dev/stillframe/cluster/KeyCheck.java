@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.keys.Keyring;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpResponse;
@@ -16,14 +18,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
- * Compares the keys that nodes use with those in a cluster's folder. A changed file proves nothing: a node may have a copy
- * of its own, or be unable to read it. So a change counts as taken only where the node itself says so.
+ * Compares the keys that nodes use with those in a cluster's folder. A changed file proves nothing, and a node may be cut
+ * off from those that were told. So a change counts as taken only where the node itself says so.
  */
 public final class KeyCheck {
     /** The field that {@link #annotate} adds to a node's status. */
@@ -57,7 +60,8 @@ public final class KeyCheck {
     private KeyCheck() {}
 
     /**
-     * Waits until every node accepts exactly the client keys of the folder's cluster file, and says so in a sentence.
+     * Tells the nodes of the client keys in the folder's cluster file, and writes there what they know. It waits until every node accepts
+     * exactly those, and says so in a sentence.
      * A cluster that is not running at all has nothing to wait for.
      *
      * @param revokes whether the file has revoked a key
@@ -70,8 +74,7 @@ public final class KeyCheck {
             List<Finding> left = await(watch, () -> {
                 // Another command may change the file meanwhile, and nodes then skip to that change.
                 ClusterFolder now = ClusterFolder.open(folder.path());
-                List<Finding> all =
-                        ask(now, admin.with(now.config()), now.config().processes());
+                List<Finding> all = exchange(now, admin.with(now.config()));
                 if (all.stream().anyMatch(node -> node.state == State.TAKEN || node.state == State.DIFFERS)) {
                     Dormancy.noteRunning(now);
                 }
@@ -88,15 +91,15 @@ public final class KeyCheck {
                 if (revokes && !neverStarted && left.stream().anyMatch(node -> node.state == State.UNSTARTED)) {
                     throw new ClusterException(
                             "no node answers, and nodes that run from another copy of this folder would"
-                                    + " still accept a revoked key. Copy cluster.toml to their hosts, and run `stillframe key check`."
+                                    + " still accept a revoked key. Run `stillframe key check` when they are in reach."
                                     + " If no node has ever started, nothing is left to do, and --never-started says so");
                 }
                 return "The cluster is not running. Each node takes the keys when it starts with this cluster.toml: "
                         + idsOf(left) + ".";
             }
             throw new ClusterException("these nodes have not taken the keys of cluster.toml:" + describe(left)
-                    + "\nCopy the file to their hosts, let their user read it, and start those that are down."
-                    + " Then run `stillframe key check`");
+                    + "\nA node takes them as soon as it reaches one that has them. Start those that are down,"
+                    + " and run `stillframe key check`");
         }
     }
 
@@ -200,10 +203,35 @@ public final class KeyCheck {
             }
             if (!told && waitedNanos > TIMEOUT.toNanos()) {
                 told = true;
-                watch.progress().accept("waiting for " + idsOf(left) + ". Copy the changed files to other hosts now");
+                watch.progress().accept("waiting for " + idsOf(left));
             }
             LockSupport.parkNanos(POLL.toNanos());
         }
+    }
+
+    /** Only a node that has answered as itself is told, and then asked again. */
+    private static List<Finding> exchange(ClusterFolder folder, AdminClient admin) {
+        List<Member> members = folder.config().processes();
+        if (folder.recordedVersion() < Version.CURRENT) {
+            return ask(folder, admin, members);
+        }
+        Keyring own = folder.config().keyFile().keyring();
+        var heard = new AtomicReference<>(own);
+        List<Finding> findings = members.stream()
+                .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Member member) -> {
+                    Finding before = ask(folder, admin, member);
+                    if (before.state != State.TAKEN && before.state != State.DIFFERS) {
+                        return before;
+                    }
+                    KeyExchange.tell(admin, member, own).ifPresent(keys -> heard.accumulateAndGet(keys, Keyring::and));
+                    return ask(folder, admin, member);
+                }))
+                .toList();
+        Keyring all = Objects.requireNonNull(heard.get());
+        if (!folder.config().keyFile().and(all).tables().equals(own.tables())) {
+            return ask(ClusterFileText.update(folder, file -> file.hearing(all)), admin, members);
+        }
+        return findings;
     }
 
     private static List<Finding> ask(ClusterFolder folder, AdminClient admin, List<Member> members) {

@@ -1,6 +1,7 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Secrets;
+import dev.stillframe.core.base.keys.KeyFile;
 import dev.stillframe.core.runtime.call.Request;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,7 +53,8 @@ final class NewCluster {
                             clientKeys,
                             plan.names(),
                             Changes.NONE,
-                            new Revocations(needsKeys && !plan.tls(), List.of())));
+                            KeyFile.first(KeyText.tablesOf(clientKeys), needsKeys && !plan.tls())
+                                    .notes()));
             writeNodes(folder, signingKeys, seed != null);
             if (seed != null) {
                 seed.accept(folder);

@@ -5,6 +5,7 @@ import dev.stillframe.core.across.change.Enrolment;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
 import dev.stillframe.core.group.checkpoint.Checkpoint;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -32,7 +33,9 @@ record NewMachines(ClusterFolder folder, AdminClient admin) {
 
     /** A new replica of an old group is blank. A new group starts with the applications that the others run. */
     private void write(ClusterFolder next, Map<Integer, byte[]> signingKeys, boolean newGroups) {
-        var issuer = new Issuer(folder, admin.survey(folder.config().members()), false);
+        List<NodeStatus> running = admin.survey(folder.config().members());
+        var issuer = new Issuer(folder, running, false);
+        RunningLimits.requireInUse(folder.config(), running);
         Topology later = next.config().topology();
         Checkpoint first = newGroups
                 ? Founding.checkpointOf(

@@ -32,7 +32,7 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
     static final String SIGNING_KEY = "signing.key";
     static final String TLS_KEY = "tls.key";
     static final String OLDEST_EDITION = "tls.oldest";
-    /** The cluster file as it was when the node joined. */
+    /** The cluster file as it was when the node joined, or got a certificate for another host. */
     static final String OWN_FILE = "node.toml";
 
     private static final String GENERATION = "generation";
@@ -45,7 +45,7 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
         Path file = clusterFileOf(path);
         ClusterFolder cluster = file.endsWith(OWN_FILE)
                 ? new ClusterFolder(path.getParent(), ClusterFile.read(file))
-                : ClusterFolder.open(path.getParent());
+                : withAddressesIn(path.resolve(OWN_FILE), ClusterFolder.open(path.getParent()));
         String id = path.getFileName().toString();
         Member member = cluster.config().everyMember().stream()
                 .filter(each -> each.id().equals(id))
@@ -56,6 +56,21 @@ public record NodeFolder(Path path, ClusterConfig config, Member member) {
             return new NodeFolder(path, cluster.config(), member);
         }
         return cluster.node(member.node());
+    }
+
+    /** A node that has been given another host gets that with its certificate, and the file beside it may be older. */
+    private static ClusterFolder withAddressesIn(Path own, ClusterFolder beside) {
+        Roster file = beside.config().roster();
+        Roster told = Files.exists(own) ? ClusterFile.read(own).roster() : file;
+        if (told.addressEpoch() <= file.addressEpoch()) {
+            return beside;
+        }
+        List<Member> members = file.everyMember().stream()
+                .map(member -> told.hasMachineOf(member) ? told.everyMember().get(member.node()) : member)
+                .toList();
+        return new ClusterFolder(
+                beside.path(),
+                beside.config().with(new Roster(file.topology(), members, file.signers(), told.addressEpoch())));
     }
 
     /** The same folder, as this node or one of its replicas uses it under that configuration. */

@@ -5,6 +5,7 @@ import dev.stillframe.core.across.change.Progress;
 import dev.stillframe.core.base.cluster.Epoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
+import dev.stillframe.core.base.keys.Keyring;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -18,26 +19,36 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Brings a copy of the cluster file up to date. The nodes know the cluster's epoch, its machines and their dates, and the file keeps
- * only its own edits, its limits and its client keys.
+ * Brings a copy of the cluster file up to date. The nodes know the cluster's epoch, its machines, their dates and the client
+ * keys. The file keeps only its own edits and its limits.
  *
  * @param heard the rosters of the nodes that answer
  */
-public record Refresh(List<Roster> heard) {
+public record Refresh(List<Roster> heard, Keyring keys) {
+    Refresh(List<Roster> heard) {
+        this(heard, Keyring.EMPTY);
+    }
+
     /** Asks every node in the file, and those that they tell of. It hears nothing if none answers. */
     public static Refresh askAll(ClusterConfig file, AdminClient admin) {
         var heard = new ArrayList<Roster>();
         var asked = new HashSet<URI>();
+        Keyring keys = Keyring.EMPTY;
         for (ClusterConfig known = file; ; ) {
             ClusterConfig asking = known;
             List<Member> unasked = known.processes().stream()
                     .filter(node -> asked.add(asking.url(node)))
                     .toList();
             if (unasked.isEmpty()) {
-                return new Refresh(List.copyOf(heard));
+                return new Refresh(List.copyOf(heard), keys);
             }
             AdminClient there = admin.with(known);
-            heard.addAll(there.rostersStillGivenBy(there.survey(unasked)));
+            List<NodeStatus> up = there.survey(unasked).stream()
+                    .filter(node -> !node.isDown() && !node.isUnknown())
+                    .toList();
+            heard.addAll(there.rostersStillGivenBy(up));
+            keys = keys.and(
+                    KeyExchange.hear(there, up.stream().map(NodeStatus::member).toList()));
             known = new Refresh(heard).appliedTo(file, _ -> true);
         }
     }
@@ -59,7 +70,7 @@ public record Refresh(List<Roster> heard) {
         }
     }
 
-    private static UnaryOperator<ClusterConfig> changeFor(ClusterFolder folder, AdminClient admin) {
+    static UnaryOperator<ClusterConfig> changeFor(ClusterFolder folder, AdminClient admin) {
         Refresh refresh = askAll(folder.config(), admin).requireAny(admin);
         ClusterConfig known = refresh.appliedTo(folder.config());
         Optional<Progress> progress = admin.with(known).progress();
@@ -69,8 +80,12 @@ public record Refresh(List<Roster> heard) {
 
     Refresh requireAny(AdminClient admin) {
         if (heard.isEmpty()) {
-            throw new ClusterException("no node answers, so the cluster cannot say or change which nodes it has: "
-                    + admin.status().getFirst().warnings().stream().findFirst().orElse("try again"));
+            throw new ClusterException(
+                    "no node answers, so the cluster cannot say or change which nodes it has: "
+                            + admin.status().getFirst().warnings().stream()
+                                    .findFirst()
+                                    .orElse("try again")
+                            + ". If all that this file lists have left, run `stillframe config --save --from HOST:PORT` with any node's address");
         }
         return this;
     }
@@ -124,6 +139,7 @@ public record Refresh(List<Roster> heard) {
             known = known.merge(withoutRivalsOf(known, roster, replacing));
         }
         ClusterConfig merged = start.with(start.changes().with(known.signers())).with(known);
+        merged = keys.hasBegun() ? merged.hearing(keys) : merged;
         return merged.topology().epoch() > file.topology().epoch()
                 ? merged.with(merged.changes().begun())
                 : merged;

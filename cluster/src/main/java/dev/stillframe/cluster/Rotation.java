@@ -57,6 +57,9 @@ public final class Rotation {
                     if (renamed.isEmpty()) {
                         requireLatestKeys(folder, latestKeys);
                     }
+                    if (folder.config().changes().addressEpoch() > 0) {
+                        node.writeOwnFile();
+                    }
                     authority.issue(node, Edition.of(PemFile.certificate(node.tlsCertificate())));
                     DataFolder.sync(node.path());
                     renamed.add(member.id());
@@ -247,7 +250,7 @@ public final class Rotation {
     private NodeStatus requireSameNodes(NodeStatus node) {
         if (node.epoch() > folder.config().topology().epoch()) {
             throw new ClusterException(
-                    "the cluster's nodes have changed. Run `stillframe config --save`, gather the new nodes' folders here, and run this again");
+                    "the cluster's nodes have changed. Gather the new nodes' folders here, and run this again");
         }
         return node;
     }

@@ -156,7 +156,10 @@ final class TomlEdit {
 
     private void add(Table model) {
         if (now.root.entries(model.name()).isEmpty()) {
-            append(model);
+            // Beside its like. A new key then comes before the nodes, and no copy that is cut short can seem to revoke
+            // it.
+            List<Table> like = now.headed(model.name());
+            insert(model, like.isEmpty() ? now.text.length() : endOf(like.getLast()));
             return;
         }
         List<Table> others = now.array(model.name());
@@ -170,7 +173,11 @@ final class TomlEdit {
     }
 
     private void append(Table model) {
-        splice(now.text.length(), now.text.length(), "\n" + template.text.substring(model.start(), endOf(model)));
+        insert(model, now.text.length());
+    }
+
+    private void insert(Table model, int at) {
+        splice(at, at, "\n" + template.text.substring(model.start(), endOf(model)));
     }
 
     private void splice(int start, int end, String text) {

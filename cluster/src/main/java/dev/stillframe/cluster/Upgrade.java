@@ -2,6 +2,7 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.keys.Keyring;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,15 +47,27 @@ public final class Upgrade {
     /** Returns only once every node has said that it has gone on and is ready, and with false if all had already. */
     public static boolean run(ClusterFolder folder, Consent consent, Watch watch) {
         try (var admin = new AdminClient(folder)) {
-            var upgrade = new Upgrade(folder, admin, watch);
+            ClusterConfig known = asTheNodesKnowIt(folder, admin);
+            var upgrade = new Upgrade(new ClusterFolder(folder.path(), known), admin.with(known), watch);
             if (folder.recordedVersion() < Version.CURRENT) {
                 upgrade.decide(consent);
             } else if (upgrade.tellTheWaiting().isEmpty()) {
                 return false;
             }
             watch.await("the nodes to go on, and be ready", upgrade::tellTheWaiting);
+            Keyring keys = ClusterFolder.open(folder.path()).config().keyFile().keyring();
+            known.processes().forEach(node -> KeyExchange.tell(upgrade.admin, node, keys));
             return true;
         }
+    }
+
+    /** Once a cluster has gone on and has keys of its own, a copy from before the upgrade has nothing to add. */
+    private static ClusterConfig asTheNodesKnowIt(ClusterFolder folder, AdminClient admin) {
+        ClusterConfig file = folder.config();
+        return folder.recordedVersion() < Version.CURRENT
+                        && KeyExchange.hear(admin, file.processes()).hasBegun()
+                ? Refresh.askAll(file, admin).appliedTo(file)
+                : file;
     }
 
     private void decide(Consent consent) {
@@ -63,7 +76,7 @@ public final class Upgrade {
             requireFinishedChanges();
             nodes = awaitPrepared();
         }
-        ClusterConfig config = folder.config();
+        ClusterConfig config = folder.config().hearing(Keyring.EMPTY);
         long lastFrame = nodes.stream().mapToLong(NodeStatus::clockMicros).max().orElseThrow();
         if (nodes.stream().noneMatch(Upgrade::hasGoneOn)) {
             requireFit(config.topology(), nodes, consent);

@@ -89,7 +89,7 @@ public record UserTerms(
                 + ("user_watches = " + watches + " # each user's open watches, on each node\n");
     }
 
-    private static void requirePlain(String name, String value) {
+    static void requirePlain(String name, String value) {
         if (value.isBlank() || value.chars().anyMatch(c -> Character.isISOControl(c) || c == '"' || c == '\\')) {
             throw new ClusterException(name + " must be a text without quotes, backslashes or control characters");
         }

@@ -115,20 +115,23 @@ class ClusterFileEditTest {
         assertThat(ClusterFolder.open(folder.path()).config().revocations().keys())
                 .hasSize(2)
                 .allMatch(entry -> entry.startsWith("client:"));
-        assertSameBut(List.of("client_keys", "revoked_keys"), before, style);
+        assertSameBut(List.of("client_keys", "revoked_keys", "granted_keys", "replaced_grants"), before, style);
     }
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "INLINE_ON_ONE_LINE")
-    void addingAKeyAndRevokingItLeavesEveryByteAndAddsOneLine(Style style) throws IOException {
+    void addingAKeyAndRevokingItLeavesEveryByteButItsNotes(Style style) throws IOException {
         ClusterFolder folder = create(style::of);
         String before = text();
 
         ClientKeys.add(folder, "shop", false, false, true, List.of("cart"));
         ClientKeys.revoke(folder, "shop");
 
-        assertThat(text().replaceFirst("revoked_keys = \\[\"shop:\\w+\"].*\\R", ""))
-                .isEqualTo(before);
+        String notes = ".*(revoked_keys|replaced_grants|granted_keys).*\\R";
+        assertThat(text().replaceAll(notes, "")).isEqualTo(before.replaceAll(notes, ""));
+        assertThat(text()).containsPattern("revoked_keys = \\[\"shop:\\w+\"]");
+        assertThat(TomlEdit.tree(text()).get("granted_keys"))
+                .isEqualTo(TomlEdit.tree(before).get("granted_keys"));
     }
 
     @ParameterizedTest

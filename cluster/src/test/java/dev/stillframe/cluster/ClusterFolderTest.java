@@ -117,7 +117,9 @@ class ClusterFolderTest {
 
         assertThat(stored.sha256()).isEqualTo(ClientKey.hash(key));
         assertThat(List.of("cart", "carts", "auth")).map(stored::mayCall).containsExactly(true, false, false);
-        assertThat(Files.readString(dir.resolve("cluster.toml")).replaceFirst("revoked_keys = \\[\"shop:\\w+\"].*", ""))
+        assertThat(Files.readString(dir.resolve("cluster.toml"))
+                        .replaceFirst("revoked_keys = \\[\"shop:\\w+\"].*", "")
+                        .replaceFirst("replaced_grants = \\[\"\\w+\"].*", ""))
                 .isEqualToIgnoringNewLines(before);
         assertThatThrownBy(() -> ClientKeys.revoke(ClusterFolder.open(dir), "admin"))
                 .hasMessageContaining("the only admin key");

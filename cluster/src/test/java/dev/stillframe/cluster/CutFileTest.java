@@ -3,6 +3,7 @@ package dev.stillframe.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,16 @@ class CutFileTest {
                     .allMatch(each -> each.readsOnly() && each.services().equals(key.services()));
         }
         assertThat(ClusterFile.parse(whole).clientKeys().getLast().name()).isEqualTo("auditor");
+    }
+
+    @Test
+    void noCutSeemsToRevokeAKeyThatACommandAdded(@TempDir Path dir) throws IOException {
+        ClientKeys.add(ClusterPlan.loopback(1, 1, 7000).create(dir), "auditor", false, false, true, List.of());
+        String whole = Files.readString(dir.resolve(ClusterFile.NAME));
+
+        for (int length = whole.indexOf("[[client_keys]]"); length <= whole.length(); length++) {
+            assertThat(keysOf(whole.substring(0, length)).size()).isIn(0, 3);
+        }
     }
 
     private static List<ClientKey> keysOf(String text) {

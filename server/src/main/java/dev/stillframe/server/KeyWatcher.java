@@ -4,75 +4,84 @@ import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFile;
+import dev.stillframe.cluster.KeyText;
 import dev.stillframe.cluster.NodeFolder;
-import dev.stillframe.cluster.Revocations;
 import dev.stillframe.cluster.RevocationsFile;
 import dev.stillframe.cluster.TextFile;
+import dev.stillframe.core.base.keys.HeldKeys;
+import dev.stillframe.core.base.keys.KeyFile;
+import dev.stillframe.core.base.keys.KeyTable;
+import dev.stillframe.core.base.keys.Keyring;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the client keys from the cluster file again when it changes, so that revoking one needs no restart. It remembers what has been
- * revoked, by that file or by a peer's word, so that no older file undoes that. Only its constructor and {@link #run} wait for
- * the disk. One thread at a time may run it, and any may use the rest.
+ * Keeps the node's {@link HeldKeys}: it adds what peers and commands tell it and what the cluster file comes to say, and records the sum.
+ * Only its constructor and {@link #run} wait for the disk. One thread at a time may run it, and any may use the rest.
  */
 final class KeyWatcher implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(KeyWatcher.class);
 
+    interface Listener {
+        /** {@code needed} is whether every call needs a key. */
+        void take(List<ClientKey> accepted, boolean needed, Keyring known);
+    }
+
     private final NodeFolder folder;
-    private final BiConsumer<List<ClientKey>, Boolean> keys;
-    private final Consumer<Revocations> tellPeers;
-    private volatile Revocations known;
-    private volatile Revocations recorded;
+    private final BooleanSupplier vouched;
+    private final Listener listener;
+    private volatile HeldKeys held;
+    private volatile HeldKeys recorded;
     private volatile boolean recordDue;
     private Path file;
     private ClusterConfig config;
 
     /** By its text, not by its time, which a copy may keep or round, and which two writes may share. */
-    private volatile @Nullable String seen;
+    private @Nullable String seen;
 
-    private volatile String problem = "";
+    /** A text with edits by hand, which the last run read for the first time. */
+    private @Nullable String unsettled;
+
+    private volatile String fileProblem = "";
+    private volatile String editProblem = "";
     private volatile String recordProblem = "";
 
-    /** {@code keys} is told those that count, and whether every call needs one, first before this returns. */
-    KeyWatcher(NodeFolder folder, BiConsumer<List<ClientKey>, Boolean> keys, Consumer<Revocations> tellPeers) {
+    /** The listener is first told before this returns. */
+    KeyWatcher(NodeFolder folder, BooleanSupplier vouched, Listener listener) {
+        this.vouched = vouched;
         this.file = folder.clusterFile();
         this.folder = folder;
-        this.keys = keys;
-        this.tellPeers = tellPeers;
-        known = RevocationsFile.read(folder);
-        recorded = known;
+        this.listener = listener;
+        held = RevocationsFile.read(folder);
+        recorded = held;
         config = folder.config();
         take(config);
         record();
     }
 
-    /** The keys that these end are refused by the time that it returns. The next run records them. */
-    synchronized void hear(Revocations heard) {
-        Revocations merged = known.and(heard);
-        if (!merged.equals(known)) {
-            known = merged;
-            take(config);
-            seen = null; // So that a damaged file is complained of again.
+    /** These count by the time that it returns, with all that it then knows. The next run records them. */
+    synchronized Keyring hear(Keyring heard) {
+        HeldKeys merged = held.hear(heard);
+        if (!merged.equals(held)) {
+            held = merged;
+            enforce();
         }
+        return held.keyring();
     }
 
-    /** Whether every revocation that it enforces would outlast a crash. */
+    /** Whether every change that it enforces would outlast a crash. */
     boolean hasRecorded() {
-        return recorded.equals(known);
+        return recorded.equals(held);
     }
 
-    /** Why it keeps keys that may not be the file's, or nothing. */
+    /** Why it does not go by all that its file says, or nothing. */
     String problem() {
-        return recordProblem.isEmpty() ? problem : recordProblem;
+        return !recordProblem.isEmpty() ? recordProblem : fileProblem.isEmpty() ? editProblem : fileProblem;
     }
 
     @Override
@@ -92,11 +101,19 @@ final class KeyWatcher implements Runnable {
         if (text.equals(seen)) {
             return;
         }
-        boolean first = seen == null && problem.isEmpty();
-        seen = text;
+        boolean first = seen == null && fileProblem.isEmpty();
         try {
-            take(ClusterFile.parse(text));
-            if (!first && problem.isEmpty()) {
+            ClusterConfig read = ClusterFile.parse(text);
+            requireOwnCluster(read);
+            if (!first
+                    && !text.equals(unsettled)
+                    && !read.keyFile().editedNames().isEmpty()) {
+                unsettled = text; // A copy that is half written may lack a table, and a revocation is for good.
+                return;
+            }
+            take(read);
+            fileProblem = "";
+            if (!first) {
                 LOG.info(
                         "read the client keys again; changed limits and addresses in {} need a restart",
                         ClusterFile.NAME);
@@ -104,24 +121,39 @@ final class KeyWatcher implements Runnable {
         } catch (IOException | RuntimeException e) {
             complain(e);
         }
+        seen = text;
+        unsettled = null;
+    }
+
+    /** Another cluster's keys would spread to every node. */
+    private void requireOwnCluster(ClusterConfig read) {
+        byte[] founder = folder.config().member(0).publicKeys().getFirst();
+        if (!read.member(0).hasHad(founder)) {
+            throw new ClusterException("it is another cluster's file");
+        }
     }
 
     private synchronized void take(ClusterConfig read) {
         config = read;
-        known = known.and(config.revocations());
-        tellPeers.accept(known);
-        Map<Boolean, List<ClientKey>> ended = config.clientKeys().stream()
-                .collect(Collectors.partitioningBy(key -> known.ends(key, config.revocations())));
-        keys.accept(ended.getOrDefault(false, List.of()), config.needsKeys() || known.keysRequired());
-        List<String> names = ended.getOrDefault(true, List.of()).stream()
-                .map(ClientKey::name)
-                .toList();
-        note(
-                names.isEmpty()
+        held = held.read(read.keyFile(), vouched.getAsBoolean());
+        enforce();
+    }
+
+    private void enforce() {
+        KeyFile own = config.keyFile();
+        List<KeyTable> accepted = held.accepted(own);
+        listener.take(
+                KeyText.keysOf(accepted, config.clientKeys()),
+                config.needsKeys() || held.keyring().revocations().keysRequired(),
+                held.keyring());
+        List<String> overruled = own.overruledIn(accepted);
+        editProblem = warned(
+                editProblem,
+                overruled.isEmpty()
                         ? ""
-                        : "refusing the revoked keys " + names + ", though " + file
-                                + " lists them. Copy the newest file there. To use such a name for a new key, that file needs the revoked_keys of "
-                                + folder.data().resolve(RevocationsFile.NAME));
+                        : "the keys " + overruled + " do not have all that " + file
+                                + " gives them, since the cluster has"
+                                + " changed or revoked them. Edit what `stillframe config` prints, and `stillframe apply` that");
         recordDue = true;
     }
 
@@ -133,24 +165,20 @@ final class KeyWatcher implements Runnable {
             return;
         }
         recordDue = false;
-        Revocations now = known;
+        HeldKeys now = held;
         try {
             RevocationsFile.write(folder, now);
             recorded = now;
             recordProblem = "";
         } catch (IOException e) {
             recordDue = true;
-            recordProblem =
-                    warned(recordProblem, "cannot record which keys are revoked: " + ClusterException.reason(e));
+            recordProblem = warned(recordProblem, "cannot record the client keys: " + ClusterException.reason(e));
         }
     }
 
     private void complain(Exception cause) {
-        note("keeping the old client keys: " + file + ": " + ClusterException.reason(cause));
-    }
-
-    private void note(String now) {
-        problem = warned(problem, now);
+        fileProblem =
+                warned(fileProblem, "keeping the old client keys: " + file + ": " + ClusterException.reason(cause));
     }
 
     private static String warned(String before, String now) {

@@ -127,12 +127,13 @@ final class NodeLoop {
 
         long heapBytes = Runtime.getRuntime().maxMemory();
         RosterFile.requireOwnGeneration(folder);
-        nodeKeys = NodeKeys.read(folder);
-        tls = new Tls.Latest(nodeKeys.tls());
         DataFolder data = DataFolder.lock(folder.data());
+        rosterFile = new RosterFile(folder, data);
+        NodeFolder addressed = rosterFile.withOwnAddress();
+        nodeKeys = NodeKeys.read(addressed);
+        tls = new Tls.Latest(nodeKeys.tls());
         Identity.check(folder, data);
         folder.sync();
-        rosterFile = new RosterFile(folder, data);
         var conversion = new Conversion(folder, data);
         if (conversion.isDue()) {
             new UpgradePause(conversion, rosterFile, nodeKeys, options).run();
@@ -182,23 +183,25 @@ final class NodeLoop {
                 replica.counters()::failed,
                 membership::isVouchedFor,
                 settings::secrets);
-        var keys = new KeyWatcher(
-                folder,
-                (accepted, needed) -> {
-                    knownKeys.replace(
-                            accepted, needed); // First, since the node confirms a change once its access has it.
-                    access.replaceKeys(accepted, needed);
-                },
-                known -> {
-                    knownKeys.hear(known);
-                    loop.execute(() -> membership.revoke(known));
-                });
-        membership.enforceRevocationsWith(keys::hear);
+        var keys = new KeyWatcher(folder, membership::isVouchedFor, (accepted, needed, known) -> {
+            knownKeys.replace(accepted, needed); // First, since the node confirms a change once its access has it.
+            knownKeys.hear(known);
+            access.replaceKeys(accepted, needed);
+            loop.execute(() -> membership.learnKeys(known));
+        });
+        membership.enforceKeysWith(keys::hear);
         keys.run(); // A disk that was just set aside took the record along.
         access.confirmRevocationsWhen(keys::hasRecorded);
         var controls = new NodeControls(
                 () -> folder.replica(membership.config(), self.node()),
                 links::announce,
+                told -> {
+                    var known = keys.hear(told);
+                    if (!keys.hasRecorded()) {
+                        aside.execute(keys);
+                    }
+                    return known;
+                },
                 options.allowFaults() ? this::inject : null,
                 this::stop,
                 membership::vouch);
@@ -247,7 +250,7 @@ final class NodeLoop {
                         replica::tryToParse,
                         thread -> stalls.add(thread, turnNanos)));
         replica.rehearsal().playWith(lanes.player(self, access.ownKey()));
-        var ownKeys = new NodeKeys.Watcher(folder, nodeKeys, later -> loop.execute(() -> rotate(later)));
+        var ownKeys = new NodeKeys.Watcher(addressed, nodeKeys, later -> loop.execute(() -> rotate(later)));
         heap = new HeapTarget(laneCount + held.size() / 2);
         lendToStore();
         chores = () -> {

@@ -90,6 +90,22 @@ record RosterFile(NodeFolder folder, DataFolder data) {
         return folder.config().with(roster);
     }
 
+    /** The folder with the host that the cluster last gave this node, which its certificate must name. */
+    NodeFolder withOwnAddress() throws IOException {
+        Roster known;
+        try {
+            known = newest();
+        } catch (ClusterException _) {
+            return folder; // The disk may be another node's, which the check of its identity says better.
+        }
+        return known.generationOf(folder.member().node()) == folder.member().generation()
+                ? new NodeFolder(
+                        folder.path(),
+                        folder.config(),
+                        known.everyMember().get(folder.member().node()))
+                : folder;
+    }
+
     /** Whether the disk is from when its group had one replica. */
     boolean isOutgrown() throws IOException {
         Roster kept = read(NAME);

@@ -3,13 +3,14 @@ package dev.stillframe.server;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Identity;
+import dev.stillframe.cluster.KeyText;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Preparation;
-import dev.stillframe.cluster.Revocations;
 import dev.stillframe.cluster.RevocationsFile;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
+import dev.stillframe.core.base.keys.HeldKeys;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.server.conversion.Conversion;
 import dev.stillframe.server.http.HttpBudget;
@@ -77,8 +78,8 @@ final class UpgradePause implements Inbox {
             rosterFile.requireMember(heard);
             return true;
         });
-        Revocations revoked = RevocationsFile.read(folder).and(config.revocations());
-        membership.revoke(revoked);
+        HeldKeys held = RevocationsFile.read(folder).read(config.keyFile(), false);
+        membership.learnKeys(held.keyring());
         var access = new Access(
                 config,
                 Identity.fingerprintOf(folder),
@@ -86,10 +87,8 @@ final class UpgradePause implements Inbox {
                 () -> options.trustOwnKeys() || membership.isVouchedFor(),
                 keys::secrets);
         access.replaceKeys(
-                config.clientKeys().stream()
-                        .filter(key -> !revoked.ends(key, config.revocations()))
-                        .toList(),
-                config.needsKeys() || revoked.keysRequired());
+                KeyText.keysOf(held.accepted(config.keyFile()), config.clientKeys()),
+                config.needsKeys() || held.keyring().revocations().keysRequired());
         this.links = new Links(
                 membership, self, keys::secrets, heapBytes, transport, keys.tls(), Thread::startVirtualThread, this);
         this.routes = new WaitingRoutes(

@@ -9,9 +9,9 @@ import dev.stillframe.cluster.ClusterFile;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.NodeFolder;
-import dev.stillframe.cluster.Revocations;
 import dev.stillframe.cluster.RevocationsFile;
 import dev.stillframe.cluster.UserTerms;
+import dev.stillframe.core.base.keys.Keyring;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +45,7 @@ class KeyWatcherTest {
         assertThat(keys).map(ClientKey::name).containsExactly("admin");
         watcher = start(dir);
         assertThat(keys).map(ClientKey::name).containsExactly("admin");
-        assertThat(watcher.problem()).contains("[admin, client, web]");
+        assertThat(watcher.problem()).isEmpty();
 
         Files.writeString(file, newest);
         addUsers(folder);
@@ -89,7 +89,7 @@ class KeyWatcherTest {
         ClientKeys.finishRotation(folder, "client");
         ClusterConfig finished = ClusterFolder.open(dir).config();
 
-        watcher.hear(finished.revocations());
+        watcher.hear(finished.keyFile().keyring());
 
         assertThat(keys).usingRecursiveComparison().isEqualTo(finished.clientKeys());
     }
@@ -100,12 +100,12 @@ class KeyWatcherTest {
         NodeFolder node = folder.node(0);
         KeyWatcher watcher = start(dir);
         ClientKeys.revoke(folder, "client");
-        Revocations heard = ClusterFolder.open(dir).config().revocations();
+        Keyring heard = ClusterFolder.open(dir).config().keyFile().keyring();
         Files.delete(dir.resolve(ClusterFile.NAME));
 
         watcher.hear(heard);
         assertThat(keys).map(ClientKey::name).containsExactly("admin");
-        assertThat(RevocationsFile.read(node).keys()).isEmpty();
+        assertThat(RevocationsFile.read(node).keyring().revocations().keys()).isEmpty();
         assertThat(watcher.hasRecorded()).isFalse();
 
         Path record = node.data().resolve(RevocationsFile.NAME);
@@ -117,7 +117,7 @@ class KeyWatcherTest {
 
         Files.delete(record);
         watcher.run();
-        assertThat(RevocationsFile.read(node)).isEqualTo(heard);
+        assertThat(RevocationsFile.read(node).keyring()).isEqualTo(heard);
         assertThat(watcher.hasRecorded()).isTrue();
     }
 
@@ -157,14 +157,65 @@ class KeyWatcherTest {
         assertThat(keys).map(ClientKey::name).containsExactly("admin");
     }
 
+    @Test
+    void aTableThatIsDeletedByHandStaysGoneButNotOneThatACopyLacksForAMoment(@TempDir Path dir) throws IOException {
+        ClusterPlan.loopback(1, 1, 7000).create(dir);
+        Path file = dir.resolve(ClusterFile.NAME);
+        String whole = Files.readString(file);
+        String without = whole.replaceFirst("(?s)\\[\\[client_keys]]\nname = \"client\".*?\n\n", "");
+        KeyWatcher watcher = start(dir);
+        watcher.run();
+
+        for (String text : List.of(without, whole, whole)) {
+            Files.writeString(file, text);
+            watcher.run();
+        }
+        assertThat(keys).map(ClientKey::name).containsExactly("admin", "client");
+
+        for (String text : List.of(without, without, whole)) {
+            Files.writeString(file, text);
+            watcher.run();
+        }
+        start(dir);
+        assertThat(keys).map(ClientKey::name).containsExactly("admin");
+    }
+
+    @Test
+    void anEditOfAnOldFileOnlyTakesAwayAndSaysSo(@TempDir Path dir) throws IOException {
+        ClusterPlan.loopback(1, 1, 7000).create(dir);
+        Path file = dir.resolve(ClusterFile.NAME);
+        String old = Files.readString(file);
+        Files.writeString(file, old.replaceFirst("(?s)(name = \"client\".*?reads_only = )false", "$1true"));
+        Keyring narrowed = ClusterFolder.open(dir).config().keyFile().keyring();
+        Files.writeString(file, old.replaceFirst("(?s)(name = \"client\".*?services = )\\[]", "$1[\"kv\"]"));
+        KeyWatcher watcher = start(dir);
+
+        watcher.hear(narrowed);
+
+        assertThat(keys.getLast().readsOnly()).isTrue();
+        assertThat(keys.getLast().services()).containsExactly("kv");
+        assertThat(watcher.problem()).contains("[client]", "stillframe apply");
+    }
+
+    @Test
+    void anotherClustersFileGivesNoKey(@TempDir Path dir, @TempDir Path other) throws IOException {
+        List<ClientKey> own =
+                ClusterPlan.loopback(1, 1, 7000).create(dir).config().clientKeys();
+        ClusterPlan.loopback(1, 1, 7000).create(other);
+        KeyWatcher watcher = start(dir);
+
+        Files.writeString(dir.resolve(ClusterFile.NAME), Files.readString(other.resolve(ClusterFile.NAME)));
+        watcher.run();
+
+        assertThat(keys).usingRecursiveComparison().isEqualTo(own);
+        assertThat(watcher.problem()).contains("another cluster's");
+    }
+
     private KeyWatcher start(Path dir) {
-        return new KeyWatcher(
-                ClusterFolder.open(dir).node(0),
-                (read, mustBear) -> {
-                    keys = read;
-                    needed = mustBear;
-                },
-                _ -> {});
+        return new KeyWatcher(ClusterFolder.open(dir).node(0), () -> true, (read, mustBear, _) -> {
+            keys = read;
+            needed = mustBear;
+        });
     }
 
     private static void addUsers(ClusterFolder folder) {

@@ -21,7 +21,7 @@ class KeyChangeTest {
     Path dir;
 
     @Test
-    void nodesWithTheirOwnCopyAreNamedUntilTheyHaveReadIt() throws IOException {
+    void withNoAdminKeyNodesAreNamedUntilTheyHaveReadTheFile() throws IOException {
         Path desk = TestCluster.plan(1, 1).withTls().create(dir.resolve("desk")).path();
         Cli prepared = run("key add contractor", desk);
         String key = prepared.output().strip();
@@ -30,21 +30,21 @@ class KeyChangeTest {
         Path hostsFile = host.resolve(ClusterFile.NAME);
 
         try (TestCluster cluster = TestCluster.start(ClusterFolder.open(host))) {
+            Files.move(desk.resolve("admin.key"), dir.resolve("admin.key"));
             assertThat(run("key revoke contractor --wait-s 0", desk).complaint())
-                    .contains("cluster.toml is changed", "g0-r0: it still accepts", "contractor");
+                    .contains("cluster.toml is changed", "g0-r0: ", "may still accept a revoked key");
+            Files.move(dir.resolve("admin.key"), desk.resolve("admin.key"));
             assertThat(run("status", desk).output())
-                    .contains("g0-r0: it still accepts")
+                    .contains("g0-r0: it still accepts", "contractor")
                     .doesNotContain("healthy");
             assertThat(withOtherKeys(desk)).containsExactly("g0-r0");
 
             Files.writeString(hostsFile, Files.readString(desk.resolve(ClusterFile.NAME)) + "oops\n");
-            eventually(
-                    "it says why",
-                    () -> run("key check --wait-s 0", desk).complaint().contains("is not TOML"));
+            eventually("it says why", () -> run("status", desk).output().contains("is not TOML"));
 
             Files.copy(desk.resolve(ClusterFile.NAME), hostsFile, REPLACE_EXISTING);
+            eventually("it has read the file", () -> statusOf(cluster, 0, key) == 401);
             run("key check", desk).output();
-            assertThat(statusOf(cluster, 0, key)).isEqualTo(401);
             assertThat(run("status", desk).output()).contains("g0: healthy");
             assertThat(withOtherKeys(desk)).isEmpty();
             assertThat(TestCluster.Result.of(cluster.get(0, "/v1/keys", "Authorization", "Bearer " + key))
@@ -80,6 +80,41 @@ class KeyChangeTest {
             eventually("it has the keys", () -> run("key check", dir).status() == 0);
             assertThat(statusOf(cluster, 2, cluster.folder().clientKey())).isEqualTo(401);
         }
+    }
+
+    @Test
+    void keysChangeWithNoFileCopiedAlsoWhileTheFirstGroupIsDown() throws IOException {
+        Path desk = TestCluster.plan(2, 1).withTls().create(dir.resolve("desk")).path();
+        Path other = copy(desk, dir.resolve("other"));
+        Path host = copy(desk, dir.resolve("host"));
+        Path edited = dir.resolve("edited.toml");
+
+        try (TestCluster cluster = TestCluster.start(ClusterFolder.open(host))) {
+            String key = run("key add shop --admin", desk).output().strip();
+            assertThat(Stream.of(0, 1).map(node -> adminStatusOf(cluster, node, key)))
+                    .containsOnly(200);
+
+            String printed = run("config", other).output();
+            Files.writeString(edited, printed.replaceFirst("(?s)(name = \"shop\".*?admin = )true", "$1false"));
+            assertThat(run("apply " + edited, other).output()).contains("'shop' is changed");
+            assertThat(Stream.of(0, 1).map(node -> adminStatusOf(cluster, node, key)))
+                    .containsOnly(403);
+            Files.writeString(edited, printed.replaceFirst("(?s)(name = \"shop\".*?proofs = )false", "$1true"));
+            assertThat(run("apply " + edited, other).complaint()).contains("nothing was changed", "[shop]");
+
+            cluster.nodes.kill(0);
+            assertThat(run("key revoke shop --wait-s 2", desk).complaint()).contains("g0-r0: cannot reach");
+            assertThat(statusOf(cluster, 1, key)).isEqualTo(401);
+            cluster.nodes.start(0);
+            eventually(
+                    "its peer has told it",
+                    () -> !cluster.admin().status(0).isDown() && statusOf(cluster, 0, key) == 401);
+        }
+    }
+
+    private static int adminStatusOf(TestCluster cluster, int node, String key) {
+        return cluster.get(node, "/v1/admin/status", "Authorization", "Bearer " + key)
+                .statusCode();
     }
 
     private static int statusOf(TestCluster cluster, int node, String key) {

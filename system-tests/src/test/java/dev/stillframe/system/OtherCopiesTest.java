@@ -12,7 +12,6 @@ import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,14 +33,18 @@ class OtherCopiesTest {
             Cli.run("group", "add", "--cluster", folder).output();
             Cli.run("move", "cell-0", "g1", "--cluster", folder).output();
 
-            assertThat(List.of("messages list", "timers list", "bootstrap"))
-                    .allSatisfy(command ->
-                            assertThat(run(command, stale).complaint()).contains("out of date"));
+            assertThat(List.of("messages list", "timers list", "bootstrap")).allSatisfy(command -> {
+                Path desk = deskOf(stale, command.replace(' ', '-'));
+                run(command, desk).output();
+                assertThat(ClusterFolder.open(desk).config().topology().groupNumbers())
+                        .containsExactly(0, 1);
+            });
             run("messages list", folder).output();
 
             // What an earlier release saved with the stale file.
             Path backup = dir.resolve("backup");
-            Cli.run("backup", backup, "--cluster", folder).output();
+            Cli.run("backup", backup, "--cluster", stale).output();
+            assertThat(backup.resolve("backup.toml")).content().contains("\ngroups = 2");
             edit(
                     backup.resolve("backup.toml"),
                     text -> text.replace("\ngroups = 2", "\ngroups = 1").replaceAll("(g1|checksum) = .*\n", ""));
@@ -74,13 +77,6 @@ class OtherCopiesTest {
             run("replace g0-r1 --host 127.0.0.1", folder).output();
             cluster.nodes.start(1);
             eventually("it is ready", () -> cluster.admin().status(1).isReady());
-            assertThat(run("rotate cluster-key --wait-s 2", unreplaced).complaint())
-                    .contains("out of date");
-
-            Files.copy(
-                    folder.resolve("cluster.toml"),
-                    unreplaced.resolve("cluster.toml"),
-                    StandardCopyOption.REPLACE_EXISTING);
             assertThat(run("rotate cluster-key --wait-s 2", unreplaced).complaint())
                     .contains("g0-r1", "from before `stillframe replace`");
         }

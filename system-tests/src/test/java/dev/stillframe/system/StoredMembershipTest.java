@@ -50,8 +50,12 @@ class StoredMembershipTest {
                 run(folder, "move", "cell-0", "g1").output();
                 cluster.succeed(0, "update/cell-0/put", PUT);
 
-                assertThat(run(folder, "key", "add", "later", "--wait-s", 2).complaint())
-                        .contains("g1-r0");
+                String key = run(folder, "key", "add", "later").output().strip();
+                try (var later = new AdminClient(ClusterFolder.open(folder), key)) {
+                    assertThat(later.send(1, later.request(1, "/v1/nodes"), TestCluster.PATIENCE)
+                                    .statusCode())
+                            .isEqualTo(200);
+                }
                 Files.copy(
                         folder.resolve(ClusterFile.NAME),
                         host.resolve(ClusterFile.NAME),

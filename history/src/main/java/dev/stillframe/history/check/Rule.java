@@ -54,6 +54,8 @@ public enum Rule {
     RECOVERS("P8", "once the faults end, every replica catches up and every message is delivered"),
     ZONES_ARE_SPARED("P14", "no change gives one zone half of a group's votes, or all readers"),
     REPAIRS_KEEP_COPIES("P14", "a repair shuts a disk out only once a majority of the others holds all that it did"),
+    ENDED_KEYS_STAY_ENDED(
+            "Security", "every change of a client key counts, and no old file or disk gives back what one took away"),
     NO_CRASH("P8", "a replica stops only when a fault stops it"),
     RIGHT_TIME("P10", "no minority's clocks put the time of services and timers ahead"),
     RESTORE_KEEPS_ITS_TIME(

@@ -3,19 +3,19 @@ package dev.stillframe.server.link;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
-import dev.stillframe.cluster.Revocations;
 import dev.stillframe.cluster.Roster;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.keys.Keyring;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Who is in the cluster, and which client keys it has revoked, as far as this node knows. It starts from the cluster file, and
+ * Who is in the cluster, and which client keys it has, as far as this node knows. It starts from the cluster file, and
  * only moves on. The node's thread changes it, and any may read its {@link #config}.
  */
 public final class Membership {
@@ -26,11 +26,11 @@ public final class Membership {
 
     private final Predicate<Roster> take;
     private volatile ClusterConfig config;
-    private Revocations revocations;
-    private Consumer<Revocations> enforce = _ -> {};
+    private Keyring keys = Keyring.EMPTY;
+    private UnaryOperator<Keyring> enforce = heard -> heard;
     private byte[] notice;
 
-    /** The peers whose revocations it has taken since its start. */
+    /** The peers whose keys it has taken since its start. */
     private final BitSet metPeers = new BitSet();
 
     private volatile boolean vouched;
@@ -39,20 +39,20 @@ public final class Membership {
     public Membership(ClusterConfig config, Predicate<Roster> take) {
         this.config = config;
         this.take = take;
-        this.revocations = config.revocations();
+
         this.vouched = config.topology().processes().size() == 1;
-        this.notice = new Notice(config.roster(), revocations, vouched).toBytes();
+        this.notice = new Notice(config.roster(), keys, vouched).toBytes();
     }
 
-    /** {@code enforce} is told of all revocations now, and of each further one before the batch that follows it. */
-    public void enforceRevocationsWith(Consumer<Revocations> enforce) {
+    /** {@code enforce} is told of a peer's keys before the batch that follows them, and returns all that it then knows. */
+    public void enforceKeysWith(UnaryOperator<Keyring> enforce) {
         this.enforce = enforce;
-        enforce.accept(revocations);
+        learnKeys(keys);
     }
 
-    /** Takes the revocations in a peer's notice. */
+    /** Takes the keys in a peer's notice. */
     void hear(Notice ofPeer) {
-        revoke(ofPeer.revocations());
+        learnKeys(ofPeer.keys());
         if (ofPeer.vouched()) {
             vouch();
         }
@@ -98,16 +98,15 @@ public final class Membership {
     public void vouch() {
         if (!vouched) {
             vouched = true;
-            notice = new Notice(config.roster(), revocations, true).toBytes();
+            notice = new Notice(config.roster(), keys, true).toBytes();
         }
     }
 
-    public void revoke(Revocations heard) {
-        Revocations merged = revocations.and(heard);
-        if (!merged.equals(revocations)) {
-            enforce.accept(merged);
-            revocations = merged;
-            notice = new Notice(config.roster(), revocations, vouched).toBytes();
+    public void learnKeys(Keyring heard) {
+        Keyring merged = enforce.apply(keys.and(heard));
+        if (!merged.equals(keys)) {
+            keys = merged;
+            notice = new Notice(config.roster(), keys, vouched).toBytes();
         }
     }
 
@@ -144,7 +143,7 @@ public final class Membership {
             return List.of();
         }
         config = config.with(merged);
-        notice = new Notice(merged, revocations, vouched).toBytes();
+        notice = new Notice(merged, keys, vouched).toBytes();
         if (!sameNodes) {
             LOG.info("the cluster is now {}", merged.topology());
         }

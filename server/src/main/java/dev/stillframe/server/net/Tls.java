@@ -120,7 +120,7 @@ public sealed interface Tls {
             int certifiedGeneration)
             implements Tls {
         private static final String REISSUE =
-                ". Run `stillframe rotate certificates --renamed`, and copy the node's folder and cluster.toml here";
+                ". Run `stillframe rotate certificates --renamed`, and copy the node's folder here. If you changed the host in cluster.toml by hand, copy that too";
 
         private static On load(NodeFolder folder) {
             try {

@@ -2,11 +2,14 @@ package dev.stillframe.server.routes;
 
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Faults;
+import dev.stillframe.cluster.KeyExchange;
+import dev.stillframe.cluster.KeyText;
 import dev.stillframe.core.across.change.Progress;
 import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.across.message.Triage;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.keys.Keyring;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.group.catalog.Consent;
@@ -70,6 +73,8 @@ public final class AdminRoutes {
             case "/v1/admin/change" -> change(head);
             case "/v1/admin/roster" ->
                 head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(announce(body))));
+            case KeyExchange.PATH ->
+                head.post(new Route(ROSTER_BYTES, "4 MiB", (body, done) -> done.accept(exchangeKeys(body))));
             case "/v1/admin/known-roster" ->
                 head.get((_, done) -> done.accept(new Reply(
                         200,
@@ -91,6 +96,17 @@ public final class AdminRoutes {
             throw new Refusal(Code.BAD_REQUEST, "this node is a reader with no vote. Ask a replica of a group");
         }
         return route;
+    }
+
+    private Reply exchangeKeys(byte[] body) {
+        Keyring told;
+        try {
+            told = KeyText.requireSound(Keyring.parse(body));
+        } catch (ClusterException | MalformedException e) {
+            return Reply.failure(Code.BAD_REQUEST, "these are no client keys: " + ClusterException.reason(e));
+        }
+        return new Reply(
+                200, "application/octet-stream", node.keys().apply(told).toBytes());
     }
 
     private Route log(Head head) {

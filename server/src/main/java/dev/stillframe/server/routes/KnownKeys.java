@@ -1,7 +1,7 @@
 package dev.stillframe.server.routes;
 
 import dev.stillframe.cluster.ClientKey;
-import dev.stillframe.cluster.Revocations;
+import dev.stillframe.core.base.keys.Keyring;
 import dev.stillframe.core.runtime.host.KeyRights;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +15,7 @@ public final class KnownKeys implements KeyRights {
     /** The mark of a call with no key. */
     static final long KEYLESS = 1;
 
-    /** Of all keys that it has accepted since its start, or knows to be revoked. */
+    /** Of all keys that it has accepted since its start, or that the cluster has ever had. */
     private final Set<Long> heardOf = ConcurrentHashMap.newKeySet();
 
     private volatile Map<Long, ClientKey> accepted = Map.of();
@@ -30,8 +30,9 @@ public final class KnownKeys implements KeyRights {
         }
     }
 
-    public void hear(Revocations revoked) {
-        heardOf.addAll(revoked.marks());
+    /** Call it after {@link #replace}. */
+    public void hear(Keyring known) {
+        heardOf.addAll(known.marks());
     }
 
     /** It looks in the opposite order to {@link #replace}, so that a key which is being added never seems to be gone. */

@@ -8,6 +8,7 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.ClusterPlan;
 import dev.stillframe.cluster.UserTerms;
+import dev.stillframe.core.base.keys.KeyFile;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,8 +27,8 @@ class KnownKeysTest {
 
         List.of("client", "web").forEach(name -> ClientKeys.revoke(folder, name));
         ClusterConfig after = ClusterFolder.open(dir).config();
-        keys.hear(after.revocations());
         keys.replace(after.clientKeys(), true);
+        keys.hear(after.keyFile().keyring());
         assertThat(before)
                 .filteredOn(key -> keys.allow(key.mark(), "kv"))
                 .map(ClientKey::name)
@@ -36,6 +37,20 @@ class KnownKeysTest {
 
         keys.replace(List.of(before.getLast()), true);
         assertThat(keys.allow(before.getLast().mark(), "kv")).isTrue();
+    }
+
+    @Test
+    void aLeaderThatHasRestartedRefusesAKeyThatWasDeletedByHand(@TempDir Path dir) {
+        ClusterConfig before = ClusterPlan.loopback(1, 1, 7000).create(dir).config();
+        var edited = new KeyFile(before.keyFile().tables().subList(0, 1), before.keyNotes());
+
+        keys.replace(before.clientKeys().subList(0, 1), true);
+        keys.hear(edited.keyring());
+
+        assertThat(before.clientKeys())
+                .filteredOn(key -> keys.allow(key.mark(), "kv"))
+                .map(ClientKey::name)
+                .containsExactly("admin");
     }
 
     @Test

@@ -107,7 +107,8 @@ public final class Run {
                                 FollowRun.of(seed, run.coverage, trace),
                                 OldDisksRun.of(seed, run.coverage, trace),
                                 LeaseRun.of(seed, run.coverage, trace),
-                                UserRun.of(seed, run.coverage, trace))
+                                UserRun.of(seed, run.coverage, trace),
+                                KeyRun.of(seed, run.coverage, trace))
                         .flatMap(List::stream)
                         .toList());
         if (seed % PARTITIONED_ONE_SEED_IN == 1) {

@@ -40,6 +40,7 @@ class ScriptedBugsTest {
                     HistoryBugs.ALL,
                     IndexBugs.ALL,
                     JournalBugs.ALL,
+                    KeyBugs.ALL,
                     LeaderBugs.ALL,
                     LegacyBugs.ALL,
                     MessageBugs.ALL,

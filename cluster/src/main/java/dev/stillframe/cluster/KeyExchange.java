@@ -1,0 +1,40 @@
+package dev.stillframe.cluster;
+
+import dev.stillframe.core.base.keys.Keyring;
+import dev.stillframe.core.base.wire.MalformedException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+
+/** A command's way to hear the client keys that nodes know, and to tell them of its own. Any one node passes them on to the rest. */
+public final class KeyExchange {
+    public static final String PATH = "/v1/admin/keys";
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    private static final int SIDE_BY_SIDE = 128;
+
+    private KeyExchange() {}
+
+    /** All that those of these nodes know which answer. */
+    static Keyring hear(AdminClient admin, List<Member> nodes) {
+        return nodes.stream()
+                .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Member node) -> tell(admin, node, Keyring.EMPTY)))
+                .flatMap(Optional::stream)
+                .reduce(Keyring.EMPTY, Keyring::and);
+    }
+
+    /** Returns what the node then knows, or nothing if it does not answer, or does not take this admin key. */
+    static Optional<Keyring> tell(AdminClient admin, Member node, Keyring keys) {
+        HttpRequest.Builder request = admin.request(node.node(), PATH).POST(BodyPublishers.ofByteArray(keys.toBytes()));
+        try {
+            HttpResponse<byte[]> reply = admin.send(node.node(), request, TIMEOUT);
+            return reply.statusCode() == 200 ? Optional.of(Keyring.parse(reply.body())) : Optional.empty();
+        } catch (ClusterException | MalformedException _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,15 @@
+package dev.stillframe.core.base.keys;
+
+import java.util.List;
+
+/**
+ * One key, as a cluster file lists it.
+ *
+ * @param credentials what a caller shows: a secret's SHA-256 in hexadecimal digits, and during a rotation the old secret's after it. For
+ *     end users it is their tokens' issuer and audience, on two lines
+ */
+public record KeyTable(String name, List<String> credentials, Rights rights) {
+    List<String> marks() {
+        return credentials.stream().map(Marks::ofCredential).toList();
+    }
+}

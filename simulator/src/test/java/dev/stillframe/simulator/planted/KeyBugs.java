@@ -1,0 +1,64 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** One for each rule by which nodes and files agree on the client keys. */
+final class KeyBugs {
+    static final List<ScriptedBug> ALL = List.of(
+            bug(
+                    "an old file revives a secret",
+                    "Keyring",
+                    ".filter(each -> !revocations.end(each.name, each.text, each.known))",
+                    ""),
+            bug("a grant outlives its successor", "Keyring", ".filter(grant -> !ended.contains(grant.id))", ""),
+            bug("one of two rival grants wins", "Keyring", "rights = rights.and(grant.rights);", ""),
+            bug(
+                    "what no table shows stays alive",
+                    "Keyring",
+                    "granted = grants.stream()",
+                    "granted = grants.stream().filter(grant -> byName.containsKey(grant.name))"),
+            bug(
+                    "a revocation spares the secret of another copy",
+                    "Revocations",
+                    "|| !(known.contains(entry) || entry.endsWith(\"_\" + mark))",
+                    ""),
+            bug(
+                    "a deleted table leaves its secret",
+                    "KeyFile",
+                    ".filter(mark -> !left.contains(mark))",
+                    ".filter(mark -> false)"),
+            bug("no service in common means all", "Rights", "(both.isEmpty() && !services.isEmpty()) ||", ""),
+            bug("a second edit by hand is missed", "HeldKeys", "notes.equals(lastNotes) ?", "false ?"),
+            bug(
+                    "an old edit passes for a new one",
+                    "HeldKeys",
+                    "&& now.stream().noneMatch(keyring.grants()::contains)",
+                    ""),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Keyring: an old disk takes an old edit for a new one",
+                            "base/keys/HeldKeys.java",
+                            "(informed &&",
+                            "("),
+                    "EditedKeysTest",
+                    "anOldDiskDoesNotTakeAnOldEditForANewOne"),
+            bug(
+                    "an earlier release's file spreads its keys",
+                    "HeldKeys",
+                    "return hear(file.revocationsOnly());",
+                    "return hear(file.keyring());"),
+            bug(
+                    "an earlier release's file limits nothing",
+                    "HeldKeys",
+                    "? within(file, table) : table;",
+                    "? table : table;"));
+
+    private static ScriptedBug bug(String name, String file, String right, String wrong) {
+        return new ScriptedBug(
+                new PlantedBug("Keyring: " + name, "base/keys/" + file + ".java", right, wrong),
+                "dev.stillframe.simulator.run.KeyRunTest",
+                "noOldFileOrDiskGivesRightsBackAndEveryChangeCounts");
+    }
+
+    private KeyBugs() {}
+}

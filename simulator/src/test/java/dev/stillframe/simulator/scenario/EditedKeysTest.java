@@ -1,0 +1,49 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.base.keys.HeldKeys;
+import dev.stillframe.core.base.keys.KeyFile;
+import dev.stillframe.core.base.keys.KeyTable;
+import dev.stillframe.core.base.keys.Rights;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** One file is edited by hand several times, with no command between. */
+class EditedKeysTest {
+    private final KeyFile first = KeyFile.first(withRate(100), true);
+
+    @Test
+    void eachNewTextCountsOnEveryHostAndAnEarlierOneOnlyTakesAway() {
+        HeldKeys one = HeldKeys.NONE;
+        HeldKeys other = HeldKeys.NONE;
+        for (int rate : List.of(100, 200, 50, 500, 800, 200)) {
+            one = one.read(edited(rate), true);
+            other = other.hear(one.keyring()).read(edited(rate), true);
+            one = one.hear(other.keyring());
+            assertThat(one.accepted(edited(rate))).isEqualTo(withRate(rate));
+        }
+
+        assertThat(one.read(edited(800), true).accepted(edited(800))).isEqualTo(withRate(200));
+    }
+
+    @Test
+    void anOldDiskDoesNotTakeAnOldEditForANewOne() {
+        HeldKeys oldDisk = HeldKeys.NONE.read(edited(50), true);
+        HeldKeys peer = HeldKeys.NONE.read(edited(500), true).hear(oldDisk.keyring());
+
+        HeldKeys started = oldDisk.read(edited(500), false).hear(peer.keyring());
+
+        assertThat(started.accepted(edited(500))).isEqualTo(withRate(50));
+    }
+
+    private KeyFile edited(int rate) {
+        return new KeyFile(withRate(rate), first.notes());
+    }
+
+    private static List<KeyTable> withRate(int rate) {
+        var users = new Rights.Users("/jwks", "aud", false, List.of(), rate, 1);
+        return List.of(new KeyTable(
+                "web", List.of("issuer\naudience"), new Rights(false, false, false, false, List.of(), users)));
+    }
+}
