@@ -188,7 +188,9 @@ export function judge(nodes: Nodes, node: Node, attempt: Attempt, stalled: boole
   if (attempt.kind === "refused" && attempt.reason === THROTTLED_REASON) {
     nodes.refusedRead(node);
   }
-  if (attempt.kind === "lost" || (unable && stalled)) {
+  if (attempt.kind === "lost" && attempt.code === "unavailable" && !stalled) {
+    nodes.unreachable(node);
+  } else if (attempt.kind === "lost" || (unable && stalled)) {
     nodes.silent(node);
   } else if (code === "overloaded") {
     nodes.overloaded(node);

@@ -1,3 +1,4 @@
+import { Ramp } from "./ramp.js";
 import { Throttle } from "./throttle.js";
 
 const FIRST_PENALTY_MS = 1_000;
@@ -13,6 +14,7 @@ export interface Node {
   penaltyMs: number;
   avoidedUntil: number;
   readonly throttle: Throttle;
+  readonly ramp: Ramp;
 }
 
 /** A node as the cluster lists it. */
@@ -41,6 +43,7 @@ export class Nodes {
   #nearReaders: Node[] = [];
   #others: Node[] = [];
   #turn: number;
+  #covers = 0;
   /** When the first other node was needed, since a reader last served. */
   #standingInSince: number | undefined;
   #cluster: string | undefined;
@@ -61,7 +64,8 @@ export class Nodes {
       weights.set(url, reader ? Math.max(1, weight) : 0);
     }
     const all = [...weights.keys()].map(
-      (url) => this.#known.get(url) ?? { url, penaltyMs: 0, avoidedUntil: 0, throttle: new Throttle() },
+      (url) =>
+        this.#known.get(url) ?? { url, penaltyMs: 0, avoidedUntil: 0, throttle: new Throttle(), ramp: new Ramp() },
     );
     this.#known = new Map(all.map((node) => [node.url, node]));
     this.#others = all.filter((node) => weights.get(node.url) === 0);
@@ -106,6 +110,7 @@ export class Nodes {
   }
 
   served(node: Node): void {
+    node.ramp.found(this.#clockMs());
     node.penaltyMs = 0;
     if (this.#standingInSince !== undefined && this.#readers.includes(node)) {
       this.#standingInSince = undefined;
@@ -135,14 +140,33 @@ export class Nodes {
     node.throttle.refused(this.#clockMs());
   }
 
+  /** A reader that fails at once is probably restarting. It is tried every second, so that it is found before the next one stops. */
+  unreachable(node: Node): void {
+    this.silent(node);
+    if (this.#readers.includes(node)) {
+      this.refused(node);
+    }
+  }
+
   silent(node: Node): void {
+    node.ramp.lost(this.#clockMs());
     this.#avoid(node, Math.max(node.penaltyMs, FIRST_PENALTY_MS));
   }
 
   /** While a near reader is full, all zones share the reads. */
   #nextReader(passedOver: readonly Node[]): Node | undefined {
     const full = this.#nearReaders.some((node) => node.throttle.isFull(this.#clockMs()));
-    return this.#next(full ? [] : this.#nearReaders, passedOver) ?? this.#next(this.#readers, passedOver);
+    const reader = this.#next(full ? [] : this.#nearReaders, passedOver) ?? this.#next(this.#readers, passedOver);
+    return !reader || reader.ramp.admits(this.#clockMs()) ? reader : this.#coverFor(reader, passedOver);
+  }
+
+  /** A reader that can take a call of one whose share is still rising, or else that one itself. */
+  #coverFor(rising: Node, passedOver: readonly Node[]): Node {
+    const now = this.#clockMs();
+    const able = this.#readers
+      .filter((node) => node.penaltyMs === 0 && !passedOver.includes(node))
+      .filter((node) => !node.ramp.isRising(now) && !node.throttle.isFull(now));
+    return able[this.#covers++ % able.length] ?? rising;
   }
 
   #nextOther(passedOver: readonly Node[]): Node | undefined {

@@ -91,3 +91,24 @@ test("the readers of the client's zone take all calls, unless they are silent or
   nodes.silent(near);
   assert.deepEqual(picked(), new Set("x"));
 });
+
+test("a reader that has restarted is soon found, and gets its share by degrees while another can take the rest", () => {
+  const { clock, nodes, picks } = threeNodes();
+  const share = () => picks(320).replaceAll("y", "").length;
+  nodes.learn([
+    { url: "x", reader: true },
+    { url: "y", reader: true },
+  ]);
+  const restarted = nodes.pick();
+  for (let second = 0; second < 20; second++) {
+    nodes.unreachable(restarted);
+    clock.nowMs += 1_000;
+    assert.equal(share(), 1);
+  }
+  nodes.served(restarted);
+  assert.equal(share(), 10);
+  clock.nowMs += 3_000;
+  assert.equal(share(), 40);
+  nodes.unreachable(nodes.pick());
+  assert.equal(picks(4), "xxxx");
+});

@@ -200,7 +200,11 @@ final class Call {
     /** Holds a failed attempt against its node, as far as that is to blame, and gives it as a refusal. */
     static Attempt.Refused judge(Nodes nodes, Nodes.Node node, Attempt failed, boolean stalled) {
         if (failed instanceof Attempt.Lost lost) {
-            nodes.silent(node);
+            if (lost.timedOut() || stalled) {
+                nodes.silent(node);
+            } else {
+                nodes.unreachable(node);
+            }
             return Attempt.Refused.byClient(
                     lost.timedOut() ? Code.DEADLINE : Code.UNAVAILABLE, node.address.url() + ": " + lost.message());
         }

@@ -1,5 +1,6 @@
 package dev.stillframe.client;
 
+import dev.stillframe.client.throttle.Ramp;
 import dev.stillframe.client.throttle.Throttle;
 import java.net.URI;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class Nodes {
     static final class Node {
         final Address address;
         private final Throttle throttle;
+        private final Ramp ramp = new Ramp();
 
         /** Zero while the node is in good standing. */
         private long penaltyNanos;
@@ -63,6 +65,7 @@ final class Nodes {
 
     private List<Node> others = List.of();
     private long turn;
+    private long covers;
 
     /** When the first other node was needed, since a reader last served. */
     private @Nullable Long standingInSince;
@@ -141,6 +144,9 @@ final class Nodes {
     }
 
     synchronized void served(Node node) {
+        if (node.penaltyNanos != 0) {
+            node.ramp.found(nanoClock.getAsLong());
+        }
         node.penaltyNanos = 0;
         if (standingInSince != null && readers.contains(node)) {
             standingInSince = null;
@@ -170,7 +176,16 @@ final class Nodes {
         node.throttle.refused(nanoClock.getAsLong());
     }
 
+    /** A reader that fails at once is probably restarting. It is tried every second, so that it is found before the next one stops. */
+    synchronized void unreachable(Node node) {
+        silent(node);
+        if (readers.contains(node)) {
+            refused(node);
+        }
+    }
+
     synchronized void silent(Node node) {
+        node.ramp.lost(nanoClock.getAsLong());
         node.address.forget();
         stalled(node);
     }
@@ -184,7 +199,18 @@ final class Nodes {
         boolean keepsNear = !nearReaders.isEmpty()
                 && nearReaders.stream().noneMatch(node -> node.throttle.isFull(nanoClock.getAsLong()));
         Node near = keepsNear ? next(nearReaders, passedOver) : null;
-        return near != null ? near : next(readers, passedOver);
+        Node reader = near != null ? near : next(readers, passedOver);
+        return reader == null || reader.ramp.admits(nanoClock.getAsLong()) ? reader : coverFor(reader, passedOver);
+    }
+
+    /** A reader that can take a call of one whose share is still rising, or else that one itself. */
+    private Node coverFor(Node rising, List<Node> passedOver) {
+        long now = nanoClock.getAsLong();
+        List<Node> able = readers.stream()
+                .filter(node -> node.penaltyNanos == 0 && !passedOver.contains(node))
+                .filter(node -> !node.ramp.isRising(now) && !node.throttle.isFull(now))
+                .toList();
+        return able.isEmpty() ? rising : able.get((int) (covers++ % able.size()));
     }
 
     private @Nullable Node nextOther(List<Node> passedOver) {

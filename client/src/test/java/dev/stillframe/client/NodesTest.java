@@ -57,6 +57,40 @@ class NodesTest {
     }
 
     @Test
+    void aReaderThatHasRestartedIsSoonFoundAndGetsItsShareByDegrees() {
+        Nodes.Node restarted = restartedBesideAnother();
+        assertThat(picks(320).replace("y", "")).hasSize(10);
+        nowMs += 3_000;
+        assertThat(picks(320).replace("y", "")).hasSize(40);
+        nowMs += 3_000;
+        assertThat(picks(320).replace("y", "")).hasSize(160);
+
+        nodes.unreachable(restarted);
+        nowMs += 1_000;
+        nodes.served(restarted);
+        assertThat(picks(320).replace("y", "")).as("after a short absence").hasSize(160);
+    }
+
+    @Test
+    void aRestartedReaderGetsEveryCallThatNoOtherCanTake() {
+        restartedBesideAnother();
+        nodes.unreachable(nodes.pick());
+        assertThat(picks(4)).isEqualTo("xxxx");
+    }
+
+    private Nodes.Node restartedBesideAnother() {
+        nodes.learn(List.of(listed("x", 1), listed("y", 1)));
+        Nodes.Node restarted = nodes.pick();
+        for (int second = 0; second < 20; second++) {
+            nodes.unreachable(restarted);
+            nowMs += 1_000;
+            assertThat(picks(4)).containsOnlyOnce("x");
+        }
+        nodes.served(restarted);
+        return restarted;
+    }
+
+    @Test
     void onlyAFewNodesStandInForTheReadersUntilThoseStayAway() {
         nodes.learn(List.of(listed("d", 0), listed("e", 0), listed("x", 1)));
         Nodes.Node reader = nodes.pick();

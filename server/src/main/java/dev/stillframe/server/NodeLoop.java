@@ -250,6 +250,9 @@ final class NodeLoop {
                         replica::tryToParse,
                         thread -> stalls.add(thread, turnNanos)));
         replica.rehearsal().playWith(lanes.player(self, access.ownKey()));
+        if (settings.isReader()) {
+            lanes.rehearseReleases();
+        }
         var ownKeys = new NodeKeys.Watcher(addressed, nodeKeys, later -> loop.execute(() -> rotate(later)));
         heap = new HeapTarget(laneCount + held.size() / 2);
         lendToStore();
@@ -527,7 +530,7 @@ final class NodeLoop {
     private void listenIfDue() {
         if (!listening
                 && Opening.isDue(
-                        replicas.isReady(),
+                        replicas.isReady() || replica.rehearsal().isSettling(),
                         !membership.isVouchedFor(),
                         replica.clockMicros() > 0,
                         alone,

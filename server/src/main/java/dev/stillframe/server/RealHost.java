@@ -3,9 +3,11 @@ package dev.stillframe.server;
 import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.Jit;
 import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.Worker;
+import dev.stillframe.server.lane.RealJit;
 import dev.stillframe.server.link.FaultyInbox;
 import dev.stillframe.server.link.Links;
 import dev.stillframe.server.scratch.RealScratchFile;
@@ -119,6 +121,11 @@ final class RealHost implements Host {
     /** Injects a fault. */
     void missetWallClock(long errorMs) {
         wallErrorMicros = errorMs * 1000;
+    }
+
+    @Override
+    public Jit jit() {
+        return RealJit.INSTANCE;
     }
 
     @Override

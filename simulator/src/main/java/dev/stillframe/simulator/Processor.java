@@ -18,6 +18,7 @@ public final class Processor {
     private Function<Request, StepCost> steps = _ -> StepCost.FREE;
     private int cores;
     private boolean hashesApart;
+    private boolean rehearsesAnyLoad;
     private @Nullable Meter meter;
     private int replicaThread;
     private final BitSet linked = new BitSet();
@@ -38,6 +39,15 @@ public final class Processor {
     /** Each process that starts from now on treats every block as a large one, and hashes it slowly on another worker. */
     public void hashApart() {
         hashesApart = true;
+    }
+
+    /** Each process that starts from now on counts as busy with one read a second, so that it rehearses every deployment. */
+    public void rehearseAnyLoad() {
+        rehearsesAnyLoad = true;
+    }
+
+    boolean rehearsesAnyLoad() {
+        return rehearsesAnyLoad;
     }
 
     boolean hashesApart() {

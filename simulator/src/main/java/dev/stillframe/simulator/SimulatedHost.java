@@ -106,6 +106,11 @@ final class SimulatedHost implements Host {
     }
 
     @Override
+    public int leastBusyReadsPerSecond() {
+        return machine.processor().rehearsesAnyLoad() ? 1 : Host.super.leastBusyReadsPerSecond();
+    }
+
+    @Override
     public RandomGenerator random() {
         return replicaRandom;
     }

@@ -120,7 +120,7 @@ public final class Fleet {
     }
 
     private int pick(Exchange exchange, long now) {
-        int server = draw(this::lessBusyOfTwo, exchange, now);
+        int server = withinShare(draw(this::lessBusyOfTwo, exchange, now), now);
         boolean allShunned = nodes.get(server).standing().isShunned() && shunnedPreferred() == preferred.size();
         if (!allShunned || nodes.get(server).isServing(now)) {
             preferredAt = now;
@@ -131,6 +131,21 @@ public final class Fleet {
                 .limit((long) FIRST_STAND_INS << Math.min((now - preferredAt) / DOUBLING_NANOS, 16))
                 .toArray();
         return standIns.length == 0 ? server : draw(() -> standIns[random.nextInt(standIns.length)], exchange, now);
+    }
+
+    /** As in the clients, a reader that has returned gets its share by degrees. */
+    private int withinShare(int server, long now) {
+        if (!prefersReaders || nodes.get(server).standing().ramp.admits(now)) {
+            return server;
+        }
+        int first = random.nextInt(line.length);
+        for (int i = 0; i < line.length; i++) {
+            int other = line[(first + i) % line.length];
+            if (nodes.get(other).standing().canCover(now)) {
+                return other;
+            }
+        }
+        return server;
     }
 
     private int lessBusyOfTwo() {

@@ -1,5 +1,6 @@
 package dev.stillframe.bench.http;
 
+import dev.stillframe.client.throttle.Ramp;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -11,6 +12,8 @@ final class Standing {
     private static final long FIRST_PAUSE_NANOS = 100_000_000L;
     private static final long LONGEST_PAUSE_NANOS = 3_200_000_000L;
     private static final long RELAPSE_NANOS = 2_000_000_000L;
+
+    final Ramp ramp = new Ramp();
 
     private final Norm norm;
     private final BooleanSupplier dispensable;
@@ -79,15 +82,26 @@ final class Standing {
 
     void unreachable(long now) {
         onlyForALoss |= !shunned;
+        ramp.lost(now);
         shun(now);
     }
 
     /** Hears that it has given a result. It is {@code needed} if the nodes in good standing could not take the load of all the shunned. */
     void succeeded(BooleanSupplier needed, long now) {
         if (shunned && (onlyForALoss || needed.getAsBoolean())) {
-            shunned = false;
-            restoredAt = now;
+            restore(now);
         }
+    }
+
+    /** Whether it could take calls in the place of a reader whose share is still rising. */
+    boolean canCover(long now) {
+        return !shunned && missesInRow < 2 && !ramp.isRising(now);
+    }
+
+    private void restore(long now) {
+        shunned = false;
+        restoredAt = now;
+        ramp.found(now);
     }
 
     private void shun(long now) {
@@ -109,8 +123,7 @@ final class Standing {
         probing = false;
         probeAt = now + Math.max(pauseNanos, 2 * FIRST_PAUSE_NANOS);
         if (ready) {
-            shunned = false;
-            restoredAt = now;
+            restore(now);
         }
     }
 }

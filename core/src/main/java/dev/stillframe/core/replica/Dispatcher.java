@@ -12,6 +12,7 @@ import dev.stillframe.core.reads.feed.TableSizes;
 import dev.stillframe.core.reads.fetch.Behind;
 import dev.stillframe.core.reads.proof.Attest;
 import dev.stillframe.core.reads.proof.Attested;
+import dev.stillframe.core.reads.read.Cue;
 import dev.stillframe.core.reads.read.Relay;
 import dev.stillframe.core.reads.read.Relayed;
 import dev.stillframe.core.reads.read.Samples;
@@ -102,6 +103,7 @@ final class Dispatcher {
             case BEHIND -> protocols.fetches.behind(from, Behind.read(in));
             case RELAY -> protocols.reads.receive(from, Relay.read(in));
             case SAMPLES -> protocols.reads.rehearsal().receive(from, Samples.read(in));
+            case CUE -> pass(from, Cue.read(in));
             case RELAYED -> protocols.reads.receive(from, Relayed.read(in));
             case BLOCKS -> protocols.feeds.receive(from, Blocks.read(in));
             case RELAYED_BLOCKS -> protocols.feeds.receive(from, RelayedBlocks.read(in, topology));
@@ -162,6 +164,14 @@ final class Dispatcher {
             rides.pass(from, via);
         } else {
             node.send(via.target(), via);
+        }
+    }
+
+    private void pass(int from, Cue cue) {
+        if (cue.isAnswer()) {
+            protocols.cues.receive(from, cue);
+        } else {
+            protocols.reads.releaseRehearsal().receive(from, cue);
         }
     }
 

@@ -16,6 +16,7 @@ import dev.stillframe.core.runtime.frame.Tokens;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.survey.Survey;
+import dev.stillframe.core.updates.submit.Cues;
 import dev.stillframe.core.updates.submit.Submissions;
 import dev.stillframe.core.updates.submit.Updates;
 import java.io.IOException;
@@ -49,6 +50,7 @@ final class Protocols {
     final Exports exports;
 
     final Survey survey;
+    final Cues cues;
     final Control control;
     final boolean startedAsReader;
 
@@ -62,6 +64,7 @@ final class Protocols {
                 : null;
         this.store = Store.of(node);
         this.survey = new Survey(node);
+        this.cues = new Cues(node);
         this.startedAsReader = node.settings().isReader();
         this.tokens = new Tokens(node.settings()::secrets);
         OwnRows own = voter == null ? null : voter.rows;

@@ -26,6 +26,7 @@ import dev.stillframe.core.reads.read.Intake;
 import dev.stillframe.core.reads.read.Lane;
 import dev.stillframe.core.reads.read.LaneThread;
 import dev.stillframe.core.reads.read.Rehearsal;
+import dev.stillframe.core.reads.read.ReleaseRehearsal;
 import dev.stillframe.core.reads.watch.WatchRequest;
 import dev.stillframe.core.reads.watch.WatchStream;
 import dev.stillframe.core.reads.watch.Watcher;
@@ -276,7 +277,7 @@ public final class Replica {
     public void deploy(
             byte[] jar, int spread, Consent consent, boolean keepCallers, long keyMark, Consumer<Response> done) {
         List<String> past = voter == null ? List.of() : PastReleases.all(voter.ledger.newestState());
-        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, deploying)
+        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, protocols.cues, deploying)
                 .keepingCallers(keepCallers)
                 .forKey(keyMark)
                 .deploy(jar, spread, consent, protocols.catalogs, past, done);
@@ -312,7 +313,7 @@ public final class Replica {
     /** The same, for a client key. */
     public void drop(String name, long keyMark, Consumer<Response> done) {
         node.timers().refresh();
-        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, deploying)
+        new Deployer(node, protocols.submissions, protocols.tokens, protocols.survey, protocols.cues, deploying)
                 .forKey(keyMark)
                 .drop(name, done);
     }
@@ -358,6 +359,7 @@ public final class Replica {
             voter.feedServer.turn();
             voter.rowServer.turn();
         }
+        protocols.cues.turn();
         boolean lulled = lull.lasts();
         if (!lulled) {
             serveCalls();
@@ -509,6 +511,10 @@ public final class Replica {
 
     public Rehearsal rehearsal() {
         return protocols.reads.rehearsal();
+    }
+
+    public ReleaseRehearsal releaseRehearsal() {
+        return protocols.reads.releaseRehearsal();
     }
 
     public Survey survey() {

@@ -12,6 +12,7 @@ import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.DiskLease;
 import dev.stillframe.core.runtime.host.Host;
+import dev.stillframe.core.runtime.host.Jit;
 import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.ServiceLog;
@@ -140,6 +141,16 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
     @Override
     public StepCost costOfStep(Request call) {
         return host.costOfStep(call);
+    }
+
+    @Override
+    public int leastBusyReadsPerSecond() {
+        return host.leastBusyReadsPerSecond();
+    }
+
+    @Override
+    public Jit jit() {
+        return host.jit();
     }
 
     @Override

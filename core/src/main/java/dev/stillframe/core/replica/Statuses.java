@@ -80,7 +80,9 @@ final class Statuses {
     }
 
     static boolean isReady(Protocols protocols) {
-        return hasRows(protocols) && !protocols.reads.rehearsal().isUnderWay();
+        return hasRows(protocols)
+                && !protocols.reads.rehearsal().isUnderWay()
+                && !protocols.reads.rehearsal().isSettling();
     }
 
     static boolean hasRows(Protocols protocols) {

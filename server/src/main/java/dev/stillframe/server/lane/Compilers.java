@@ -6,16 +6,15 @@ import java.util.function.LongSupplier;
 
 /** Tells when the JVM has compiled what some load runs: that load has lasted a while, and its compilers have rested. */
 final class Compilers {
+    static final double RESTING_CORES = 0.25;
+
     /** A compilation is counted when it ends, and few take longer than this. */
     private static final long SPAN_NANOS = 500_000_000;
-
-    /** They may never rest, as when deployments follow each other. */
-    private static final int MOST_BUSY_SPANS = 30;
 
     private final LongSupplier workedMillis;
     private long sinceNanos;
     private long sinceMillis;
-    private int spans;
+    private int busySpans;
 
     Compilers(LongSupplier workedMillis, long nowNanos) {
         this.workedMillis = workedMillis;
@@ -41,6 +40,12 @@ final class Compilers {
         }
         boolean rested = (workedMillis.getAsLong() - sinceMillis) * 1e6 < cores * spanNanos;
         watchFrom(nowNanos);
-        return rested || ++spans >= MOST_BUSY_SPANS;
+        busySpans += rested ? 0 : 1;
+        return rested;
+    }
+
+    /** For how many half seconds they have been found busy. */
+    int busySpans() {
+        return busySpans;
     }
 }

@@ -140,11 +140,16 @@ public final class HttpLane implements Executor {
 
     /** Starts its first thread. The replica starts another whenever a read has stalled the last. */
     void start(boolean slow) {
-        intake.complete(setup.replica()
-                .openIntake(
-                        slow,
-                        lane -> new Shift(name, lane, loop, () -> serve(lane), setup.stuck()),
-                        setup.wakeReplica()));
+        intake.complete(setup.replica().openIntake(slow, this::threadFor, setup.wakeReplica()));
+    }
+
+    /** The same, for the lane that has no clients, and rehearses releases. */
+    void startRehearsing() {
+        intake.complete(setup.replica().releaseRehearsal().openLane(this::threadFor));
+    }
+
+    private Shift threadFor(Lane lane) {
+        return new Shift(name, lane, loop, () -> serve(lane), setup.stuck());
     }
 
     /** Has a draining lane close its connections as soon as they are quiet. */

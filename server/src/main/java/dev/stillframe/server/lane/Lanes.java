@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class Lanes {
             Consumer<Thread> stuck) {}
 
     private final Setup setup;
+    private final HttpBudget budget;
     private final List<HttpLane> lanes;
     private final CallStats stats = new CallStats();
     private final LanesInUse inUse;
@@ -51,6 +53,7 @@ public final class Lanes {
 
     public Lanes(int count, InetSocketAddress address, HttpBudget budget, Setup setup) {
         this.setup = setup;
+        this.budget = budget;
         inUse = new LanesInUse(count, Compilers.ofThisProcess(), System.nanoTime());
         lanes = IntStream.range(0, count)
                 .mapToObj(number -> new HttpLane("lane-" + number, setup, budget, inUse, stats))
@@ -58,10 +61,18 @@ public final class Lanes {
         listener = new HttpListener(address, lanes.stream().map(HttpLane::http).toList(), inUse::count, budget);
         lanes.forEach(lane -> lane.workWith(lanes));
         lanes.forEach(lane -> lane.start(false));
-        for (String name : List.of("slow-lane", "update-lane")) {
-            new HttpLane(name, setup, budget, new LanesInUse(1, Compilers.ofThisProcess(), System.nanoTime()), stats)
-                    .start(true);
-        }
+        withoutClients("slow-lane").start(true);
+        withoutClients("update-lane").start(true);
+    }
+
+    /** Gives a reader the lane on which it rehearses a release before a deployment's switch. */
+    public void rehearseReleases() {
+        withoutClients(RealJit.REHEARSAL_LANE).startRehearsing();
+    }
+
+    private HttpLane withoutClients(String name) {
+        return new HttpLane(
+                name, setup, budget, new LanesInUse(1, Compilers.ofThisProcess(), System.nanoTime()), stats);
     }
 
     /** The future fails if the port cannot be opened. */
@@ -71,25 +82,26 @@ public final class Lanes {
 
     /** Plays a rehearsal on a thread and a port of its own, as a client of {@code self} that has this key. */
     public Rehearsal.Player player(Member self, String key) {
-        return (reads, done) -> {
+        return (reads, enough, done) -> {
             var _ = CompletableFuture.supplyAsync(listener::listenAside, lanes.getFirst())
-                    .thenAcceptAsync(
-                            port -> rehearse(reads, self, key, port),
+                    .thenApplyAsync(
+                            port -> rehearse(reads, enough, self, key, port),
                             new ThreadPerTaskExecutor(new DefaultThreadFactory("rehearsal", true)))
-                    .whenComplete((_, _) -> {
-                        done.run();
+                    .whenComplete((perSecond, _) -> {
+                        done.accept(perSecond == null ? 0 : perSecond);
                         setup.wakeReplica().run();
                     });
         };
     }
 
-    private void rehearse(List<Request> reads, Member self, String key, Channel port) {
+    private long rehearse(List<Request> reads, LongSupplier enough, Member self, String key, Channel port) {
         try {
-            new RehearsalClient(reads, key, () -> setup.replica().counters().increment(Counter.READS_REHEARSED))
+            return new RehearsalClient(
+                            reads, key, () -> setup.replica().counters().increment(Counter.READS_REHEARSED))
                     .run(
                             (InetSocketAddress) port.localAddress(),
                             channel -> setup.tls().dial(channel, self),
-                            System.nanoTime() + Rehearsal.LONGEST_MICROS * 1000);
+                            enough);
         } finally {
             var _ = port.close();
         }

@@ -28,6 +28,9 @@ final class LanesInUse {
     /** Compilers that have a queue keep at least one core busy. */
     private static final double CAUGHT_UP_CORES = 0.75;
 
+    /** They may never rest, as when deployments follow each other. */
+    private static final int MOST_BUSY_SPANS = 30;
+
     private final int lanes;
     private final Compilers compilers;
     private volatile int count;
@@ -74,7 +77,7 @@ final class LanesInUse {
             if (cold && busyNanos < LOADED * (nowNanos - reviewedNanos)) {
                 compilers.watchFrom(nowNanos);
             }
-            cold = cold && !compilers.haveRested(CAUGHT_UP_CORES, nowNanos);
+            cold = cold && !compilers.haveRested(CAUGHT_UP_CORES, nowNanos) && compilers.busySpans() < MOST_BUSY_SPANS;
             int needed = (int) Math.ceil(busyNanos / TARGET_BUSY / (nowNanos - reviewedNanos));
             if (needed >= count || nowNanos - neededNanos >= KEPT_NANOS) {
                 use(needed, nowNanos);

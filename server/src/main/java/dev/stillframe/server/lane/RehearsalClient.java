@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +22,7 @@ final class RehearsalClient {
     /** Enough that reads queue as they do in a burst. */
     private static final int CONNECTIONS = 80;
 
-    private static final double RESTING_CORES = 0.25;
+    private static final long SPAN_NANOS = 500_000_000;
     private static final long POLL_NANOS = 1_000_000;
 
     private final Transport transport = new Transport();
@@ -29,6 +30,9 @@ final class RehearsalClient {
     private final String key;
     private final Runnable counted;
     private int answers;
+    private int answersBeforeSpan;
+    private long spanBeganNanos = System.nanoTime();
+    private long perSecond;
     private int toOpen = CONNECTIONS;
 
     /** {@code counted} is run for each read. */
@@ -38,14 +42,14 @@ final class RehearsalClient {
         this.counted = counted;
     }
 
-    /** Returns by the deadline. A rehearsal that fails costs only speed. */
-    void run(InetSocketAddress address, Consumer<Channel> secure, long deadlineNanos) {
+    /** Returns the answers a second that it last got. A rehearsal that fails costs only speed. */
+    long run(InetSocketAddress address, Consumer<Channel> secure, LongSupplier enough) {
         try {
             List<Channel> open = new ArrayList<>();
             Compilers compilers = Compilers.ofThisProcess();
             while (open.size() + toOpen > 0
-                    && System.nanoTime() - deadlineNanos < 0
-                    && !(compilers.haveRested(RESTING_CORES, System.nanoTime()) && answers >= LEAST_READS)) {
+                    && perSecond() < enough.getAsLong()
+                    && !(compilers.haveRested(Compilers.RESTING_CORES, System.nanoTime()) && answers >= LEAST_READS)) {
                 for (; toOpen > 0; toOpen--) {
                     open.add(connect(address, secure));
                 }
@@ -58,6 +62,17 @@ final class RehearsalClient {
         } finally {
             transport.loop().shutdown();
         }
+        return perSecond;
+    }
+
+    private long perSecond() {
+        long spanNanos = System.nanoTime() - spanBeganNanos;
+        if (spanNanos >= SPAN_NANOS) {
+            perSecond = (answers - answersBeforeSpan) * 1_000_000_000L / spanNanos;
+            answersBeforeSpan = answers;
+            spanBeganNanos += spanNanos;
+        }
+        return perSecond;
     }
 
     private Channel connect(InetSocketAddress address, Consumer<Channel> secure) {

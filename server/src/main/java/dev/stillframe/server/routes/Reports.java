@@ -11,6 +11,7 @@ import dev.stillframe.core.runtime.survey.Vitals;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.lane.CallStats;
 import dev.stillframe.server.site.Site;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +26,10 @@ import java.util.function.Supplier;
 
 /** What a node tells about itself and its cluster. Its thread only takes the facts; they are written {@link Aside}. */
 public final class Reports {
+    private static final Reply SETTLING = new Reply(503, "application/json", """
+            {"error":{"code":"unavailable","reason":"warming","message":"this reader takes calls, but is not warm yet"}}\
+            """.getBytes(StandardCharsets.UTF_8));
+
     /** Answers that take longer are in the next survey. */
     private static final int SURVEY_WAIT_MS = 200;
 
@@ -122,7 +127,9 @@ public final class Reports {
         replica.run(it -> done.accept(
                 isReady.test(it)
                         ? Reply.json("{\"ok\":true,\"weight\":" + calls.get().lanes() + "}")
-                        : Reply.failure(Code.UNAVAILABLE, "this node is not ready; see `stillframe status`")));
+                        : it.rehearsal().isSettling()
+                                ? SETTLING
+                                : Reply.failure(Code.UNAVAILABLE, "this node is not ready; see `stillframe status`")));
     }
 
     void consoleFile(String name, Consumer<Reply> done) {

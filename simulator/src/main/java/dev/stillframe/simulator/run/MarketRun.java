@@ -87,6 +87,9 @@ public final class MarketRun {
         plan = loss == Loss.NONE ? LostMachines.addTo(Zones.addTo(drawPlan(), zoneDice), zoneDice) : drawPlan();
         cluster = new SimulatedCluster(
                 plan.topology(), plan.limits(), plan.heapBytes(), dice.random().nextLong());
+        if (seed % 4 != 0) {
+            cluster.machines().forEach(machine -> machine.processor().rehearseAnyLoad());
+        }
         scene = new MarketScene(cluster, new MarketTruth(), coverage, violations::add);
         deals = new MarketDeals(scene.truth, dice.split());
         zones = Zones.of(plan, cluster, zoneDice, violations::add);

@@ -80,6 +80,9 @@ public final class Run {
         if (seed % 5 < 2) {
             cluster.machines().forEach(machine -> machine.processor().hashApart());
         }
+        if (seed % 4 != 0) {
+            cluster.machines().forEach(machine -> machine.processor().rehearseAnyLoad());
+        }
         if (seed % HALF_FULL_ONE_SEED_IN == 0) {
             cluster.machines().forEach(machine -> machine.drive().seemHalfFull());
         }

@@ -177,8 +177,8 @@ final class ReadBugs {
                     new PlantedBug(
                             "Relayed reads escape the record of stalls",
                             "reads/read/Intake.java",
-                            "if (reads.stalls.holds(read.work, slow))",
-                            "if (read.sender == Task.Sender.LOCAL && reads.stalls.holds(read.work, slow))"),
+                            "if (context.stalls().holds(read.work, slow))",
+                            "if (read.sender == Task.Sender.LOCAL && context.stalls().holds(read.work, slow))"),
                     "StalledReadsTest",
                     "oneMethodCannotTakeEveryThread"),
             new ScriptedBug(

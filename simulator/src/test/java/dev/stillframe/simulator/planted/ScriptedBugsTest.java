@@ -48,6 +48,7 @@ class ScriptedBugsTest {
                     PageBugs.ALL,
                     ReadBugs.ALL,
                     ReaderDiskBugs.ALL,
+                    RehearsalBugs.ALL,
                     RowBugs.ALL,
                     SettlementBugs.ALL,
                     ShardBugs.ALL,

@@ -81,7 +81,7 @@ final class ShardBugs {
                     new PlantedBug(
                             "A method returns with another shard key",
                             "updates/deploy/ReturningServiceCheck.java",
-                            "checkReturningMethods(service);",
+                            "checkReturningMethods(service, own);",
                             ""),
                     "ReturningShardKeysTest",
                     "aMethodCannotReturnWithAnotherHoweverItsTablesAreDeclared"),

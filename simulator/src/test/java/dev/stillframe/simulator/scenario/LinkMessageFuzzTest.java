@@ -15,8 +15,10 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.work.Suspicion;
+import dev.stillframe.core.reads.read.Cue;
 import dev.stillframe.core.reads.read.Samples;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Request;
@@ -165,7 +167,10 @@ class LinkMessageFuzzTest {
         recent.put(Tag.SUSPICION, new ArrayDeque<>(List.of(new Sent(0, 1, suspicion.toBytes()))));
         // Nor is any node busy enough to have reads for a rehearsal.
         var samples = new Encoder();
-        new Samples(List.of(Request.read("back", "peek", new byte[] {'1'}, null))).write(samples);
+        new Samples(List.of(Request.read("back", "peek", new byte[] {'1'}, null)), 500).write(samples);
+        var cue = new Encoder();
+        new Cue(new Release("other", "0".repeat(64), 1), Cue.Kind.LOAD).write(cue);
+        recent.put(Tag.CUE, new ArrayDeque<>(List.of(new Sent(4, 5, cue.toBytes()))));
         Encoder missed = new Encoder();
         new MissedRows(List.of(Range.of(new byte[] {-1, 2}))).write(missed);
         recent.put(Tag.MISSED_ROWS, new ArrayDeque<>(List.of(new Sent(0, 1, missed.toBytes()))));

@@ -50,8 +50,20 @@ public final class Catalog {
         }
     }
 
+    /** The same, if a release had taken the place of its application's present one. */
+    public Catalog with(Placement next) {
+        Placement replaced = placementOf(next.release().application());
+        List<Placement> changed =
+                placements.stream().map(each -> each == replaced ? next : each).toList();
+        return new Catalog(changed, homes, unconfirmed, quarantined, stopped, lost);
+    }
+
     public List<Placement> placements() {
         return placements;
+    }
+
+    public List<Release> releases() {
+        return placements.stream().map(Placement::release).toList();
     }
 
     public Collection<Shard> shards() {

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +33,10 @@ public final class Catalogs {
     public static final String UNLOADABLE = " cannot be loaded, so deploy one that can: ";
 
     private static final int MOST_CATALOGS = 64;
+
+    /** Groups' rows differ only after moves and losses. */
+    private static final int MOST_EXPECTED = 8;
+
     /** Equals no deployment's row. */
     private static final byte[] NO_ROW = {};
 
@@ -54,7 +57,8 @@ public final class Catalogs {
     private final @Nullable Loader loader;
     private final byte[] deploymentKey = Deployment.key();
     private final LoadedReleases loaded;
-    private final Map<ByteBuffer, Catalog> catalogs = new ConcurrentHashMap<>();
+    private final LoadedCatalogs forLanes = new LoadedCatalogs();
+    private final Map<ByteBuffer, Catalog> catalogs = forLanes.byRow;
     /** The rows of the last catalogs that were made, oldest first. Each move of a shard makes one. */
     private final ArrayDeque<ByteBuffer> madeFor = new ArrayDeque<>();
 
@@ -63,7 +67,6 @@ public final class Catalogs {
     private List<Release> awaited = List.of();
 
     private byte @Nullable [] lastRow;
-    private volatile Catalog lastCatalog = Catalog.EMPTY;
 
     public Catalogs(Node node, Ledger ledger) {
         this(node, key -> ledger.newestState().get(key));
@@ -87,12 +90,16 @@ public final class Catalogs {
 
     /** From any thread, with no lock. Null until the replica's thread has had the row's code from {@link #of}. */
     public @Nullable Catalog ifLoaded(byte @Nullable [] row) {
-        return row == null ? Catalog.EMPTY : catalogs.get(ByteBuffer.wrap(row));
+        return forLanes.ifLoaded(row);
+    }
+
+    public LoadedCatalogs forLanes() {
+        return forLanes;
     }
 
     /** From any thread: what {@link #of} or {@link #newest} last gave. A guess, until a frame confirms it. */
     public Catalog latest() {
-        return lastCatalog;
+        return forLanes.latest;
     }
 
     /** The code that a state runs, or null until it is loaded. */
@@ -105,8 +112,35 @@ public final class Catalogs {
     public @Nullable Catalog of(byte @Nullable [] row) {
         owner.check();
         if (Arrays.equals(row, lastRow)) {
-            return lastCatalog;
+            return forLanes.latest;
         }
+        Catalog catalog = prepare(row);
+        if (catalog != null) {
+            lastRow = row;
+            forLanes.latest = catalog;
+        }
+        return catalog;
+    }
+
+    /** Has lanes find their code at once if the groups switch to a release that is loaded. */
+    public void expect(Release next) {
+        owner.check();
+        List<Deployment> present = madeFor.reversed().stream()
+                .map(row -> Deployment.of(bytesOf(row)))
+                .filter(deployment -> deployment.releases().equals(running()))
+                .limit(MOST_EXPECTED)
+                .toList();
+        present.forEach(deployment -> prepare(deployment.with(next).toBytes()));
+        forgetLastRowIfGone();
+    }
+
+    private static byte[] bytesOf(ByteBuffer row) {
+        byte[] bytes = new byte[row.remaining()];
+        row.get(0, bytes);
+        return bytes;
+    }
+
+    private @Nullable Catalog prepare(byte @Nullable [] row) {
         Catalog catalog = ifLoaded(row);
         if (catalog == null) {
             Deployment deployment = Deployment.of(row);
@@ -133,8 +167,6 @@ public final class Catalogs {
                 catalogs.remove(madeFor.remove());
             }
         }
-        lastRow = row;
-        lastCatalog = catalog;
         return catalog;
     }
 
@@ -168,7 +200,7 @@ public final class Catalogs {
 
     /** The code at the tip if it is loaded, or else the last that was used. A guess, until a frame confirms it. */
     public Catalog newest() {
-        return Objects.requireNonNullElse(current(), lastCatalog);
+        return Objects.requireNonNullElse(current(), forLanes.latest);
     }
 
     /** A release whose jar is installed in this group, or null until it is loaded. */
@@ -299,10 +331,14 @@ public final class Catalogs {
         catalogs.values()
                 .removeIf(catalog ->
                         !catalog.placements().stream().map(Placement::release).allMatch(loaded::has));
+        forgetLastRowIfGone();
+        node.memory().codeTakes(loadedBytes());
+    }
+
+    /** Otherwise a lane would be told for ever that code is loaded, and never find it. */
+    private void forgetLastRowIfGone() {
         if (ifLoaded(lastRow) == null) {
-            // Otherwise a lane would be told for ever that code is loaded, and never find it.
             lastRow = NO_ROW;
         }
-        node.memory().codeTakes(loadedBytes());
     }
 }

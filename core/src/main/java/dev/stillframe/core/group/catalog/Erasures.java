@@ -71,6 +71,9 @@ public final class Erasures {
      * version on record has had stands for none.
      */
     public static Erasures named(List<String> names, Program program, Rows state, @Nullable Program running) {
+        if (names.isEmpty()) {
+            return new Erasures(0, List.of());
+        }
         FormerFields former = FieldHistory.lackedBy(program, state, running);
         List<Entry> entries = inLeft(
                 names,

@@ -46,6 +46,7 @@ public final class Intake {
 
     private static final long REVIEW_MICROS = 10_000;
 
+    final LaneContext context;
     final boolean slow;
 
     /** How many {@link Assignments} it has. The replica's thread owns this. */
@@ -79,10 +80,11 @@ public final class Intake {
     private long busySince;
     private boolean behind;
     private int taken;
-    private int refusals;
+    private int unsampled;
 
-    Intake(Reads reads, boolean slow, Function<Lane, LaneThread> threads) {
+    Intake(Reads reads, LaneContext context, boolean slow, Function<Lane, LaneThread> threads) {
         this.reads = reads;
+        this.context = context;
         this.slow = slow;
         this.threads = threads;
         this.outgoing = new Letters(reads);
@@ -167,7 +169,7 @@ public final class Intake {
         requeuedAt = reads.node.now();
         Lane next = new Lane(reads, this, threads);
         lane = next;
-        reads.watchdog.watch(next);
+        context.watchdog().watch(next);
         next.thread().start();
     }
 
@@ -208,9 +210,9 @@ public final class Intake {
             answer(read, Outcome.refused(UPDATES_FIRST));
             return null;
         }
-        if (reads.stalls.holds(read.work, slow)) {
+        if (context.stalls().holds(read.work, slow)) {
             read.state = State.HELD;
-            setAside(read, aside.size() < MOST_HELD ? reads.stalls.refusalOf(read, slow, now) : TOO_MANY_HELD);
+            setAside(read, aside.size() < MOST_HELD ? context.stalls().refusalOf(read, slow, now) : TOO_MANY_HELD);
             return null;
         }
         read.state = State.BEGUN;
@@ -225,16 +227,21 @@ public final class Intake {
             begun.remove(read);
             read.state = State.ANSWERED;
             open.setOpaque(open.getPlain() - 1);
-            if (outcome instanceof Outcome.Replied(Failure failure, int _) && failure.overload() != null) {
-                sampleRefused(read.work);
+            if (outcome instanceof Outcome.Replied(Failure failure, int _)
+                    && failure.overload() != null
+                    && read.work instanceof Work.Read(Request request)) {
+                // With every reader down, the voters answer too few for a sample.
+                sample(request);
             }
             read.done.accept(outcome);
         }
     }
 
-    private void sampleRefused(Work work) {
-        if (!slow && work instanceof Work.Read && ++refusals % RecentReads.ONE_REFUSAL_IN == 0) {
-            toReplica(() -> reads.rehearsal.sample(work.request()));
+    void sample(Request read) {
+        if (!slow && ++unsampled >= context.recent().stride()) {
+            int standsFor = unsampled;
+            unsampled = 0;
+            toReplica(() -> reads.rehearsal.sample(context.recent(), read, standsFor));
         }
     }
 
@@ -297,11 +304,11 @@ public final class Intake {
     }
 
     private void review(OpenRead read, long now) {
-        if (read.state == State.HELD && !reads.stalls.holds(read.work, slow)) {
+        if (read.state == State.HELD && !context.stalls().holds(read.work, slow)) {
             requeue(read);
             requeuedAt = now;
         } else if (read.state != State.ANSWERED) {
-            setAside(read, reads.stalls.refusalOf(read, slow, now));
+            setAside(read, context.stalls().refusalOf(read, slow, now));
         }
     }
 

@@ -29,6 +29,7 @@ public final class Lane {
     final Chains chains;
     final Tokens tokens;
     final LaneSource source;
+    final SwitchWatch switches;
 
     private final Node node;
     private final boolean slow;
@@ -58,7 +59,6 @@ public final class Lane {
     private long turnEndsAt;
     private long stepBeganAt;
     private long now;
-    private int answers;
 
     Lane(Reads reads, Intake intake, Function<Lane, LaneThread> threads) {
         this.reads = reads;
@@ -68,13 +68,14 @@ public final class Lane {
         this.outgoing = new Letters(reads);
         this.tokens = new Tokens(node.settings()::secrets);
         this.source = new LaneSource(this, reads.store.cursor());
+        this.switches = new SwitchWatch(reads, source);
         this.chains = new Chains(
                 node.settings(),
                 source,
                 reads.node.memory(),
-                node.counters(),
+                intake.context.counters(),
                 this::clock,
-                node.host().serviceLog());
+                intake.context.log());
         this.thread = threads.apply(this);
         this.inbox = new Mailbox(thread::wake);
     }
@@ -118,7 +119,7 @@ public final class Lane {
     /** Runs the constructors of an update's argument, watched like a read. Gives null if its like has stalled. */
     public <T> @Nullable T parse(Request update, Function<Request, @Nullable T> parser) {
         Work work = new Work.Read(update);
-        if (reads.stalls.holds(work, slow)) {
+        if (intake.context.stalls().holds(work, slow)) {
             return null;
         }
         long beganAt = clock();
@@ -165,6 +166,11 @@ public final class Lane {
         outgoing.add(letter);
     }
 
+    void forgetCode() {
+        source.forget();
+        chains.forgetCode();
+    }
+
     boolean isSlow() {
         return slow;
     }
@@ -209,8 +215,8 @@ public final class Lane {
     }
 
     void learn(Request request, Outcome.Replied replied) {
-        if (replied.response() instanceof Answer && !slow && ++answers % RecentReads.ONE_IN == 0) {
-            toReplica(() -> reads.rehearsal.sample(request));
+        if (replied.response() instanceof Answer && !isRelieved()) {
+            intake.sample(request);
         }
         if (replied.response() instanceof Answer && !node.settings().isReader()) {
             homeReads.learn(request, replied.onlyGroup() == node.group());
@@ -289,7 +295,7 @@ public final class Lane {
     }
 
     private void refuseAsLate(Task task) {
-        Failure blame = reads.stalls.blame(task.read, now);
+        Failure blame = intake.context.stalls().blame(task.read, now);
         task.refuse(blame == null ? task.lateness() : blame);
     }
 

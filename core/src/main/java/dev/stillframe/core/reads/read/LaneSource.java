@@ -56,6 +56,7 @@ final class LaneSource implements Source {
 
     private final Lane lane;
     private final Reads reads;
+    private final LaneContext context;
     private final Settings settings;
     private final Cursor cursor;
     private final DiskReads disk;
@@ -74,6 +75,7 @@ final class LaneSource implements Source {
     LaneSource(Lane lane, Cursor cursor) {
         this.lane = lane;
         this.reads = lane.reads;
+        this.context = lane.intake.context;
         this.settings = reads.node.settings();
         this.cursor = cursor;
         this.disk = new DiskReads(lane);
@@ -129,7 +131,7 @@ final class LaneSource implements Source {
 
     @Override
     public Reuse reuse() {
-        return reads.reuse;
+        return context.reuse();
     }
 
     @Override
@@ -195,12 +197,12 @@ final class LaneSource implements Source {
 
     @Override
     public Catalog likelyCatalog() {
-        return lastCatalog != null ? lastCatalog : reads.catalogs.latest();
+        return lastCatalog != null ? lastCatalog : context.code().latest();
     }
 
     @Override
     public @Nullable Catalog catalog(byte @Nullable [] deployment) {
-        Catalog catalog = reads.catalogs.ifLoaded(deployment);
+        Catalog catalog = context.code().ifLoaded(deployment);
         if (catalog != null) {
             lastCatalog = catalog;
             remember();
@@ -239,15 +241,23 @@ final class LaneSource implements Source {
         gathering.forEach(reads::fetch);
         gathering.clear();
         if (now >= forgetAt) {
-            if (lastCatalog != null && lastCatalog != reads.catalogs.latest()) {
+            if (lastCatalog != null && lastCatalog != context.code().latest()) {
                 lane.chains.forgetCode();
             }
-            Arrays.fill(known, null);
-            loans.clear();
-            lastCatalog = null;
-            forgetAt = Long.MAX_VALUE;
+            forget();
         }
         return Math.min(forgetAt, diskAt);
+    }
+
+    void forget() {
+        Arrays.fill(known, null);
+        loans.clear();
+        lastCatalog = null;
+        forgetAt = Long.MAX_VALUE;
+    }
+
+    boolean remembersCode() {
+        return lastCatalog != null;
     }
 
     private void gather(Lookup lookup, boolean awaitsFeed) {

@@ -19,6 +19,9 @@ final class OwnLanes {
         reads.openIntake(false, OwnThread::new, () -> {});
         reads.openIntake(true, OwnThread::new, () -> {});
         reads.openIntake(true, OwnThread::new, () -> {});
+        if (node.settings().isReader()) {
+            reads.releaseRehearsal.openLane(OwnThread::new);
+        }
     }
 
     void turn(Mailbox replica) {

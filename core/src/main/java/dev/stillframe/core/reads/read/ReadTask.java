@@ -70,6 +70,8 @@ final class ReadTask extends Task {
         /** Its {@link #verdict} has come back. */
         JUDGED,
         RUNNING,
+        /** Groups are switching releases at its frame, and it will pick another at its next review. */
+        AMID_SWITCH,
         /** It found no room to fetch, and will run again at its next review. */
         DEFERRED,
         /** Its answer waits for a proof, or the work is on a slow lane. */
@@ -134,7 +136,7 @@ final class ReadTask extends Task {
         try {
             switch (state) {
                 case NEW -> route();
-                case AT_READER -> begin(isFresh());
+                case AT_READER, AMID_SWITCH -> begin(isFresh());
                 case JUDGED -> follow(verdict);
                 case RUNNING -> advance();
                 case AWAITING_FRAME, DEFERRED, HANDED_ON, UNAVAILABLE -> {}
@@ -207,7 +209,13 @@ final class ReadTask extends Task {
         }
         fresh = atFreshFrame;
         choice = reads.frames.choose(token, fresh).marked(TokenMark.of(request.token()));
-        follow(choice.begin());
+        Verdict first = choice.begin();
+        if (first == Verdict.RUN && !fresh && lane.switches.holdsBack(choice.frame(), lane.now())) {
+            state = State.AMID_SWITCH;
+            lane.reviewIn(this, SwitchWatch.RETRY_MICROS);
+        } else {
+            follow(first);
+        }
     }
 
     private void follow(Verdict next) throws Refusal {
@@ -331,7 +339,7 @@ final class ReadTask extends Task {
 
     /** For want of room in a fallback. A peer may know a node that needs none. */
     private void shed(Failure why) {
-        reads.node.counters().increment(Counter.FALLBACKS_REFUSED);
+        lane.intake.context.counters().increment(Counter.FALLBACKS_REFUSED);
         end(sender == Sender.PEER ? new Outcome.Declined() : Outcome.refused(why));
     }
 
@@ -401,7 +409,7 @@ final class ReadTask extends Task {
         Outcome.Replied replied = new Outcome.Replied(
                 Objects.requireNonNull(response), ran.heights().onlyGroup());
         if (replied.response() instanceof Answer) {
-            reads.node.counters().add(Counter.SUB_READS, ran.subReads());
+            lane.intake.context.counters().add(Counter.SUB_READS, ran.subReads());
             lane.learn(request, replied);
         }
         if (request.proof() && replied.response() instanceof Answer answer) {
@@ -490,6 +498,8 @@ final class ReadTask extends Task {
             var _ = meetsTrouble();
         } else if (state == State.DEFERRED) {
             runAgain();
+        } else if (state == State.AMID_SWITCH) {
+            wake();
         }
         boolean slow = state == State.AWAITING_FRAME
                 || (state == State.RUNNING && isStuck(chain()))

@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.read;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Catalogs;
+import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.reads.feed.ActingReader;
 import dev.stillframe.core.reads.fetch.FetchBatch;
 import dev.stillframe.core.reads.fetch.Fetches;
@@ -77,18 +78,17 @@ public final class Reads {
     // Any thread may use these, as far as each says so.
     final Node node;
     final Store store;
-    final Reuse reuse;
     final Frames frames;
     final Fetches fetches;
     final ActingReader acting;
     final Catalogs catalogs;
-    final StalledCalls stalls = new StalledCalls();
+    final LaneContext context;
     final RowsBeingProved beingProved = new RowsBeingProved();
 
     final Proofs proofs;
     final Assignments assignments;
-    final Watchdog watchdog;
     final Rehearsal rehearsal;
+    final ReleaseRehearsal releaseRehearsal;
     final Barriers barriers;
     final RelayTargets targets;
     final Relays relays;
@@ -106,12 +106,12 @@ public final class Reads {
     private @Nullable OwnLanes ownLanes;
 
     private Catalog code = Catalog.EMPTY;
+    private List<Release> releases = List.of();
     private int credit = MOST_CREDIT;
 
     public Reads(Node node, Parts parts) {
         this.node = node;
         this.store = parts.store();
-        this.reuse = new Reuse(store);
         this.frames = parts.frames();
         this.fetches = parts.fetches();
         this.acting = parts.acting();
@@ -121,8 +121,15 @@ public final class Reads {
         this.mailbox = new Mailbox(() -> wake.run());
         this.errands = new Mailbox(() -> wake.run());
         this.assignments = new Assignments(node);
-        this.watchdog = new Watchdog(node, stalls);
-        this.rehearsal = new Rehearsal(node);
+        this.context = new LaneContext(
+                catalogs.forLanes(),
+                new Reuse(store),
+                new Watchdog(node),
+                new RecentReads(node),
+                node.counters(),
+                node.host().serviceLog());
+        this.rehearsal = new Rehearsal(this);
+        this.releaseRehearsal = new ReleaseRehearsal(this);
         this.targets = new RelayTargets(node);
         this.relays = new Relays(node, targets);
         this.server = new RelayServer(
@@ -138,7 +145,7 @@ public final class Reads {
     /** Starts a lane. {@code threads} makes its thread, and one for each lane that takes its place. */
     public Intake openIntake(boolean slow, Function<Lane, LaneThread> threads, Runnable wakeReplica) {
         wake = wakeReplica;
-        Intake intake = new Intake(this, slow, threads);
+        Intake intake = new Intake(this, context, slow, threads);
         assignments.intakes().add(intake);
         intake.startLane(null);
         return intake;
@@ -165,6 +172,10 @@ public final class Reads {
         return rehearsal;
     }
 
+    public ReleaseRehearsal releaseRehearsal() {
+        return releaseRehearsal;
+    }
+
     public Inquiries inquiries() {
         return inquiries;
     }
@@ -181,6 +192,7 @@ public final class Reads {
     public void linkDown(int peer) {
         fetches.linkDown(peer);
         relays.linkDown(peer);
+        rehearsal.linkDown(peer);
     }
 
     /** Does what the lanes have asked for. It comes before the turns of those whom they ask. */
@@ -189,9 +201,14 @@ public final class Reads {
         fetches.checkLoans();
         if (code != catalogs.latest()) {
             code = catalogs.latest();
-            watchdog.codeChanged();
-            assignments.intakes().stream().map(Intake::lane).forEach(lane -> lane.post(lane.chains::forgetCode));
+            context.watchdog().codeChanged();
+            forgetCode();
+            if (!releases.equals(code.releases())) {
+                releases = code.releases();
+                context.recent().forget();
+            }
         }
+        rehearsal.keep(releases);
         if (ownLanes != null) {
             ownLanes.turn(mailbox);
         }
@@ -204,7 +221,8 @@ public final class Reads {
         }
         fetches.turn();
         relays.turn();
-        watchdog.turn();
+        context.watchdog().turn();
+        releaseRehearsal.turn();
         if (fetches.isBusy() && count() >= CROWD) {
             node.load().crowded(node.now());
         }
@@ -225,14 +243,27 @@ public final class Reads {
     public void gauges(BiConsumer<String, Long> gauge) {
         gauge.accept("open_reads", (long) count());
         gauge.accept("open_long_reads", sum(intake -> intake.slow ? intake.assigned : 0));
-        gauge.accept("queued_reads", sum(intake -> intake.slow ? 0 : intake.queuedCount()));
+        gauge.accept("queued_reads", queuedCount());
         gauge.accept("open_watches", sum(Intake::watchCount));
         gauge.accept("watch_bytes", node.memory().pool(Memory.Holder.WATCHES).bytes());
         gauge.accept(
                 "watch_limit_bytes", node.memory().pool(Memory.Holder.WATCHES).shareBytes());
-        gauge.accept("slow_reads", watchdog.relievedLanes());
+        gauge.accept("slow_reads", context.watchdog().relievedLanes());
         gauge.accept("open_relays", (long) relays.count());
         gauge.accept("open_fetches", (long) fetches.count());
+    }
+
+    void forgetResults() {
+        context.reuse().forget();
+        forgetCode();
+    }
+
+    private void forgetCode() {
+        assignments.intakes().stream().map(Intake::lane).forEach(lane -> lane.post(lane.chains::forgetCode));
+    }
+
+    long queuedCount() {
+        return sum(intake -> intake.slow ? 0 : intake.queuedCount());
     }
 
     /** Any thread: has the replica's thread do something in its next turn. */

@@ -8,16 +8,25 @@ import dev.stillframe.core.runtime.link.Tag;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Some reads that a busy node has answered lately, for a {@link Rehearsal}. With none, it asks for them. */
-public record Samples(List<Request> reads) implements LinkMessage {
-    static final int MOST = 512;
+/**
+ * Some reads that a busy node has had lately, for a rehearsal. With none, it asks for them.
+ *
+ * @param perSecond how many that node was getting
+ */
+public record Samples(List<Request> reads, long perSecond) implements LinkMessage {
+    static final int MOST = 2048;
+    static final Samples NONE = new Samples(List.of(), 0);
 
     public static Samples read(Decoder in) {
         List<Request> reads = new ArrayList<>();
         for (int left = in.below(MOST + 1); left > 0; left--) {
             reads.add(Request.parse(in));
         }
-        return new Samples(reads);
+        return new Samples(reads, in.below(Integer.MAX_VALUE));
+    }
+
+    boolean isEmpty() {
+        return reads.isEmpty();
     }
 
     @Override
@@ -29,5 +38,6 @@ public record Samples(List<Request> reads) implements LinkMessage {
     public void write(Encoder out) {
         out.varint(reads.size());
         reads.forEach(read -> read.write(out));
+        out.varint(perSecond);
     }
 }

@@ -52,15 +52,15 @@ final class Watchdog {
         }
     }
 
+    final StalledCalls stalls = new StalledCalls();
+
     private final Node node;
-    private final StalledCalls stalls;
     private final List<Watch> watches = new ArrayList<>();
     private long lookAt;
     private boolean watchful;
 
-    Watchdog(Node node, StalledCalls stalls) {
+    Watchdog(Node node) {
         this.node = node;
-        this.stalls = stalls;
     }
 
     void watch(Lane lane) {

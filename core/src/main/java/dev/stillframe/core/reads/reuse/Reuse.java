@@ -33,6 +33,7 @@ public final class Reuse {
     }
 
     private final Store store;
+    private final ResultRing ring;
     private final int callsPerReport;
     /** A scope refers to no code, so a release that was replaced can be unloaded. */
     private final Map<Placement, Scope> scopes = new WeakHashMap<>();
@@ -46,7 +47,17 @@ public final class Reuse {
 
     /** All the periods of its learning are multiples of {@code callsPerReport}. */
     public Reuse(Store store, int callsPerReport) {
+        this(store, store.results(), callsPerReport);
+    }
+
+    /** One whose results lie apart from the store's own. */
+    public Reuse(Store store, ResultRing ring) {
+        this(store, ring, CALLS_PER_REPORT);
+    }
+
+    private Reuse(Store store, ResultRing ring, int callsPerReport) {
         this.store = store;
+        this.ring = ring;
         this.callsPerReport = callsPerReport;
     }
 
@@ -55,7 +66,12 @@ public final class Reuse {
     }
 
     public ResultRing ring() {
-        return store.results();
+        return ring;
+    }
+
+    /** Code that is linked from now on finds no result that is kept already, and learns anew which repay keeping. */
+    public synchronized void forget() {
+        scopes.clear();
     }
 
     public synchronized SeenCalls seen() {

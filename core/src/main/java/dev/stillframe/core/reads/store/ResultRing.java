@@ -55,7 +55,8 @@ public final class ResultRing {
         final AtomicBoolean taken = new AtomicBoolean();
     }
 
-    ResultRing(long storeBytes) {
+    /** It has no room until it is given a {@link #limit}, and never more than a quarter of so many bytes. */
+    public ResultRing(long storeBytes) {
         long ringBytes = Long.highestOneBit(Math.clamp(storeBytes / 4, LEAST_RING_BYTES, MOST_RING_BYTES));
         this.indexBytes = ringBytes / RING_BYTES_PER_INDEX_BYTE;
         this.bucketShift = Long.SIZE - Long.numberOfTrailingZeros(indexBytes / BUCKET_BYTES);
@@ -109,7 +110,7 @@ public final class ResultRing {
     }
 
     /** Takes no more than this from now on, and gives the rest back. If a thread is adding, that waits for the next call. */
-    void limit(long bytes) {
+    public void limit(long bytes) {
         int allowed = Math.clamp((bytes - indexBytes) >> segmentShift, 0, SEGMENTS);
         if (allowed != allowedSegments) {
             allowedSegments = allowed;

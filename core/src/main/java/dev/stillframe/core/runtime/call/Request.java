@@ -181,6 +181,10 @@ public record Request(
         return copy(shard, TokenMark.of(token) == TokenMark.NONE ? null : token, callId, settles);
     }
 
+    public Request withoutToken() {
+        return copy(service, null, callId, settles);
+    }
+
     /** The same update, as a try of a call with this id. */
     public Request asTryOf(@Nullable String id) {
         return copy(service, token, id, false);

@@ -33,6 +33,15 @@ public interface Host {
         return StepCost.FREE;
     }
 
+    /** Code that has not been compiled can take fewer reads than this, so a node that gets fewer rehearses nothing. */
+    default int leastBusyReadsPerSecond() {
+        return 400;
+    }
+
+    default Jit jit() {
+        return Jit.NONE;
+    }
+
     /** Differs from one start to the next. */
     RandomGenerator random();
 

@@ -21,6 +21,15 @@ public interface ServiceLog {
         }
     };
 
+    /** For calls that no client has made. */
+    ServiceLog SILENT = new ServiceLog() {
+        @Override
+        public void line(String method, String text) {}
+
+        @Override
+        public void unheard(String method, Failure failure) {}
+    };
+
     /** A line that a method logged. */
     void line(String method, String text);
 

@@ -31,6 +31,7 @@ public enum Tag {
     RELAY,
     RELAYED,
     SAMPLES,
+    CUE,
     FORWARD,
     SETTLED,
     REDIRECT,

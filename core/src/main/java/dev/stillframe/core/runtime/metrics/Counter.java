@@ -9,7 +9,7 @@ public enum Counter {
     SUB_READS("calls that answered reads made, the first included"),
 
     PROOFS("reads answered with a proof"),
-    READS_REHEARSED("other nodes' reads that this one ran before it was ready, only to warm its code"),
+    READS_REHEARSED("reads that it ran only to warm its code, before it was ready or before a deployment's switch"),
     UPDATE_READS_TAKEN_BACK("rounds of updates' reads that their leader ran because the readers had failed"),
     READS_RELAYED("reads passed whole to another node"),
     FALLBACKS_REFUSED("reads turned away because too many others were fetching rows, or waiting for a frame"),

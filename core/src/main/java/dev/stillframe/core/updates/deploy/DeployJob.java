@@ -18,6 +18,7 @@ import dev.stillframe.core.group.catalog.LeftVersions;
 import dev.stillframe.core.group.catalog.Leftovers;
 import dev.stillframe.core.group.catalog.LostReleases;
 import dev.stillframe.core.group.catalog.Offers;
+import dev.stillframe.core.group.catalog.PastReleases;
 import dev.stillframe.core.group.catalog.PastTypes;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.PossibleHome;
@@ -65,6 +66,7 @@ public final class DeployJob implements Job {
     public DeployJob(
             LeaderContext leading,
             Rereads rereads,
+            Queueing queueing,
             Ticket ticket,
             Release release,
             Consent consent,
@@ -76,7 +78,7 @@ public final class DeployJob implements Job {
         this.release = release;
         this.activating = jar == null;
         this.jar = jar;
-        this.turn = new TurnWait(leading.node(), Reservation.holderOf(release));
+        this.turn = new TurnWait(leading.node(), queueing, Reservation.holderOf(release));
         Predicate<Release> isUnloadable =
                 past -> leading.catalogs().problemsOf(List.of(past)).findAny().isPresent();
         this.recovery = new TypeRecovery(leading.catalogs()::placement, isUnloadable);
@@ -204,7 +206,7 @@ public final class DeployJob implements Job {
                         + Release.shortened(running.release().version()) + ". Repeat those steps once it has rejoined";
     }
 
-    /** Answers with its erasures, the number by which this try can be abandoned, whether the group runs any application, which erased fields it knows, and what would break callers. */
+    /** Answers with its erasures, the number by which this try can be abandoned, whether the group runs any application, whether this is a rollback, which erased fields it knows, and what would break callers. */
     private Answer reserve(BlockBuilder builder, Placement placement) {
         long attempt = ticket.forward().attempt().number();
         placement
@@ -226,6 +228,7 @@ public final class DeployJob implements Job {
                 .write(new Encoder())
                 .i64(attempt)
                 .bool(Deployment.runsAny(builder.run().state()))
+                .bool(PastReleases.isRollback(builder.run().state(), release))
                 .list(
                         Erasing.knownAmong(consent.erased(), builder.run().state(), deployed, placement),
                         (name, out) -> out.string(name))

@@ -54,14 +54,15 @@ final class ReturningServiceCheck {
         }
         boolean findsRows = leftovers.tablesFoundBy(next).stream()
                 .anyMatch(table -> table.service().equals(service.name()));
+        TypeHistory own = historyOf(service);
         if (service.isSharded() && (kept || findsRows)) {
-            checkShardKeys(service, kept && findsRows);
+            checkShardKeys(service, own, kept && findsRows);
         }
         if (service.isSharded() && (kept || catalog.service(service.name()) != null)) {
-            checkReturningMethods(service);
+            checkReturningMethods(service, own);
         }
         checkShardNumbers(service);
-        obstacles.addAll(historyOf(service).tagsReusedBy(service));
+        obstacles.addAll(own.tagsReusedBy(service));
         if (!kept && catalog.service(service.name()) == null) {
             next.homes().resharded().keySet().stream()
                     .filter(other -> mayHaveBeenShardOf(other, service.name()))
@@ -88,23 +89,21 @@ final class ReturningServiceCheck {
                 : rollback || (deployed != null && catalog.placements().size() == 1);
     }
 
-    private void checkShardKeys(ServiceType service, boolean returnsToRows) {
+    private void checkShardKeys(ServiceType service, TypeHistory history, boolean returnsToRows) {
         String step = returnsToRows ? TypeRecovery.missingStep(state, next.release(), service.name()) : null;
         // Rows that say whose they are get tried one by one.
         if (step != null && service.declaredTables().stream().anyMatch(table -> table.owner() == null)) {
             obstacles.add(service + ": has rows from an earlier version, which left no record of its shard keys; "
                     + step + ", " + orDrop(service));
         }
-        historyOf(service)
-                .withOtherShardKeys(service)
+        history.withOtherShardKeys(service)
                 .forEach(method -> obstacles.add(method + ": has another shard key than in the version that left its"
                         + " rows and messages, so its calls would miss them; keep that key, or first `stillframe drop`"
                         + " what is left"));
     }
 
     /** A retry must meet its receipt, and a call the rows of its namesakes, however many versions have lacked the method. */
-    private void checkReturningMethods(ServiceType service) {
-        TypeHistory history = historyOf(service);
+    private void checkReturningMethods(ServiceType service, TypeHistory history) {
         service.methods().stream()
                 .filter(history::hadOtherShardKey)
                 .forEach(method -> obstacles.add(method + ": " + TypeHistory.OTHER_KEY));

@@ -19,10 +19,12 @@ public final class TurnWait {
     private static final long SHORT_MICROS = Reservation.LEASE_MICROS + 1_000_000;
 
     private final Node node;
+    private final Queueing queueing;
     private final String holder;
     private long sinceAt = Long.MAX_VALUE;
 
-    public TurnWait(Node node, String holder) {
+    public TurnWait(Node node, Queueing queueing, String holder) {
+        this.queueing = queueing;
         this.node = node;
         this.holder = holder;
     }
@@ -36,6 +38,7 @@ public final class TurnWait {
             sinceAt = Long.MAX_VALUE;
             return true;
         }
+        queueing.noteWaiter();
         sinceAt = Math.min(sinceAt, node.now());
         if (node.now() - sinceAt
                 < (other != null && other.holder().compareTo(holder) < 0 ? SHORT_MICROS : LONG_MICROS)) {

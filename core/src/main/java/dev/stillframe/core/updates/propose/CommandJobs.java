@@ -13,6 +13,7 @@ import dev.stillframe.core.updates.block.ShardlessTombstones;
 import dev.stillframe.core.updates.deploy.DeployJob;
 import dev.stillframe.core.updates.deploy.DropJob;
 import dev.stillframe.core.updates.deploy.Erasing;
+import dev.stillframe.core.updates.deploy.Queueing;
 import dev.stillframe.core.updates.deploy.RenewalJob;
 import dev.stillframe.core.updates.deploy.Rereads;
 import dev.stillframe.core.updates.deploy.ReserveJob;
@@ -36,6 +37,7 @@ final class CommandJobs {
     private final Mover mover;
     private final Resharder resharder;
     private final Rereads rereads;
+    private final Queueing queueing;
 
     CommandJobs(LeaderContext leading, Tombstones tombstones, Mail mail, Mover mover, Resharder resharder) {
         this.leading = leading;
@@ -49,6 +51,7 @@ final class CommandJobs {
         this.mover = mover;
         this.resharder = resharder;
         this.rereads = new Rereads(node);
+        this.queueing = new Queueing(node);
     }
 
     Job of(Ticket ticket) {
@@ -56,9 +59,9 @@ final class CommandJobs {
             case Command.Call call -> new CallJob(leading, tombstones, userKeys, ticket, call);
             case Command.Recall recall -> new RecallJob(node, tombstones, ticket, recall.request(), recall.layout());
             case Command.Install install ->
-                new DeployJob(leading, rereads, ticket, install.release(), install.consent(), install.jar());
+                new DeployJob(leading, rereads, queueing, ticket, install.release(), install.consent(), install.jar());
             case Command.Activate activate ->
-                new DeployJob(leading, rereads, ticket, activate.release(), activate.consent(), null);
+                new DeployJob(leading, rereads, queueing, ticket, activate.release(), activate.consent(), null);
             case Command.AwaitSweep _ -> Erasing.awaitSweep(ticket, node::now);
             case Command.Equip equip
             when ShardlessTombstones.isPage(equip.rows()) ->
@@ -73,8 +76,8 @@ final class CommandJobs {
                                 equip.last(),
                                 homes -> builder.add(new Item.Place(homes))));
             case Command.Reserve reserve ->
-                new ReserveJob(ticket, reserve.holder(), new TurnWait(node, reserve.holder()));
-            case Command.Renew renew -> new RenewalJob(ticket, renew.holder());
+                new ReserveJob(ticket, reserve.holder(), new TurnWait(node, queueing, reserve.holder()));
+            case Command.Renew renew -> new RenewalJob(ticket, renew.holder(), queueing);
             case Command.Unreserve done -> new RequestJob(ticket, builder -> ReserveJob.end(builder, done.holder()));
             case Command.Abandon abandon ->
                 new RequestJob(

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Deploys an application in two rounds. Every group stores the jar first, because any node may have to run a release
- * as soon as one group has activated it.
+ * as soon as one group has activated it. Between the rounds, busy readers rehearse it.
  */
 public final class Deployer {
     private static final long ROUND_MICROS = 30_000_000;
@@ -54,9 +54,13 @@ public final class Deployer {
     private final Submissions submissions;
     private final Tokens tokens;
     private final Survey survey;
+    private final Cues cues;
     private final List<CodeGrowth.Jar> underWay;
     /** Whether its one command has had its outcome. */
     private boolean ended;
+
+    /** Whether another command has been waiting for one of its groups. */
+    private boolean hurried;
 
     /** What its jar does to the clients of any version that a group runs. */
     private final Set<String> breaks = new LinkedHashSet<>();
@@ -65,9 +69,16 @@ public final class Deployer {
     private long keyMark = KeyRights.NO_MARK;
 
     /** A node's deployers share {@code underWay}, the jars that they are deploying. */
-    public Deployer(Node node, Submissions submissions, Tokens tokens, Survey survey, List<CodeGrowth.Jar> underWay) {
+    public Deployer(
+            Node node,
+            Submissions submissions,
+            Tokens tokens,
+            Survey survey,
+            Cues cues,
+            List<CodeGrowth.Jar> underWay) {
         this.underWay = underWay;
         this.survey = survey;
+        this.cues = cues;
         this.node = node;
         this.submissions = submissions;
         this.tokens = tokens;
@@ -89,11 +100,21 @@ public final class Deployer {
 
     /** A group's answer in the first round. */
     private record Reserved(
-            ErasureReport erasures, long attempt, boolean runsAny, List<String> knownFields, List<String> breaks) {
+            ErasureReport erasures,
+            long attempt,
+            boolean runsAny,
+            boolean rollback,
+            List<String> knownFields,
+            List<String> breaks) {
         static Reserved of(Answer answer) {
             var in = new Decoder(answer.json());
             return new Reserved(
-                    ErasureReport.read(in), in.i64(), in.bool(), in.list(Decoder::string), in.list(Decoder::string));
+                    ErasureReport.read(in),
+                    in.i64(),
+                    in.bool(),
+                    in.bool(),
+                    in.list(Decoder::string),
+                    in.list(Decoder::string));
         }
     }
 
@@ -228,7 +249,13 @@ public final class Deployer {
             }
             if (failures.isEmpty()) {
                 boolean anyRuns = reserved.stream().anyMatch(Reserved::runsAny);
-                activate(groups, new Command.Activate(release, anyRuns, install.consent()), installed, done);
+                Runnable secondRound = () ->
+                        activate(groups, new Command.Activate(release, anyRuns, install.consent()), installed, done);
+                if (anyRuns) {
+                    cues.await(release, reserved.stream().anyMatch(Reserved::rollback), () -> hurried, secondRound);
+                } else {
+                    secondRound.run();
+                }
             } else {
                 List<Integer> willing = groups.stream()
                         .filter(group -> replies.get(group) instanceof Answer)
@@ -516,7 +543,8 @@ public final class Deployer {
     private void keepReserved(int group, String holder) {
         submissions.submit(
                 group, new Command.Renew(holder), 0, node.now() + Reservation.LEASE_MICROS, (response, _) -> {
-                    if (!ended && response instanceof Answer) {
+                    if (!ended && response instanceof Answer answer) {
+                        hurried |= new Decoder(answer.json()).bool();
                         keepReserved(group, holder);
                     }
                 });

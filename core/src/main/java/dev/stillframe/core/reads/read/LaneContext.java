@@ -1,0 +1,18 @@
+package dev.stillframe.core.reads.read;
+
+import dev.stillframe.core.group.catalog.LoadedCatalogs;
+import dev.stillframe.core.reads.reuse.Reuse;
+import dev.stillframe.core.runtime.host.ServiceLog;
+import dev.stillframe.core.runtime.metrics.Counters;
+
+/**
+ * The code that some lanes run, and all that running it leaves behind. A node's lanes share one. The lane that rehearses a release has
+ * another, so nothing that it computes, keeps or stalls can reach a client. Both are of the same classes, since the JVM would discard
+ * the serving lanes' compiled code at the first sight of a new one.
+ */
+record LaneContext(
+        LoadedCatalogs code, Reuse reuse, Watchdog watchdog, RecentReads recent, Counters counters, ServiceLog log) {
+    StalledCalls stalls() {
+        return watchdog.stalls;
+    }
+}

@@ -1,0 +1,138 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** The scripted bugs in rehearsals, and in the sample of reads that they use. */
+final class RehearsalBugs {
+    static final List<ScriptedBug> ALL = List.of(
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: clients' lanes get the new release",
+                            "reads/read/ReleaseRehearsal.java",
+                            "new LoadedCatalogs(),",
+                            "reads.catalogs.forLanes(),"),
+                    "ReleaseRehearsalTest",
+                    "aBusyReaderRunsTheNewVersionBeforeTheSwitchAndNoClientCanTell"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: the new release's lines are logged",
+                            "reads/read/ReleaseRehearsal.java",
+                            "ServiceLog.SILENT",
+                            "node.host().serviceLog()"),
+                    "ReleaseRehearsalTest",
+                    "aBusyReaderRunsTheNewVersionBeforeTheSwitchAndNoClientCanTell"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: a deployer waits for no reader",
+                            "updates/submit/Deployer.java",
+                            "if (anyRuns) {",
+                            "if (false) {"),
+                    "ReleaseRehearsalTest",
+                    "aBusyReaderRunsTheNewVersionBeforeTheSwitchAndNoClientCanTell"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: a read runs amid the switch",
+                            "reads/read/SwitchWatch.java",
+                            "return mixed && now < waitsUntil;",
+                            "return false;"),
+                    "ReleaseRehearsalTest",
+                    "aReadAtAFrameAmidTheSwitchWaitsForALaterOneAndStaysCompiled"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: the switch finds no catalog ready",
+                            "reads/read/ReleaseRehearsal.java",
+                            "reads.catalogs.expect(current.release);",
+                            ""),
+                    "ReleaseRehearsalTest",
+                    "aReadAtAFrameAmidTheSwitchWaitsForALaterOneAndStaysCompiled"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: a rollback waits as long as any deployment",
+                            "updates/submit/Deployer.java",
+                            "reserved.stream().anyMatch(Reserved::rollback)",
+                            "false"),
+                    "ReleaseRehearsalTest",
+                    "aReaderThatNeverWarmsDelaysADeploymentByThirtySecondsAndARollbackByUnderFive"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: a deployer ignores those who wait for it",
+                            "updates/deploy/TurnWait.java",
+                            "queueing.noteWaiter();",
+                            ""),
+                    "ReleaseRehearsalTest",
+                    "aRollbackCutsShortTheRehearsalOfAnotherDeployment"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: a silent reader is waited for",
+                            "updates/submit/Cues.java",
+                            "node.now() - at >= SILENCE_MICROS",
+                            "false"),
+                    "ReleaseRehearsalTest",
+                    "aDeadReaderIsNotWaitedFor"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: it outlasts its deployer",
+                            "reads/read/ReleaseRehearsal.java",
+                            "node.timers().isDue(current.lapsesAt)",
+                            "false"),
+                    "ReleaseRehearsalTest",
+                    "aRehearsalEndsWithItsDeployer"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: a deployment leaves the sample on disk",
+                            "reads/read/SampleFile.java",
+                            " || !releases.equals(running)",
+                            ""),
+                    "RehearsalSamplesTest",
+                    "aReaderThatMissedADeploymentDeletesItsSampleUnused"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: a deployment leaves the sample in memory",
+                            "reads/read/Reads.java",
+                            "context.recent().forget();",
+                            ""),
+                    "RehearsalSamplesTest",
+                    "aDeploymentDeletesTheSampleSinceItMayEraseData"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: a sample from before a deployment is used",
+                            "reads/read/SampleFile.java",
+                            " && contents.releases().equals(running)",
+                            ""),
+                    "RehearsalSamplesTest",
+                    "aReaderThatMissedADeploymentDeletesItsSampleUnused"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: the file never expires",
+                            "reads/read/SampleFile.java",
+                            "node.now() >= expiresAt",
+                            "false"),
+                    "RehearsalSamplesTest",
+                    "noReadIsKeptForOverTenMinutes"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: a read in memory never expires",
+                            "reads/read/RecentReads.java",
+                            "samples.element().at() > KEPT_MICROS",
+                            "samples.element().at() > Long.MAX_VALUE"),
+                    "RehearsalSamplesTest",
+                    "noReadIsKeptForOverTenMinutes"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: a reader is ready before it has carried its share",
+                            "replica/Statuses.java",
+                            "!protocols.reads.rehearsal().isSettling()",
+                            "true"),
+                    "RehearsalSamplesTest",
+                    "whileAnotherServesAReaderIsReadyOnlyAfterItHasCarriedItsShare"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Rehearsal: a reader takes its time though no other serves",
+                            "reads/read/Reads.java",
+                            "rehearsal.linkDown(peer);",
+                            ""),
+                    "RehearsalSamplesTest",
+                    "aReaderIsReadyAtOnceWhenTheOneThatServedMeanwhileDies"));
+
+    private RehearsalBugs() {}
+}

@@ -1,0 +1,190 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.host.ServiceLog;
+import dev.stillframe.core.runtime.host.StepCost;
+import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** Two groups of three and two readers. One reader gets 500 reads a second while a new version is deployed. */
+class ReleaseRehearsalTest {
+    private static final int DEPLOYER = 0;
+    private static final int READER = 6;
+    private static final int OTHER_READER = 7;
+    private static final byte[] FIRST = version(1, "");
+    private static final byte[] SECOND = version(2, "");
+
+    private final Stage stage = new Stage(FIRST, new Topology(2, 3).withReadersApart(2), Limits.DEFAULTS, 1 << 30, 1);
+    private final Machine reader = stage.cluster.machine(READER);
+    private final List<Stage.Reply> replies = new ArrayList<>();
+
+    private static byte[] version(int number, String statement) {
+        return TestJars.compile("""
+                @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
+
+                @Service(name = "front") class Front {
+                    @Exposed public static int page(Read cx, int key) { %2$s return 10 * %1$d + cx.call(Back::part, key); }
+                }
+
+                @Service(name = "back") class Back {
+                    public static int part(Read cx, int key) { return %1$d; }
+                }
+                """.formatted(number, statement));
+    }
+
+    @Test
+    void aQuietClusterWaitsForNothing() {
+        List<Response> deployed = deploy(SECOND);
+        stage.runFor(150);
+
+        assertThat(deployed).singleElement().isInstanceOf(Answer.class);
+        assertThat(rehearsed()).isZero();
+    }
+
+    @Test
+    void aBusyReaderRunsTheNewVersionBeforeTheSwitchAndNoClientCanTell() {
+        List<String> lines = logLines();
+        makeBusy();
+        List<Response> deployed = deploy(version(2, "cx.log(\"new\");"));
+        serveUntil(() -> rehearsed() > 100);
+        stage.runFor(5);
+
+        assertThat(deployed).isEmpty();
+        assertThat(replies).allMatch(reply -> reply.outcome().equals("11"));
+        assertThat(reader.replica().counters().get(Counter.READS)).isEqualTo(replies.size());
+        assertThat(lines).isEmpty();
+
+        serveUntil(() -> !deployed.isEmpty());
+        assertThat(deployed).singleElement().isInstanceOf(Answer.class);
+        stage.awaitOutcome(READER, "front.page", 1, "22");
+    }
+
+    @Test
+    void aReadAtAFrameAmidTheSwitchWaitsForALaterOneAndStaysCompiled() {
+        makeBusy();
+        stage.runFor(10);
+        long before = generalReads();
+        stage.cluster.network().add(LinkFault.lag(Set.of(DEPLOYER), Set.of(3, 4, 5), 40_000));
+        List<Response> deployed = deploy(SECOND);
+        serveUntil(() -> !deployed.isEmpty());
+        serveFor(200);
+        stage.runFor(100);
+
+        assertThat(replies.stream().map(Stage.Reply::outcome)).containsOnly("11", "22");
+        assertThat(generalReads()).isEqualTo(before);
+    }
+
+    @Test
+    void aReaderThatNeverWarmsDelaysADeploymentByThirtySecondsAndARollbackByUnderFive() {
+        makeSlowAndBusy();
+
+        assertThat(secondsToDeploy(SECOND)).isBetween(29.0, 31.0);
+        serveFor(500);
+        assertThat(secondsToDeploy(FIRST)).isBetween(3.0, 5.0);
+    }
+
+    @Test
+    void aRollbackCutsShortTheRehearsalOfAnotherDeployment() {
+        stage.cluster.deploy(SECOND, 1);
+        makeSlowAndBusy();
+        List<Response> third = deploy(version(3, ""));
+        serveUntil(() -> rehearsed() > 0);
+
+        assertThat(secondsToDeploy(FIRST)).isLessThan(5.0);
+        assertThat(third).singleElement().isInstanceOf(Answer.class);
+        stage.awaitOutcome(READER, "front.page", 1, "11");
+    }
+
+    @Test
+    void aDeadReaderIsNotWaitedFor() {
+        stage.cluster.machine(OTHER_READER).kill();
+
+        assertThat(secondsToDeploy(SECOND)).isLessThan(1.0);
+    }
+
+    @Test
+    void aRehearsalEndsWithItsDeployer() {
+        makeSlowAndBusy();
+        deploy(SECOND);
+        serveUntil(() -> rehearsed() > 0);
+        stage.cluster.machine(DEPLOYER).kill();
+        serveFor(1_500);
+        long before = rehearsed();
+        serveFor(500);
+
+        assertThat(rehearsed()).isEqualTo(before);
+        assertThat(stage.read(READER, "front.page", 1).outcome()).isEqualTo("11");
+    }
+
+    private void makeBusy() {
+        serveFor(9_000);
+    }
+
+    /** Its load would take a quarter of a core, and it rehearses too few reads to call itself warm. */
+    private void makeSlowAndBusy() {
+        makeBusy();
+        reader.processor().priceSteps(_ -> new StepCost(500, 1_000));
+    }
+
+    private double secondsToDeploy(byte[] jar) {
+        long beganMicros = stage.cluster.timeline().nowMicros();
+        List<Response> deployed = deploy(jar);
+        serveUntil(() -> !deployed.isEmpty());
+        assertThat(deployed.getFirst()).isInstanceOf(Answer.class);
+        return (stage.cluster.timeline().nowMicros() - beganMicros) / 1e6;
+    }
+
+    private List<Response> deploy(byte[] jar) {
+        List<Response> outcome = new ArrayList<>();
+        stage.cluster.submitDeployment(DEPLOYER, jar, 1, outcome::add);
+        return outcome;
+    }
+
+    private void serveFor(long millis) {
+        long untilMicros = stage.cluster.timeline().nowMicros() + 1000 * millis;
+        serveUntil(() -> stage.cluster.timeline().nowMicros() >= untilMicros);
+    }
+
+    private void serveUntil(BooleanSupplier condition) {
+        for (int left = 30_000; !condition.getAsBoolean(); left--) {
+            assertThat(left).isPositive();
+            replies.add(stage.startRead(READER, "front.page", replies.size() % 50));
+            stage.runFor(2);
+        }
+    }
+
+    private long generalReads() {
+        return replies.size() - reader.replica().counters().get(Counter.READS_COMPILED);
+    }
+
+    private long rehearsed() {
+        return stage.count(Counter.READS_REHEARSED);
+    }
+
+    private List<String> logLines() {
+        List<String> lines = new ArrayList<>();
+        stage.cluster.logServicesTo(new ServiceLog() {
+            @Override
+            public void line(String method, String text) {
+                lines.add(text);
+            }
+
+            @Override
+            public void unheard(String method, Failure failure) {}
+        });
+        return lines;
+    }
+}
