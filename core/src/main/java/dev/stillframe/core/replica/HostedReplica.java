@@ -122,8 +122,12 @@ public final class HostedReplica {
         });
     }
 
-    /** Returns when it needs the next turn, on the monotonic clock. */
-    long turnIfDue(Host clock) {
+    /** When it needs the next turn, on the monotonic clock. That is 0 after an event. */
+    long dueAt() {
+        return dueAt;
+    }
+
+    void turnIfDue(Host clock) {
         if (dueAt == 0 || !held || dueAt <= owner.now()) {
             boolean whole = tasked;
             tasked = false;
@@ -139,7 +143,6 @@ public final class HostedReplica {
                 }
             });
         }
-        return dueAt;
     }
 
     /** While the whole cluster starts, nobody is waiting for the news. */

@@ -263,8 +263,8 @@ public final class NodeReplicas {
         contacts.turn(now());
         shedding.turn(timers.load(), now(), held);
         long dueAt = pass();
-        for (int passes = 1; bundles.deliverLocal(); passes++) {
-            dueAt = passes < MOST_PASSES ? pass() : 0;
+        for (int passes = 1; dueAt == 0 && passes < MOST_PASSES; passes++) {
+            dueAt = pass();
         }
         if (health.turn(host.monotonicMicros())) {
             runAll(_ -> {});
@@ -281,10 +281,20 @@ public final class NodeReplicas {
         return Math.max(0, health.nextTurnBy(Math.clamp(dueAt, now(), now() + ownMicros)) - now());
     }
 
+    /**
+     * Each seat hears what those before it have just sent. So a leader learns that its block's stamp is stored before it sends the
+     * block, whose acknowledgements then confirm its attestation too. Returns 0 if a seat has had an event since its turn.
+     */
     private long pass() {
-        long dueAt = own.turnIfDue(host);
+        own.turnIfDue(host);
         for (HostedReplica life : held) {
-            dueAt = Math.min(dueAt, life.turnIfDue(host));
+            bundles.deliverLocal();
+            life.turnIfDue(host);
+        }
+        bundles.deliverLocal();
+        long dueAt = own.dueAt();
+        for (HostedReplica life : held) {
+            dueAt = Math.min(dueAt, life.dueAt());
         }
         return dueAt;
     }

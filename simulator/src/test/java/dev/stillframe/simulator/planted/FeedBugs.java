@@ -134,7 +134,7 @@ final class FeedBugs {
                     new PlantedBug(
                             "A follower is not told of changes that were forgotten",
                             "reads/export/TableLog.java",
-                            "since = blocks.firstKey();",
+                            "since = blocks.firstStamp();",
                             ""),
                     "FollowedTableTest",
                     "aFollowerThatIsTooSlowIsToldSoAndHoldsNothingBack"),

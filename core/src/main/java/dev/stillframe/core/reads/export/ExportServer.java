@@ -155,7 +155,8 @@ public final class ExportServer {
         SortedMap<Long, byte[]> blocks = new TreeMap<>();
         long bytes = 0;
         long end = log.reached();
-        for (Map.Entry<Long, byte[]> block : table.after(from).entrySet()) {
+        for (Map.Entry<Long, byte[]> block :
+                table.after(from, Extract.CHANGES_BYTES).entrySet()) {
             if (bytes >= Extract.CHANGES_BYTES) {
                 end = block.getKey() - 1;
                 break;

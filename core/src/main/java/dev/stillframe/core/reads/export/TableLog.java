@@ -33,7 +33,7 @@ final class TableLog {
     private final long begunAt;
 
     /** Each row is its shard's number, its key, and its value unless it was deleted. */
-    private final TreeMap<Long, byte[]> blocks = new TreeMap<>();
+    private final StampedRows blocks = new StampedRows();
 
     /** By the stamp from which each is true. The first is true at {@link #since}, and is not counted in the bytes. */
     private final TreeMap<Long, Held> holdings = new TreeMap<>();
@@ -122,7 +122,7 @@ final class TableLog {
     }
 
     void add(long stamp, byte[] rows) {
-        blocks.put(stamp, rows);
+        blocks.add(stamp, rows);
         bytes += bytesOf(rows);
     }
 
@@ -134,9 +134,9 @@ final class TableLog {
     void trimTo(long mostBytes) {
         while (bytes > mostBytes) {
             Map.Entry<Long, Held> next = holdings.higherEntry(holdings.firstKey());
-            if (next == null || (!blocks.isEmpty() && blocks.firstKey() <= next.getKey())) {
-                since = blocks.firstKey();
-                bytes -= bytesOf(blocks.pollFirstEntry().getValue());
+            if (next == null || (!blocks.isEmpty() && blocks.firstStamp() <= next.getKey())) {
+                since = blocks.firstStamp();
+                bytes -= bytesOf(blocks.removeFirst());
             } else {
                 since = next.getKey();
                 bytes -= next.getValue().bytes();
@@ -145,8 +145,9 @@ final class TableLog {
         }
     }
 
-    SortedMap<Long, byte[]> after(long frame) {
-        return blocks.tailMap(frame, false);
+    /** As {@link StampedRows#after}. */
+    SortedMap<Long, byte[]> after(long frame, long enoughBytes) {
+        return blocks.after(frame, enoughBytes);
     }
 
     /** What the group held between two frames, of which the first is not before {@link #since}. */

@@ -26,6 +26,8 @@ final class OrderGate {
     /** How far beyond its usual time a round may hold up a block that is due. */
     private static final long OVERTIME_MICROS = 2_000;
 
+    private static final int LEAD_STEPS = 16;
+
     private enum State {
         /** New work waits for the round that will let it into the era. It gives no attestations, so replies need not wait. */
         ENTERING,
@@ -210,7 +212,7 @@ final class OrderGate {
         if (askedOfPledged < arrived && !isInPledgedEra() && node.clock().now() <= pledge.end()) {
             askPledged();
         }
-        long leadMicros = register.usualMicros() + (horizon.isCrowded() ? horizon.blockIntervalMicros() / 32 : 0);
+        long leadMicros = horizon.isCrowded() ? leadInCrowd() : register.usualMicros();
         // In a crowd an arrival gets no turn of its own, so a leader that expects some must be woken in time for their
         // round.
         boolean expects = asked < arrived || (horizon.isCrowded() && node.now() - askedAt < Seals.IDLE_MICROS);
@@ -223,6 +225,12 @@ final class OrderGate {
                                 + Math.min(leadMicros * 3 / 2, node.settings().blockIntervalMicros()))) {
             askForFloor();
         }
+    }
+
+    /** It is coarse, so that the leaders of one node ask at the same moment, and share one round. */
+    private long leadInCrowd() {
+        long stepMicros = Math.max(1, horizon.blockIntervalMicros() / LEAD_STEPS);
+        return Math.ceilDiv(register.usualMicros(), stepMicros) * stepMicros;
     }
 
     boolean holdsCut() {

@@ -291,8 +291,11 @@ public final class Register {
 
     private void time(Round round) {
         long tookMicros = node.now() - round.beganAt;
-        // One pause must not count for much.
-        usualMicros += (Math.min(tookMicros, 2 * usualMicros + 100) - usualMicros) / 8;
+        // A shared node stores a tick as it runs that tick's blocks, and sends nothing until those have ended.
+        if (!round.shared || round.stamp == 0) {
+            // One pause must not count for much.
+            usualMicros += (Math.min(tookMicros, 2 * usualMicros + 100) - usualMicros) / 8;
+        }
         if (round.era.id() == eras.highest().id() && round.beganAt >= timedAt) {
             tripMicros = round.era.id() == timedEra ? Math.min(tookMicros, timedMicros) : tookMicros;
             timedEra = round.era.id();

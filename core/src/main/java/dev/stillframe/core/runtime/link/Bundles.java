@@ -95,14 +95,13 @@ public final class Bundles {
         }
     }
 
-    /** Hands over what this process's seats have sent each other, and returns whether there was anything. */
-    public boolean deliverLocal() {
+    /** Hands over what this process's seats have sent each other. */
+    public void deliverLocal() {
         int count = local.size();
         for (int i = 0; i < count; i++) {
             Local next = local.remove();
             receiver.receive(next.from(), next.to(), next.batch(), 0, next.batch().length);
         }
-        return count > 0;
     }
 
     /** Sends each other process its bundle. */

@@ -409,7 +409,7 @@ public final class Proposer {
         if (rejoiner.isQuarantined() && jobCount() == 0 && TimerSorting.of(tip.state()) != null) {
             add(new TimerJob(node));
         }
-        if (!sweeping && Sweep.isUnderWay(tip.state())) {
+        if (!sweeping && restMicros == 0 && Sweep.isUnderWay(tip.state())) {
             sweeping = true;
             add(new SweepJob(node.group(), leading.loans().newWaiter()));
         }
