@@ -60,7 +60,7 @@ final class VoterDispatcher {
             case PROPOSAL -> replication.reproducer.receive(from, Proposal.read(in));
             case MISSED_ROWS -> replication.foresight.receive(MissedRows.read(in));
             case SHORTAGE -> replication.room.receive(from, DiskRoom.Shortage.read(in));
-            case GIVE_WAY -> node.precedence().giveWay(node.now());
+            case GIVE_WAY -> node.precedence().giveWay(node.group(), node.now());
             case FINDING -> {
                 if (proposer != null) {
                     proposer.receive(topology.replicaOf(from), Finding.read(in));

@@ -6,6 +6,20 @@ import java.util.List;
 final class AvailabilityBugs {
     static final List<ScriptedBug> ALL = List.of(
             bug(
+                    "one group's scans do not give way to another's updates",
+                    "runtime/node/Precedence",
+                    "return rowBytes < MANY_ROW_BYTES",
+                    "return rowBytes >= 0",
+                    "UpdatesFirstTest",
+                    "p8AnotherGroupOfASharedNodeLosesOnlyItsReadsOfManyRows"),
+            bug(
+                    "one group's flood refuses another's long reads",
+                    "runtime/node/Precedence",
+                    "return rowBytes < MANY_ROW_BYTES",
+                    "return rowBytes < 0",
+                    "UpdatesFirstTest",
+                    "p8AnotherGroupOfASharedNodeLosesOnlyItsReadsOfManyRows"),
+            bug(
                     "a voter copies every table for a few reads",
                     "reads/feed/ActingReader",
                     "refusedAt >= now - GAP_MICROS &&",

@@ -17,7 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Long reads give way to a group that refuses updates, and large updates to small ones. */
 class UpdatesFirstTest {
     private static final byte[] JAR = TestJars.compile("""
-            @Application(name = "shop", services = Notes.class) @Service(name = "notes") class Notes {
+            @Application(name = "shop", services = {Notes.class, Others.class}) class Shop {}
+
+            @Service(name = "notes") class Notes {
                 static final Table<Integer, Integer> NOTES = Table.of("notes", Integer.class, Integer.class);
 
                 static int work(int rounds) {
@@ -30,6 +32,16 @@ class UpdatesFirstTest {
                 @Exposed public static int report(Read cx, int key) { return work(400_000 + key); }
                 @Exposed @ReadsOwnService public static int copy(Update cx, int key) { return cx.call(Notes::get, key); }
                 @Exposed public static int get(Read cx, int key) { return cx.get(NOTES, key).orElse(0); }
+            }
+
+            @Service(name = "others") class Others {
+                static final Table<Integer, String> ROWS = Table.of("rows", Integer.class, String.class);
+
+                @Exposed public static void fill(Update cx, int from) {
+                    for (int key = from; key < from + 10; key++) { cx.put(ROWS, key, "x".repeat(10_000)); }
+                }
+                @Exposed public static int report(Read cx, int key) { return Notes.work(400_000 + key); }
+                @Exposed public static int scan(Read cx, int key) { return cx.scan(ROWS, -key, null, 200).size(); }
             }
             """);
 
@@ -69,6 +81,19 @@ class UpdatesFirstTest {
         }
 
         assertThat(reads).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
+    @Test
+    void p8AnotherGroupOfASharedNodeLosesOnlyItsReadsOfManyRows() {
+        Stage stage = stage(new Topology(2, 3).onSharedNodes(3));
+        int node = stage.cluster.topology().sharedNodes().getFirst();
+        IntStream.range(0, 15)
+                .forEach(page -> stage.update(node, "others.fill", 10 * page).body());
+        var _ = beside(stage, 1, node, "notes.report");
+
+        assertThat(beside(stage, 1, node, "others.report")).containsOnly("ok");
+        assertThat(beside(stage, 1, node, "others.scan")).contains("overloaded");
+        assertThat(beside(stage, 1, node, "notes.report")).contains("overloaded");
     }
 
     @Test
@@ -141,7 +166,8 @@ class UpdatesFirstTest {
         stage.runFor(1_000);
         for (Machine machine : stage.cluster.machines()) {
             machine.processor()
-                    .priceSteps(call -> call.method().equals("report") ? new StepCost(15_000, 15_000) : StepCost.FREE);
+                    .priceSteps(call ->
+                            call.method().matches("report|scan") ? new StepCost(15_000, 15_000) : StepCost.FREE);
         }
         return stage;
     }

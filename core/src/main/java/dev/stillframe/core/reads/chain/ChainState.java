@@ -15,7 +15,7 @@ final class ChainState {
     final Budget spent = new Budget(0, 0, 0);
     final Reservation memory;
 
-    /** Of the rows that its finished calls read. For one that moved, all that it allocated stands in. */
+    /** Of the rows that its finished calls read, and those that made it too long. For one that moved, all that it allocated stands in. */
     long rowBytes;
 
     /** Whether a call has asked for the time on this node. */

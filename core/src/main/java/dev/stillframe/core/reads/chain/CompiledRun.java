@@ -141,6 +141,7 @@ final class CompiledRun {
                 rows.discount(rows.lookups() - lookedUp);
                 return fallback;
             }
+            chain.state.rowBytes += spending.rowBytes();
             chain.state.stopAsTooLong();
             return null;
         } finally {

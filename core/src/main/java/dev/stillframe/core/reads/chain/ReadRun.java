@@ -440,6 +440,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
             return false;
         }
         if (rowBytes / ROW_BYTES_PER_STEP > chain.effortLeft()) {
+            chain.rowBytes += rowBytes;
             chain.ran(rowBytes / ROW_BYTES_PER_STEP);
             return false;
         }

@@ -172,6 +172,10 @@ final class Spending {
         }
     }
 
+    long rowBytes() {
+        return rowBytes;
+    }
+
     /** Once the run has been stopped: whether it needs more effort than its thread allows. */
     boolean isTooLong() {
         return hasUsedItsEffort()

@@ -32,16 +32,17 @@ final class Assignments {
         if (last == null || last.assigned == 0 || last.assigned >= best.assigned + TOGETHER) {
             last = best;
         }
-        return give(last, work, sender, deadlineAt, done);
+        return give(last, work, sender, deadlineAt, false, done);
     }
 
     /** A host opens two slow lanes. Clients' reads may queue on the first for seconds, so those of updates have the second. */
-    OpenRead assignSlow(Work work, Task.Sender sender, long deadlineAt, Consumer<Outcome> done) {
+    OpenRead assignSlow(Work work, Task.Sender sender, long deadlineAt, boolean givesWay, Consumer<Outcome> done) {
         List<Intake> slow = intakes.stream().filter(intake -> intake.slow).toList();
-        return give(work.isOfUpdate() ? slow.getLast() : slow.getFirst(), work, sender, deadlineAt, done);
+        return give(work.isOfUpdate() ? slow.getLast() : slow.getFirst(), work, sender, deadlineAt, givesWay, done);
     }
 
-    private OpenRead give(Intake intake, Work work, Task.Sender sender, long deadlineAt, Consumer<Outcome> done) {
+    private OpenRead give(
+            Intake intake, Work work, Task.Sender sender, long deadlineAt, boolean givesWay, Consumer<Outcome> done) {
         OpenRead read = new OpenRead(
                 work,
                 sender,
@@ -51,6 +52,7 @@ final class Assignments {
                     intake.assigned--;
                     done.accept(outcome);
                 }));
+        read.givesWay = givesWay;
         intake.assigned++;
         intake.post(read);
         return read;

@@ -65,8 +65,8 @@ final class InquiryTask extends Task {
         for (int i = 0; i < chains.size() && !hasEnded(); i++) {
             Chain chain = chains.get(i);
             Chain.Progress progress = chain == null ? Chain.Progress.WAITING : chain.advance();
-            if (progress == Chain.Progress.TOO_LONG) {
-                handToSlowLane();
+            if (chain != null && progress == Chain.Progress.TOO_LONG) {
+                handToSlowLane(chain);
                 return;
             }
             if (chain != null && progress == Chain.Progress.ENDED) {

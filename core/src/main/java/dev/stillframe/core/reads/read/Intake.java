@@ -282,7 +282,7 @@ public final class Intake {
     }
 
     private boolean mustGiveWay(OpenRead read, long now) {
-        return slow && !read.work.isOfUpdate() && !reads.node.precedence().admitsLongRead(now);
+        return read.givesWay && !reads.node.precedence().admitsLongRead(now);
     }
 
     private boolean hasWaitedTooLong(OpenRead read, long now) {

@@ -271,7 +271,7 @@ public final class Lane {
         pending = null;
         stepping = null;
         leave(task.read);
-        if (slow && !task.work.isOfUpdate()) {
+        if (task.read.givesWay) {
             long endedAt = clock();
             node.precedence().longReadTook(endedAt - stepBeganAt, endedAt);
         }

@@ -24,6 +24,9 @@ final class OpenRead {
     final long deadlineAt;
     final Consumer<Outcome> done;
 
+    /** Whether it is long, and updates have precedence over it. Set before any lane sees it. */
+    boolean givesWay;
+
     /** The thread that has the intake owns this. */
     State state = State.QUEUED;
 

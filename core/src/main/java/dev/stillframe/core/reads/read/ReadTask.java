@@ -275,7 +275,7 @@ final class ReadTask extends Task {
                     throw new Refusal(NO_TIME_TO_PROVE);
                 }
                 state = State.HANDED_ON;
-                handToSlowLane();
+                handToSlowLane(running);
             }
         }
     }

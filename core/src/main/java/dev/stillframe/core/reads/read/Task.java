@@ -112,14 +112,16 @@ abstract sealed class Task permits ReadTask, InquiryTask {
     }
 
     /** Has a slow lane do the work from its start, so that short reads need not wait behind it. */
-    final void handToSlowLane() {
+    final void handToSlowLane(Chain tooLong) {
+        boolean givesWay = !work.isOfUpdate()
+                && !lane.reads.node.precedence().isBystander(tooLong.enteredGroups(), tooLong.rowBytes(), lane.now());
         handedOn = true;
         release();
         reviewAt = deadlineAt + GRACE_MICROS;
         Reads reads = lane.reads;
         reads.node.counters().increment(Counter.LONG_READS);
-        lane.toReplica(() -> followedBy(
-                reads.assignments.assignSlow(work, sender, deadlineAt, outcome -> lane.post(() -> end(outcome)))));
+        lane.toReplica(() -> followedBy(reads.assignments.assignSlow(
+                work, sender, deadlineAt, givesWay, outcome -> lane.post(() -> end(outcome)))));
     }
 
     /** On the replica's thread: hears what has taken its place. */

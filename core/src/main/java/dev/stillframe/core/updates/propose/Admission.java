@@ -166,7 +166,7 @@ final class Admission {
     /** Its followers must reproduce and store each block, so their reads hold it up as much as its own. */
     private void askForWay() {
         askForWayAt = node.now() + Precedence.HOLD_MICROS / 4;
-        node.precedence().giveWay(node.now());
+        node.precedence().giveWay(node.group(), node.now());
         for (int sibling : node.topology().nodesOf(node.group())) {
             if (sibling != node.self()) {
                 node.send(sibling, new GiveWay());
