@@ -30,8 +30,9 @@ final class Calls {
         underWay++;
         var _ = serve(path, token, argument).thenAccept(this::write).whenComplete((_, failure) -> {
             underWay--;
-            int status =
-                    failure == null ? 200 : write(failure instanceof CompletionException ? failure.getCause() : failure);
+            int status = failure == null
+                    ? 200
+                    : write(failure instanceof CompletionException ? failure.getCause() : failure);
             done.accept(body, status);
         });
     }

@@ -1,17 +1,11 @@
 package dev.stillframe.peers;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import dev.stillframe.peers.market.Answer;
-import dev.stillframe.peers.market.Argument;
 import dev.stillframe.peers.market.Json;
 import dev.stillframe.peers.market.Market;
-import dev.stillframe.peers.market.Refusal;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -20,13 +14,12 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.net.InetAddress;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /** One event loop's port. In HTTP/1.1 it expects one request at a time on a connection, as the benchmark sends them. */
 @ChannelHandler.Sharable
