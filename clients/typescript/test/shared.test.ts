@@ -75,14 +75,14 @@ async function setUp(t: TestContext, speaksHttp2 = true) {
 test("a few reads at once share nothing", async (t) => {
   const { lines, readTogether } = await setUp(t);
 
-  await readTogether(7);
+  await readTogether(31);
 
   assert.equal(lines.length, 0);
 });
 
 test("many reads share a connection, and get their own replies in any order", async (t) => {
   const { readTogether, ask } = await setUp(t);
-  await readTogether(8);
+  await readTogether(32);
   const first = await ask();
   const second = await ask();
 
@@ -95,7 +95,7 @@ test("many reads share a connection, and get their own replies in any order", as
 
 test("updates and long reads keep to connections of their own", async (t) => {
   const { client, read, readTogether, ask } = await setUp(t);
-  await readTogether(8);
+  await readTogether(32);
   reply((await ask()).stream, "shared");
 
   assert.equal((await client.update("shop", "put")).result, "alone");
@@ -104,7 +104,7 @@ test("updates and long reads keep to connections of their own", async (t) => {
 
 test("the reads of a broken connection go again with their tokens", async (t) => {
   const { node, lines, readTogether, ask } = await setUp(t);
-  await readTogether(8);
+  await readTogether(32);
   const first = await ask();
   const begun = await ask();
   begun.stream.respond({ ":status": 200, "content-length": 100 });
@@ -118,7 +118,7 @@ test("the reads of a broken connection go again with their tokens", async (t) =>
 
 test("so do those that the other end turns away", async (t) => {
   const { read, readTogether, ask } = await setUp(t);
-  await readTogether(8);
+  await readTogether(32);
   const taken = await ask();
   const refused = await ask();
   const late = await ask();
@@ -135,7 +135,7 @@ test("so do those that the other end turns away", async (t) => {
 
 test("a silent connection is left", async (t) => {
   const { readTogether, ask } = await setUp(t);
-  await readTogether(8);
+  await readTogether(32);
 
   assert.equal(await (await ask()).result, "alone");
 });
@@ -144,8 +144,8 @@ test("an address that speaks only HTTP/1.1 costs no read", async (t) => {
   const { lines, readTogether } = await setUp(t, false);
 
   while (lines.length === 0) {
-    await readTogether(8);
+    await readTogether(32);
   }
 
-  assert.deepEqual(await readTogether(8), Array(8).fill("alone"));
+  assert.deepEqual(await readTogether(32), Array(32).fill("alone"));
 });

@@ -3,8 +3,8 @@ import { now } from "../platform.js";
 import { type Head, type Headers, type Lost, MAX_ANSWER_BYTES, OBEYED, VERDICT } from "../transport.js";
 import { afterReading } from "./timer.js";
 
-/** With fewer reads at once, too few replies would leave together to save anything. */
-const LEAST_READS = 8;
+/** With fewer reads at once, too few replies would leave together to save the node much. */
+const LEAST_READS = 32;
 const MOST_CONNECTIONS = 8;
 const MOST_READS_PER_CONNECTION = 256;
 /** A longer request would hold up the others on a slow link. */

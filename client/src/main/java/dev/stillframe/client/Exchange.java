@@ -10,8 +10,12 @@ import java.util.function.Supplier;
 import org.apache.hc.core5.http.HttpException;
 import org.jspecify.annotations.Nullable;
 
-/** One request and its reply. It runs on a thread of its own, so that its caller can give it up at any step. */
+/** One request and its reply. Whatever waits runs on another thread, so that its caller can give it up at any step. */
 final class Exchange {
+    private interface Blocking {
+        Reply run() throws IOException, HttpException;
+    }
+
     private final CompletableFuture<Reply> reply = new CompletableFuture<>();
     private final BooleanSupplier overdue;
 
@@ -33,51 +37,60 @@ final class Exchange {
         this.overdue = overdue;
     }
 
-    /** {@code headNow} gives the head with the time that the node may still have. */
-    void run(Connections pool, @Nullable Authority tls, Supplier<HttpRequest> headNow, byte @Nullable [] body) {
+    /** {@code headNow} gives the head with the time that the node may still have. It does not wait. */
+    void start(Connections pool, @Nullable Authority tls, Supplier<HttpRequest> headNow, byte @Nullable [] body) {
         try {
             HttpRequest head = headNow.get();
-            reply.complete(
-                    body != null && SharedConnections.suit(head, body)
-                            ? read(pool, tls, head, headNow, body)
-                            : alone(pool, tls, head, headNow, body));
-        } catch (IOException | HttpException | RuntimeException e) {
+            if (body == null || !SharedConnections.suit(head, body)) {
+                inBackground(() -> alone(pool, tls, headNow, body));
+                return;
+            }
+            SharedConnections shared = pool.sharedTo(head.uri());
+            Runnable unshared = () -> inBackground(() -> {
+                hold(() -> {}, false);
+                shared.beganUnshared(head.uri(), tls);
+                try {
+                    return alone(pool, tls, headNow, body);
+                } finally {
+                    shared.endedUnshared();
+                }
+            });
+            SharedConnection.Stream stream = shared.send(head, body, this::heard);
+            if (stream == null) {
+                unshared.run();
+                return;
+            }
+            hold(stream::cancel, true);
+            // A read changes nothing, so one whose shared connection ends can simply go again by one of its own.
+            var _ = stream.reply.thenAccept(answer -> {
+                if (answer == null) {
+                    unshared.run();
+                } else {
+                    reply.complete(answer);
+                }
+            });
+        } catch (IOException | RuntimeException e) {
             reply.completeExceptionally(e);
-        } finally {
             abandon();
         }
     }
 
-    /** A read changes nothing, so one whose shared connection ends can simply go again by one of its own. */
-    private Reply read(
-            Connections pool, @Nullable Authority tls, HttpRequest head, Supplier<HttpRequest> headNow, byte[] body)
-            throws IOException, HttpException {
-        SharedConnections shared = pool.sharedTo(head.uri());
-        SharedConnection.Stream stream = shared.send(head, body, this::heard);
-        if (stream != null) {
-            hold(stream::cancel, true);
-            Reply answer = stream.reply.join();
-            if (answer != null) {
-                return answer;
+    private void inBackground(Blocking work) {
+        Thread.startVirtualThread(() -> {
+            try {
+                reply.complete(work.run());
+            } catch (IOException | HttpException | RuntimeException e) {
+                reply.completeExceptionally(e);
+            } finally {
+                abandon();
             }
-            hold(() -> {}, false);
-        }
-        shared.beganUnshared(head.uri(), tls);
-        try {
-            return alone(pool, tls, stream == null ? head : headNow.get(), headNow, body);
-        } finally {
-            shared.endedUnshared();
-        }
+        });
     }
 
     private Reply alone(
-            Connections pool,
-            @Nullable Authority tls,
-            HttpRequest first,
-            Supplier<HttpRequest> headNow,
-            byte @Nullable [] body)
+            Connections pool, @Nullable Authority tls, Supplier<HttpRequest> headNow, byte @Nullable [] body)
             throws IOException, HttpException {
-        HttpRequest head = first;
+        HttpRequest head = headNow.get();
         URI url = head.uri();
         Connection connection = connected(pool.take(url), url, tls);
         boolean wantsTicket = url.getRawPath().contains("/v1/update/") && !pool.isProxy(url);

@@ -1,6 +1,6 @@
 package dev.stillframe.client;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.client.throttle.Sharing;
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * socket, and the requests that come during one write leave together in the next.
  */
 final class SharedConnection implements AutoCloseable {
-    private static final byte[] PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(ISO_8859_1);
+    private static final byte[] PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII);
     private static final int TABLE_BYTES = 4096;
     private static final int FIRST_WINDOW_BYTES = 65_535;
     private static final int WINDOW_BYTES = 1 << 30;
@@ -81,8 +81,11 @@ final class SharedConnection implements AutoCloseable {
     }
 
     private final Wire wire = new Wire();
-    private final HPackEncoder encoder = new HPackEncoder(TABLE_BYTES, ISO_8859_1);
-    private final HPackDecoder decoder = new HPackDecoder(TABLE_BYTES, ISO_8859_1);
+
+    /** Given any other charset, it would grow a buffer with every header that it writes. */
+    private final HPackEncoder encoder = new HPackEncoder(TABLE_BYTES, US_ASCII);
+
+    private final HPackDecoder decoder = new HPackDecoder(TABLE_BYTES, US_ASCII);
     private final Map<Integer, Stream> streams = new HashMap<>();
     private final ByteArrayBuffer unsent = new ByteArrayBuffer(1024);
     private volatile boolean ready;

@@ -59,7 +59,7 @@ final class Transport implements AutoCloseable {
     }
 
     private Exchange start(Supplier<HttpRequest> head, byte @Nullable [] body, Exchange exchange) {
-        Thread.startVirtualThread(() -> exchange.run(connections, tls, head, body));
+        exchange.start(connections, tls, head, body);
         return exchange;
     }
 

@@ -48,7 +48,7 @@ class SharedConnectionsTest {
 
     @Test
     void aFewReadsAtOnceShareNothing() {
-        readTogether(7);
+        readTogether(31);
 
         assertThat(front.prefaces).hasValue(0);
     }
@@ -118,9 +118,9 @@ class SharedConnectionsTest {
         front.onlyHttp1 = true;
 
         while (front.prefaces.get() == 0) {
-            readTogether(8);
+            readTogether(32);
         }
-        readTogether(8);
+        readTogether(32);
     }
 
     private void readTogether(int count) {
@@ -131,8 +131,8 @@ class SharedConnectionsTest {
 
     /** Has the client open a shared connection, and gives the first read that comes by it. */
     private Asked share() throws InterruptedException {
-        together = new CountDownLatch(8);
-        var all = IntStream.range(0, 8).mapToObj(_ -> read()).toList();
+        together = new CountDownLatch(32);
+        var all = IntStream.range(0, 32).mapToObj(_ -> read()).toList();
         all.forEach(CompletableFuture::join);
         while (true) {
             CompletableFuture<String> result = read();

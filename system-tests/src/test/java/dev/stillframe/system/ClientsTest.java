@@ -200,7 +200,7 @@ class ClientsTest {
         List<Counting> users = new ArrayList<>();
         try (var first = new Counting(urls, name + "-0");
                 var second = new Counting(urls, name + "-1");
-                var third = new Counting(urls, name + "-2", 32)) {
+                var third = new Counting(urls, name + "-2", 64)) {
             users.addAll(List.of(first, second, third));
             Runnable pause = () -> users.forEach(Counting::awaitProgress);
             if (script != null) {

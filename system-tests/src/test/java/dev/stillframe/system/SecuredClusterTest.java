@@ -111,7 +111,7 @@ class SecuredClusterTest {
             Runnable read = () -> client.read("cell-0", "walk", Map.of(), Object.class);
             eventually("its reads share a connection", () -> {
                 Stream.generate(() -> CompletableFuture.runAsync(read, Thread::startVirtualThread))
-                        .limit(32)
+                        .limit(128)
                         .toList()
                         .forEach(CompletableFuture::join);
                 return Pattern.compile("http_connections_shared\\S* [1-9]")

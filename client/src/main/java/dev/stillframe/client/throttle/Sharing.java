@@ -14,8 +14,8 @@ public final class Sharing {
     /** A connection that has said nothing for this long, though it was asked, takes no more reads. */
     public static final long SILENCE_NANOS = 1_000_000_000;
 
-    /** With fewer at once, too few replies would leave together to save anything. */
-    private static final int LEAST_READS = 8;
+    /** Fewer callers that never pause are faster on connections of their own, and would save the node little. */
+    private static final int LEAST_READS = 32;
 
     private static final int MOST_CONNECTIONS = 8;
     private static final long FIRST_PAUSE_NANOS = 1_000_000_000;
