@@ -5,6 +5,7 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.cluster.Member;
+import dev.stillframe.cluster.StaleFile;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashSet;
@@ -39,6 +40,11 @@ final class Foreground {
         var reported = new HashSet<Integer>();
         while (!reported.containsAll(cluster.folder().config().topology().processes())) {
             Thread.sleep(POLL_INTERVAL);
+            if (!reported.isEmpty()
+                    && !cluster.folder().config().topology().spares().isEmpty()) {
+                // The next start must not need a node whose place a spare has taken.
+                var _ = StaleFile.mend(cluster.folder());
+            }
             follow(cluster).forEach(added -> reported.remove(added.node()));
             for (Member member : cluster.folder().config().processes()) {
                 if (cluster.exitedUnplanned(member.node()) && reported.add(member.node())) {

@@ -2,7 +2,9 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.across.change.Change;
 import dev.stillframe.core.across.change.Progress;
+import dev.stillframe.core.across.change.Step;
 import dev.stillframe.core.across.change.Wish;
+import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
@@ -80,12 +82,15 @@ public record Changes(
     /** With what the controller says is under way. */
     Changes asOf(Progress progress, Topology ofFile) {
         Change change = progress.change();
+        Step pending = change == null ? null : change.pendingAt(progress.now());
+        // Until its epoch begins, a replica that is to move is still its old self.
+        List<Integer> unmoved = pending == null ? List.of() : NodeSets.moved(ofFile, pending.topology());
         return change == null || !change.hasBegun()
                 ? finished()
                 : new Changes(
                         change.wish().command(),
                         change.joining().stream()
-                                .filter(ofFile::hasNode)
+                                .filter(seat -> ofFile.hasNode(seat) && !unmoved.contains(seat))
                                 .sorted()
                                 .toList(),
                         signers,

@@ -2,10 +2,12 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.across.change.Change;
 import dev.stillframe.core.across.change.Progress;
+import dev.stillframe.core.across.change.Wait;
 import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Code;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +76,17 @@ final class ControllerClient implements AutoCloseable {
         }
         update(file -> Refresh.asOf(progress, new Refresh(rosters).appliedTo(file)));
         return true;
+    }
+
+    /** With its nodes that are down, which a `layout` may have stopped before it was killed. */
+    String describeFirstGroup() {
+        ClusterConfig config = folder.config();
+        int group = Change.groupOf(config.topology());
+        List<String> down = admin.status(config.membersOf(group)).stream()
+                .filter(NodeStatus::isDown)
+                .map(replica -> config.holderOf(replica.member()).id())
+                .toList();
+        return Topology.groupName(group) + (down.isEmpty() ? "" : " (down: " + Wait.some(down) + ")");
     }
 
     /** The roster of the controller's own node, with none of the file's edits. */

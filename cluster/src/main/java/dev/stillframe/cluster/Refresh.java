@@ -2,6 +2,7 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.across.change.Change;
 import dev.stillframe.core.across.change.Progress;
+import dev.stillframe.core.across.change.Wait;
 import dev.stillframe.core.base.cluster.Epoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
@@ -131,6 +132,16 @@ public record Refresh(List<Roster> heard, Keyring keys) {
         Topology from = file.changes().from();
         boolean overtaken = from != null
                 && heard.stream().anyMatch(roster -> !mayComeBefore(roster.topology(), file.topology(), from));
+        if (from != null && overtaken && heard.stream().anyMatch(roster -> hasUnbegunEpochOf(file, roster))) {
+            throw new ClusterException(
+                    "the first group has forgotten this folder's `"
+                            + file.changes().unfinished() + "`, and has made another change in its place. Stop "
+                            + Wait.some(new Transition(from, file.topology())
+                                    .newProcesses().stream()
+                                            .map(file.topology()::nodeName)
+                                            .toList())
+                            + ", which were never part of the cluster, and delete their folders on their hosts. Then run the command again");
+        }
         ClusterConfig start = from != null && overtaken
                 ? file.with(file.roster().under(from)).with(file.changes().finished())
                 : file;
@@ -143,6 +154,14 @@ public record Refresh(List<Roster> heard, Keyring keys) {
         return merged.topology().epoch() > file.topology().epoch()
                 ? merged.with(merged.changes().begun())
                 : merged;
+    }
+
+    /** Whether a roster is from one of the nodes that were started for the file's epoch. */
+    private static boolean hasUnbegunEpochOf(ClusterConfig file, Roster told) {
+        return told.topology().epoch() == file.topology().epoch()
+                && told.topology().nodes() == file.topology().nodes()
+                && file.everyMember().stream().allMatch(told::hasMachineOf)
+                && new Transition(told.topology(), file.topology()).keepsSeats();
     }
 
     /** False if the cluster has given the file's epoch, which had yet to begin, to another change. */

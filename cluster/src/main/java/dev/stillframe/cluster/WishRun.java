@@ -84,8 +84,7 @@ final class WishRun implements AutoCloseable {
                 told.set(progress);
                 return List.of();
             }
-            return List.of(Topology.groupName(
-                    Change.groupOf(controller.folder().config().topology())));
+            return List.of(controller.describeFirstGroup());
         });
         return Objects.requireNonNull(told.get());
     }

@@ -4,6 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.core.across.change.Change;
+import dev.stillframe.core.across.change.Enrolment;
+import dev.stillframe.core.across.change.Goal;
+import dev.stillframe.core.across.change.Progress;
+import dev.stillframe.core.across.change.Step;
+import dev.stillframe.core.across.change.Wait;
+import dev.stillframe.core.across.change.Wish;
 import dev.stillframe.core.base.cluster.Epoch;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Signers;
@@ -169,6 +176,27 @@ class RosterTest {
         ClusterConfig refreshed = new Refresh(List.of(other)).appliedTo(ahead);
         assertThat(refreshed.topology()).isEqualTo(other.topology());
         assertThat(refreshed.changes().unfinished()).isEmpty();
+
+        assertThatThrownBy(() -> new Refresh(List.of(other, ahead.roster())).appliedTo(ahead))
+                .hasMessageContainingAll("has forgotten this folder's `group add`", "Stop g1-r0, g1-r1, g1-r2");
+    }
+
+    @Test
+    void aReplicaThatIsAboutToMoveIsNoNewNode() throws IOException {
+        Topology now = ClusterFile.parse(FIRST_FORMAT).topology();
+        Topology next = NextEpoch.move(now, 1, 1);
+        var wish = new Wish(1, "layout shared", new Goal.Layout(1, 1), now, Signers.NONE, Enrolment.NONE);
+        Change agreed = new Change(wish, 0, true, now.epoch(), null, List.of(), null)
+                .agreeing(now, new Step(new Epoch(next, Signers.NONE, new byte[0]), new byte[0]));
+
+        assertThat(Changes.NONE
+                        .asOf(new Progress(now, agreed, Wait.NEXT_STEP), now)
+                        .moving())
+                .isEmpty();
+        assertThat(Changes.NONE
+                        .asOf(new Progress(next, agreed, Wait.NEXT_STEP), next)
+                        .moving())
+                .containsExactly(1, 3);
     }
 
     private static Roster withSuccessor(Roster roster, int node) {

@@ -10,6 +10,7 @@ import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.cluster.Member;
+import dev.stillframe.core.base.cluster.Limit;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -139,6 +141,43 @@ class GrowthTest {
                 assertThat(verdictOn(ofFive, folder)).contains("verified");
             }
         }
+    }
+
+    @Test
+    void p14ASpareTakesALostReadersPlaceAndTheOldMachineStaysOut() throws IOException {
+        var plan = TestCluster.plan(1, 3).withFirstPort(FreePorts.find(8));
+        try (TestCluster cluster = TestCluster.start(
+                plan.withLimits(plan.limits().with(Limit.REPAIR_AFTER_MS, 1_000)), dir.resolve("cluster"))) {
+            Path folder = cluster.folder().path();
+            cluster.admin().deploy(Tally.FIRST.jarIn(dir), 1);
+            Cli.run("spare", "hold", "--cluster", folder).output();
+            var adding = CompletableFuture.supplyAsync(() -> Cli.run("spare", "add", "--cluster", folder));
+            eventually("the spare has its folder", () -> !cluster.nodes.follow().isEmpty());
+            assertThat(adding.join().output()).contains("Added the spare node-0");
+            Path before = proof(cluster, "before.json");
+
+            try (var counting = new Counting(urls(folder), "a")) {
+                cluster.nodes.kill(1);
+                awaitStatus(folder, "Its repair waits for the end of the maintenance hold");
+                Cli.run("spare", "release", "--cluster", folder).output();
+                awaitStatus(
+                        folder, "the repair of g0-r1 by the spare node-0 is done", "g0: healthy", "readers: 2 of 2");
+                assertThat(Cli.run("node", folder.resolve("g0-r1")).status()).isEqualTo(78);
+
+                cluster.nodes.kill(2);
+                counting.awaitProgress();
+                Cli.run("config", "--save", "--cluster", folder).output();
+                assertThat(verdictOn(proof(cluster, "after.json"), folder)).contains("verified");
+                assertThat(verdictOn(before, folder)).contains("verified");
+            }
+        }
+    }
+
+    private static void awaitStatus(Path folder, String... words) {
+        eventually(
+                "status says " + words[0],
+                () -> Stream.of(words)
+                        .allMatch(Cli.run("status", "--cluster", folder).output()::contains));
     }
 
     private Path proof(TestCluster cluster, String name) throws IOException {

@@ -24,6 +24,7 @@ import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
+import dev.stillframe.cluster.StaleFile;
 import dev.stillframe.core.base.cluster.Topology;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -95,7 +96,12 @@ public record ClusterRun(
             strikes = striking.join();
 
             progress.println("waiting for orders to settle and replicas to converge");
-            problems.addAll(agreement.awaitConvergence(admin, job.generator()));
+            problems.addAll(agreement.awaitConvergence(
+                    admin,
+                    config.topology().spares().isEmpty()
+                            ? config
+                            : StaleFile.view(folder).config(),
+                    job.generator()));
             if (footprint.logsAfter()) {
                 // Copying is heavy, and must not delay the last orders.
                 Watch.sleepUntil(

@@ -3,6 +3,7 @@ package dev.stillframe.bench.watch;
 import dev.stillframe.bench.load.Share;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterConfig;
+import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.core.base.cluster.Topology;
 import java.time.Duration;
@@ -23,7 +24,6 @@ public final class Agreement {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
     private static final Duration INTERVAL = Duration.ofMillis(100);
 
-    private final ClusterConfig config;
     private final Topology topology;
     private final List<NavigableMap<Long, Claim>> claims;
     private final Map<Integer, String> disputes = new TreeMap<>();
@@ -31,7 +31,7 @@ public final class Agreement {
     private record Claim(long stamp, String digest, BitSet replicas) {}
 
     public Agreement(ClusterConfig config) {
-        this.config = config;
+
         this.topology = config.topology();
         this.claims = Stream.<NavigableMap<Long, Claim>>generate(TreeMap::new)
                 .limit(topology.groupBound())
@@ -64,14 +64,15 @@ public final class Agreement {
 
     /**
      * Waits until the replicas of each of a generator's groups have all reported one height that is no older than now.
-     * Returns problems.
+     * Returns problems. {@code now} may have them on spares.
      */
-    public List<String> awaitConvergence(AdminClient admin, Share generator) {
+    public List<String> awaitConvergence(AdminClient admin, ClusterConfig now, Share generator) {
         long start = System.nanoTime();
         List<String> problems = topology.groupNumbers().stream()
                 .filter(generator::owns)
                 .gather(Gatherers.mapConcurrent(
-                        topology.groupCount(), (Integer group) -> converge(admin, group, start)))
+                        topology.groupCount(),
+                        (Integer group) -> converge(admin.with(now), now.membersOf(group), group, start)))
                 .flatMap(List::stream)
                 .collect(Collectors.toCollection(ArrayList::new));
         synchronized (this) {
@@ -80,8 +81,8 @@ public final class Agreement {
         return problems;
     }
 
-    private List<String> converge(AdminClient admin, int group, long start) {
-        List<NodeStatus> statuses = admin.status(config.membersOf(group));
+    private List<String> converge(AdminClient admin, List<Member> replicas, int group, long start) {
+        List<NodeStatus> statuses = admin.status(replicas);
         long floor = statuses.stream().mapToLong(NodeStatus::height).reduce(0, Math::max);
         while (System.nanoTime() - start < PATIENCE.toNanos()) {
             statuses.forEach(this::heard);
@@ -89,7 +90,7 @@ public final class Agreement {
                 return List.of();
             }
             LockSupport.parkNanos(Math.max(INTERVAL.toNanos(), (System.nanoTime() - start) / 20));
-            statuses = admin.status(config.membersOf(group));
+            statuses = admin.status(replicas);
         }
         String where = statuses.stream()
                 .map(status -> status.member().id() + " is " + status.role() + " at " + status.height())

@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 final class LostMachines implements Observer {
     private static final long REPAIR_MICROS = 12_000_000;
     private static final long POLL_MICROS = 50_000;
+    private static final long LAG_MICROS = 1_500_000;
 
     private final SimulatedCluster cluster;
     private final Health health;
@@ -79,11 +80,18 @@ final class LostMachines implements Observer {
         }
         int process = machine.node();
         switch (dice.between(0, 3)) {
-            case 0 -> returnWhen(machine, 0, () -> true, dice.duration(1_000, 6_000));
-            case 1 -> returnWhen(machine, 0, this::isAgreed, dice.duration(1, 1_000));
+            case 0 -> returnAfter(machine, dice.duration(1_000, 6_000));
+            case 1 ->
+                when(machine, 0, this::isAgreed, () -> {
+                    leaveASiblingBehind(machine);
+                    returnAfter(machine, dice.duration(1, 300));
+                });
             default ->
-                returnWhen(
-                        machine, 0, () -> !cluster.topology().processes().contains(process), dice.duration(1, 1_000));
+                when(
+                        machine,
+                        0,
+                        () -> !cluster.topology().processes().contains(process),
+                        () -> returnAfter(machine, dice.duration(1, 1_000)));
         }
     }
 
@@ -132,6 +140,29 @@ final class LostMachines implements Observer {
         }
     }
 
+    /** The machine that returns then completes a bare majority.  */
+    private void leaveASiblingBehind(Machine machine) {
+        for (int group :
+                cluster.topology().groupsOn(machine.node()).stream().limit(1).toList()) {
+            List<Machine> followers = cluster.group(group).stream()
+                    .filter(each -> !each.holder().equals(machine)
+                            && !cluster.leader(group).equals(Optional.of(each)))
+                    .toList();
+            if (isAway(machine) && !followers.isEmpty()) {
+                LinkFault lag = LinkFault.lag(
+                        Set.copyOf(cluster.topology().nodesOf(group)),
+                        Set.of(dice.pick(followers).node()),
+                        dice.duration(300, 900));
+                cluster.network().add(lag);
+                health.reassess();
+                cluster.timeline().after(LAG_MICROS, () -> {
+                    cluster.network().remove(lag);
+                    health.reassess();
+                });
+            }
+        }
+    }
+
     private void noteHolders() {
         cluster.machines().forEach(machine -> holders.put(machine.node(), machine));
     }
@@ -145,12 +176,15 @@ final class LostMachines implements Observer {
                 .map(leader -> leader.replica().progress(false));
     }
 
-    private void returnWhen(Machine machine, long waitedMicros, BooleanSupplier condition, long thenMicros) {
+    private void returnAfter(Machine machine, long micros) {
+        cluster.timeline().after(micros, () -> bringBack(machine));
+    }
+
+    private void when(Machine machine, long waitedMicros, BooleanSupplier condition, Runnable then) {
         if (waitedMicros >= REPAIR_MICROS || condition.getAsBoolean()) {
-            cluster.timeline().after(thenMicros, () -> bringBack(machine));
+            then.run();
         } else if (isAway(machine)) {
-            cluster.timeline()
-                    .after(POLL_MICROS, () -> returnWhen(machine, waitedMicros + POLL_MICROS, condition, thenMicros));
+            cluster.timeline().after(POLL_MICROS, () -> when(machine, waitedMicros + POLL_MICROS, condition, then));
         }
     }
 

@@ -232,6 +232,11 @@ class PlantedBugsTest {
                     "base/cluster/Spread.java",
                     "seen.add(zoneKeyOf(process))",
                     "seen.add(process)"),
+            new PlantedBug(
+                    "Spares: the old node is heard until the epoch",
+                    "updates/control/Controller.java",
+                    "work.fencing().untilDone(goal.process())",
+                    "null"),
             new PlantedBug("A checkpoint is not synced", "group/checkpoint/StateFiles.java", "file.sync();", ""),
             new PlantedBug(
                     "A height is certified before it is committed",

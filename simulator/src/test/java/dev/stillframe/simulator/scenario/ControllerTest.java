@@ -336,6 +336,17 @@ class ControllerTest {
     }
 
     @Test
+    void aGroupThatWaitsForANodeThatAMoveHasStoppedNamesIt() {
+        start(new Topology(2, 3));
+        SimulatedCommand layout = it.run("layout shared", new Goal.Layout(1, 2));
+        cluster.await("g1-r2 to stop", () -> !cluster.machine(5).isUp());
+        cluster.machine(3).kill();
+        cluster.machine(3).start();
+
+        it.waitsFor(layout, "may need g0-r2, g1-r2 to be started again");
+    }
+
+    @Test
     void aReplicaMovesOnlyOnceItsOldNodeHasStopped() {
         start(new Topology(2, 3));
         List<Machine> old = List.of(cluster.machine(2), cluster.machine(5));

@@ -36,7 +36,12 @@ final class Vacating {
                 .toList();
         List<Integer> leaving = moving.stream().map(now::holderOf).distinct().toList();
         Wait running = roll.untilNone(Wait.NODES_TO_STOP, leaving, process -> !roll.isSilent(process));
-        Wait unready = roll.untilReady("the other replicas to be ready", staying);
+        List<String> stopped =
+                leaving.stream().filter(roll::isSilent).map(now::nodeName).toList();
+        Wait unready = roll.untilReady(
+                "the other replicas to be ready"
+                        + (stopped.isEmpty() ? "" : ", which may need " + Wait.some(stopped) + " to be started again"),
+                staying);
         if (running == null) {
             return unready != null ? unready : untilLevel(staying);
         }
