@@ -38,6 +38,10 @@ final class Machine {
         return fixed == null ? Math.max(1, suited) : Integer.parseInt(fixed);
     }
 
+    static long processCpuNanos() {
+        return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getProcessCpuTime();
+    }
+
     /** Zero where the system does not say. */
     private static int hostCores() {
         String[] cores = new File("/sys/devices/system/cpu").list((_, name) -> name.matches("cpu\\d+"));

@@ -101,6 +101,7 @@ final class NodeLoop {
     private final Lanes lanes;
     private final Stalls stalls = new Stalls(this::restart);
     private final Health health = new Health(System::nanoTime);
+    private final Headroom headroom = new Headroom(Runtime.getRuntime().availableProcessors(), System.nanoTime());
     private final HeapTarget heap;
     private final boolean storeBorrows;
     private final Runnable chores;
@@ -208,7 +209,7 @@ final class NodeLoop {
         Function<HostedReplica, Shared> routesOf = life -> {
             ReplicaGuard guard = use -> Halt.onFailure(() -> life.run(use));
             boolean isOwn = life.seat() == self.node();
-            Predicate<Replica> isReady = isOwn ? _ -> replicas.isReady() : Replica::isReady;
+            Predicate<Replica> isReady = isOwn ? _ -> replicas.isReady() && !headroom.isLacking() : Replica::isReady;
             Path path = folder.replica(membership.config(), life.seat()).data();
             var reports = new Reports(
                     membership::config,
@@ -557,10 +558,21 @@ final class NodeLoop {
                 askWhetherRemoved();
             }
             stalls.check(sweptNanos);
+            if (headroom.isWatching() && !settings.isReader()) {
+                headroom.sample(Machine.processCpuNanos(), meanHeight(), replicas.isReady(), sweptNanos);
+            }
 
             lendToStore();
             chores.run();
         }
+    }
+
+    private long meanHeight() {
+        return (long) Stream.concat(Stream.of(replicas.own()), held.values().stream())
+                .filter(life -> life.settings().hasGroup())
+                .mapToLong(life -> life.replica().tip().height())
+                .average()
+                .orElse(0);
     }
 
     private void rotate(NodeKeys later) {

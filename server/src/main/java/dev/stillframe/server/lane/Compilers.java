@@ -6,8 +6,6 @@ import java.util.function.LongSupplier;
 
 /** Tells when the JVM has compiled what some load runs: that load has lasted a while, and its compilers have rested. */
 final class Compilers {
-    static final double RESTING_CORES = 0.25;
-
     /** A compilation is counted when it ends, and few take longer than this. */
     private static final long SPAN_NANOS = 500_000_000;
 

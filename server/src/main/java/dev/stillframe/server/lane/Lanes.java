@@ -5,6 +5,7 @@ import dev.stillframe.core.reads.read.Rehearsal;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.metrics.Counters;
 import dev.stillframe.core.updates.submit.Parsed;
 import dev.stillframe.server.http.HttpBudget;
 import dev.stillframe.server.http.HttpListener;
@@ -95,9 +96,10 @@ public final class Lanes {
     }
 
     private long rehearse(List<Request> reads, LongSupplier enough, Member self, String key, Channel port) {
+        Counters counters = setup.replica().counters();
+        var script = new RehearsalScript(reads, key, () -> counters.increment(Counter.READS_REHEARSED));
         try {
-            return new RehearsalClient(
-                            reads, key, () -> setup.replica().counters().increment(Counter.READS_REHEARSED))
+            return new RehearsalClient(script, () -> counters.get(Counter.READS))
                     .run(
                             (InetSocketAddress) port.localAddress(),
                             channel -> setup.tls().dial(channel, self),

@@ -22,6 +22,11 @@ public final class RealJit implements Jit {
     /** The quick compiler is not among them, since code that has been discarded is interpreted until that has run. */
     private static final List<String> YIELDING = List.of("C2 Compiler", REHEARSAL_LANE);
 
+    private static final double RESTING_CORES = 0.25;
+
+    /** A compilation is counted when it ends, and one that yields to clients can take a second. */
+    private static final long REST_NANOS = 1_500_000_000;
+
     private static final int PRIO_PROCESS = 0;
 
     /** Each such thread then gets a tenth of what a lane does, on a core that both want. */
@@ -39,7 +44,19 @@ public final class RealJit implements Jit {
     @Override
     public BooleanSupplier watch() {
         Compilers compilers = Compilers.ofThisProcess();
-        return () -> compilers.haveRested(Compilers.RESTING_CORES, System.nanoTime());
+        return new BooleanSupplier() {
+            private long busyNanos = System.nanoTime();
+            private int busySpans;
+
+            @Override
+            public boolean getAsBoolean() {
+                long nowNanos = System.nanoTime();
+                boolean rested = compilers.haveRested(RESTING_CORES, nowNanos);
+                busyNanos = compilers.busySpans() > busySpans ? nowNanos : busyNanos;
+                busySpans = compilers.busySpans();
+                return rested && nowNanos - busyNanos >= REST_NANOS;
+            }
+        };
     }
 
     /** Only a privileged process could take it back. Java's thread priorities do nothing on Linux, so this asks the kernel. */

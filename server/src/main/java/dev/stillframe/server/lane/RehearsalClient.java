@@ -1,12 +1,13 @@
 package dev.stillframe.server.lane;
 
 import dev.stillframe.cluster.ClusterException;
-import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.server.net.Transport;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -19,39 +20,42 @@ final class RehearsalClient {
     /** Several times what makes the JVM give a method to its optimising compiler. */
     private static final int LEAST_READS = 30_000;
 
-    /** Enough that reads queue as they do in a burst. */
-    private static final int CONNECTIONS = 80;
+    // Enough that reads queue, and too few for a lane to call that an overload, which it would remember when clients
+    // come.
+    private static final int HTTP1_CONNECTIONS = 20;
+    private static final int HTTP2_CONNECTIONS = 3;
 
     private static final long SPAN_NANOS = 500_000_000;
     private static final long POLL_NANOS = 1_000_000;
 
     private final Transport transport = new Transport();
-    private final List<Request> reads;
-    private final String key;
-    private final Runnable counted;
-    private int answers;
-    private int answersBeforeSpan;
+    private final RehearsalScript script;
+    private final LongSupplier served;
+    private long answersBeforeSpan;
     private long spanBeganNanos = System.nanoTime();
     private long perSecond;
-    private int toOpen = CONNECTIONS;
+    private int http1ToOpen = HTTP1_CONNECTIONS;
+    private int http2ToOpen = HTTP2_CONNECTIONS;
 
-    /** {@code counted} is run for each read. */
-    RehearsalClient(List<Request> reads, String key, Runnable counted) {
-        this.reads = reads;
-        this.key = key;
-        this.counted = counted;
+    /** {@code served} counts the node's answers, without its refusals, which cost it little. */
+    RehearsalClient(RehearsalScript script, LongSupplier served) {
+        this.served = served;
+        this.script = script;
     }
 
     /** Returns the answers a second that it last got. A rehearsal that fails costs only speed. */
     long run(InetSocketAddress address, Consumer<Channel> secure, LongSupplier enough) {
         try {
             List<Channel> open = new ArrayList<>();
-            Compilers compilers = Compilers.ofThisProcess();
-            while (open.size() + toOpen > 0
+            BooleanSupplier compilersRest = RealJit.INSTANCE.watch();
+            while (open.size() + http1ToOpen + http2ToOpen > 0
                     && perSecond() < enough.getAsLong()
-                    && !(compilers.haveRested(Compilers.RESTING_CORES, System.nanoTime()) && answers >= LEAST_READS)) {
-                for (; toOpen > 0; toOpen--) {
-                    open.add(connect(address, secure));
+                    && !(compilersRest.getAsBoolean() && script.answers() >= LEAST_READS)) {
+                for (; http1ToOpen > 0; http1ToOpen--) {
+                    open.add(connect(address, secure, new Http1Rehearser(script, () -> http1ToOpen++)));
+                }
+                for (; http2ToOpen > 0; http2ToOpen--) {
+                    open.add(connect(address, secure, new Http2Rehearser(script, () -> http2ToOpen++)));
                 }
                 transport.loop().pause(POLL_NANOS);
                 transport.loop().runNow();
@@ -62,30 +66,26 @@ final class RehearsalClient {
         } finally {
             transport.loop().shutdown();
         }
+        LOG.info("has rehearsed {} reads, at last {} a second", script.answers(), perSecond);
         return perSecond;
     }
 
     private long perSecond() {
         long spanNanos = System.nanoTime() - spanBeganNanos;
         if (spanNanos >= SPAN_NANOS) {
-            perSecond = (answers - answersBeforeSpan) * 1_000_000_000L / spanNanos;
-            answersBeforeSpan = answers;
+            perSecond = (served.getAsLong() - answersBeforeSpan) * 1_000_000_000L / spanNanos;
+            answersBeforeSpan = served.getAsLong();
             spanBeganNanos += spanNanos;
         }
         return perSecond;
     }
 
-    private Channel connect(InetSocketAddress address, Consumer<Channel> secure) {
+    private Channel connect(InetSocketAddress address, Consumer<Channel> secure, ChannelHandler caller) {
         return transport
                 .connect(address, channel -> {
-                    channel.pipeline().addLast(new RehearsalCaller(reads, key, this::answered, () -> toOpen++));
+                    channel.pipeline().addLast(caller);
                     secure.accept(channel);
                 })
                 .channel();
-    }
-
-    private void answered() {
-        answers++;
-        counted.run();
     }
 }

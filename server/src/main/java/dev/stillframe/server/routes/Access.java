@@ -40,10 +40,10 @@ public final class Access {
     private static final ClientKey ANONYMOUS =
             new ClientKey(Request.ANONYMOUS, new byte[0], false, false, false, List.of());
 
-    /** The key with which the node rehearses. It never leaves the process, and is for reads only. */
+    /** The key with which the node rehearses. It never leaves the process, and is for reads and their traces only. */
     private final String ownKey = UUID.randomUUID() + "-" + UUID.randomUUID();
 
-    private final ClientKey own = new ClientKey("rehearsal", ClientKey.hash(ownKey), false, false, true, List.of());
+    private final ClientKey own = new ClientKey("rehearsal", ClientKey.hash(ownKey), false, true, true, List.of());
     private final String cluster;
     private final boolean tls;
     private final OriginGuard origins = new OriginGuard();

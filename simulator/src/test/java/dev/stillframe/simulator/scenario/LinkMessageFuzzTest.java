@@ -167,7 +167,7 @@ class LinkMessageFuzzTest {
         recent.put(Tag.SUSPICION, new ArrayDeque<>(List.of(new Sent(0, 1, suspicion.toBytes()))));
         // Nor is any node busy enough to have reads for a rehearsal.
         var samples = new Encoder();
-        new Samples(List.of(Request.read("back", "peek", new byte[] {'1'}, null)), 500).write(samples);
+        new Samples(List.of(Request.read("back", "peek", new byte[] {'1'}, null)), List.of(), 500).write(samples);
         var cue = new Encoder();
         new Cue(new Release("other", "0".repeat(64), 1), Cue.Kind.LOAD).write(cue);
         recent.put(Tag.CUE, new ArrayDeque<>(List.of(new Sent(4, 5, cue.toBytes()))));

@@ -77,6 +77,10 @@ record Inquiry(List<Question> questions, long frame, Trail trail, Budget budget,
         return Collections.nCopies(questions, Conclusion.refused(why));
     }
 
+    Inquiry at(long otherFrame) {
+        return new Inquiry(questions, otherFrame, trail, budget, origin, request);
+    }
+
     boolean hasMoved() {
         return origin != Origin.UPDATE;
     }

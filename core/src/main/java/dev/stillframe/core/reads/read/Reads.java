@@ -183,6 +183,9 @@ public final class Reads {
     public void receive(int from, Relay relay) {
         ensureLanes();
         server.receive(from, relay);
+        if (relay.work() instanceof Inquiry inquiry) {
+            context.recent().offer(inquiry);
+        }
     }
 
     public void receive(int from, Relayed relayed) {

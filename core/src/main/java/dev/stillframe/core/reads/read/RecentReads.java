@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.read;
 
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.node.Node;
@@ -19,11 +20,16 @@ final class RecentReads {
     private static final int SAMPLES_WHILE_BARELY_BUSY = 25;
     private static final int SECONDS = 10;
 
-    private record Sample(Request read, long at) {}
+    private static final int MOST_BYTES_OF_INQUIRY = 4096;
+    private static final int MOST_INQUIRIES = 32;
+    private static final long INQUIRY_GAP_MICROS = 100_000;
+
+    private record Sample<T>(T read, long at) {}
 
     private final Node node;
     private final int leastStride;
-    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private final ArrayDeque<Sample<Request>> samples = new ArrayDeque<>();
+    private final ArrayDeque<Sample<Inquiry>> inquiries = new ArrayDeque<>();
 
     /** The reads of each of the last few seconds. */
     private final long[] counts = new long[SECONDS];
@@ -49,12 +55,34 @@ final class RecentReads {
         if (read.consistency() == Consistency.FRAME
                 && !read.proof()
                 && !read.trace()
-                && read.argument().length + read.caller().length() <= MOST_BYTES_EACH) {
-            samples.add(new Sample(read.withoutToken(), node.now()));
+                && bytesOf(read) <= MOST_BYTES_EACH) {
+            samples.add(new Sample<>(read.withoutToken(), node.now()));
             if (samples.size() > Samples.MOST) {
                 samples.remove();
             }
         }
+    }
+
+    void offer(Inquiry inquiry) {
+        if ((inquiries.isEmpty() || node.now() - inquiries.getLast().at() >= INQUIRY_GAP_MICROS)
+                && !inquiry.hasMoved()
+                && inquiry.argumentBytes() <= MOST_BYTES_OF_INQUIRY
+                && sizeOf(inquiry) <= MOST_BYTES_OF_INQUIRY) {
+            inquiries.add(new Sample<>(inquiry, node.now()));
+            if (inquiries.size() > MOST_INQUIRIES) {
+                inquiries.remove();
+            }
+        }
+    }
+
+    private static int bytesOf(Request read) {
+        return read.service().length() + read.method().length() + read.caller().length() + read.argument().length;
+    }
+
+    private static int sizeOf(Inquiry inquiry) {
+        var written = new Encoder();
+        inquiry.write(written);
+        return written.size();
     }
 
     /** The reads in its busiest recent second, or 0 if it has had so few that cold code could take them. */
@@ -66,11 +94,14 @@ final class RecentReads {
     /** None, unless the node is busy. */
     Samples ifBusy() {
         long rate = busyRate();
-        return rate == 0 ? Samples.NONE : new Samples(list(), rate);
+        return rate == 0
+                ? Samples.NONE
+                : new Samples(list(), inquiries.stream().map(Sample::read).toList(), rate);
     }
 
     void forget() {
         samples.clear();
+        inquiries.clear();
     }
 
     void expire() {
@@ -79,6 +110,11 @@ final class RecentReads {
             counts[(int) ((past + 1) % SECONDS)] = 0;
         }
         second = current;
+        expire(samples);
+        expire(inquiries);
+    }
+
+    private void expire(ArrayDeque<? extends Sample<?>> samples) {
         while (!samples.isEmpty() && node.now() - samples.element().at() > KEPT_MICROS) {
             samples.remove();
         }

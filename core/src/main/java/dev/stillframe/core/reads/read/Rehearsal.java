@@ -37,6 +37,9 @@ public final class Rehearsal {
     private static final long LONGEST_MICROS = 40_000_000;
     private static final long LONGEST_IF_NEEDED_MICROS = 10_000_000;
 
+    private static final long INQUIRY_MICROS = 2_000_000;
+    private static final long INQUIRY_GAP_MICROS = 10_000;
+
     /** A node that answers this many times its load has no need of warmer code. */
     private static final int AMPLE = 4;
 
@@ -63,6 +66,9 @@ public final class Rehearsal {
     private final RecentReads recent;
     private Stage stage = Stage.ASKING;
     private Samples samples = Samples.NONE;
+    private List<Inquiry> inquiries = List.of();
+    private int inquired;
+    private long inquireAt;
     private long perSecond;
     private int asks;
     private long askAt;
@@ -200,6 +206,7 @@ public final class Rehearsal {
     private void begin(Player with) {
         stage = Stage.RUNNING;
         beganAt = node.now();
+        inquiries = samples.inquiries();
         enough = AMPLE * perSecond;
         with.play(samples.reads(), () -> enough, rate -> reached = rate);
     }
@@ -212,6 +219,7 @@ public final class Rehearsal {
         if (late || reached >= 0) {
             stage = needed || reached >= AMPLE * perSecond ? Stage.OVER : Stage.SETTLING;
             beganAt = node.now();
+            inquiries = List.of();
             readsAtMark = answered;
             compilersRest = node.host().jit().watch();
             if (stage == Stage.SETTLING) {
@@ -224,6 +232,20 @@ public final class Rehearsal {
             readsAtMark = answered;
             reads.forgetResults();
         }
+        if (!inquiries.isEmpty() && node.timers().isDue(inquireAt)) {
+            inquire();
+        }
+    }
+
+    /** Leaders send theirs to one reader, and might turn to this one only as that stops. */
+    private void inquire() {
+        inquireAt = Long.MAX_VALUE;
+        Inquiry inquiry = inquiries.get(inquired++ % inquiries.size()).at(reads.frames.stable());
+        reads.assignments.assign(
+                inquiry,
+                Task.Sender.PEER,
+                node.now() + INQUIRY_MICROS,
+                _ -> inquireAt = node.now() + INQUIRY_GAP_MICROS);
     }
 
     private boolean isSettled() {

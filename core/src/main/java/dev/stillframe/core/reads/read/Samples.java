@@ -11,18 +11,19 @@ import java.util.List;
 /**
  * Some reads that a busy node has had lately, for a rehearsal. With none, it asks for them.
  *
+ * @param inquiries a few of the reads of updates, which take other branches in every method
  * @param perSecond how many that node was getting
  */
-public record Samples(List<Request> reads, long perSecond) implements LinkMessage {
+public record Samples(List<Request> reads, List<Inquiry> inquiries, long perSecond) implements LinkMessage {
     static final int MOST = 2048;
-    static final Samples NONE = new Samples(List.of(), 0);
+    static final Samples NONE = new Samples(List.of(), List.of(), 0);
 
     public static Samples read(Decoder in) {
         List<Request> reads = new ArrayList<>();
         for (int left = in.below(MOST + 1); left > 0; left--) {
             reads.add(Request.parse(in));
         }
-        return new Samples(reads, in.below(Integer.MAX_VALUE));
+        return new Samples(reads, in.list(Inquiry::read), in.below(Integer.MAX_VALUE));
     }
 
     boolean isEmpty() {
@@ -38,6 +39,6 @@ public record Samples(List<Request> reads, long perSecond) implements LinkMessag
     public void write(Encoder out) {
         out.varint(reads.size());
         reads.forEach(read -> read.write(out));
-        out.varint(perSecond);
+        out.list(inquiries, Inquiry::write).varint(perSecond);
     }
 }
