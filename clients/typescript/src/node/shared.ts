@@ -5,7 +5,10 @@ import { afterReading } from "./timer.js";
 
 /** With fewer reads at once, too few replies would leave together to save the node much. */
 const LEAST_READS = 32;
+/** Another opens long before the last is full. Otherwise a slow node would also get a handshake for each further read. */
+const READS_PER_CONNECTION = 96;
 const MOST_CONNECTIONS = 8;
+const SPACING_MS = 20;
 const MOST_READS_PER_CONNECTION = 256;
 /** A longer request would hold up the others on a slow link. */
 const MOST_REQUEST_CHARS = 8 << 10;
@@ -51,7 +54,7 @@ export function mayShare(url: string, headers: Headers, body: string): boolean {
 export class SharedConnections {
   readonly #origin: string;
   readonly #all = new Set<SharedConnection>();
-  #unsharedReads = 0;
+  #underWay = 0;
   #pauseMs = FIRST_PAUSE_MS;
   #notBefore = 0;
 
@@ -69,16 +72,17 @@ export class SharedConnections {
     return undefined;
   }
 
-  /** Counts a read that goes by a connection of its own. */
-  async unshared<T>(authority: string | undefined, read: () => Promise<T>): Promise<T> {
-    this.#unsharedReads++;
+  /** Counts a read, whichever way it goes. */
+  async during<T>(authority: string | undefined, read: () => Promise<T>): Promise<T> {
+    this.#underWay++;
     try {
-      if (this.#unsharedReads >= LEAST_READS && this.#all.size < MOST_CONNECTIONS && now() >= this.#notBefore) {
+      const enough = LEAST_READS + this.#all.size * READS_PER_CONNECTION;
+      if (this.#underWay >= enough && this.#all.size < MOST_CONNECTIONS && now() >= this.#notBefore) {
         this.#open(authority);
       }
       return await read();
     } finally {
-      this.#unsharedReads--;
+      this.#underWay--;
     }
   }
 
@@ -94,7 +98,7 @@ export class SharedConnections {
       this.#origin,
       authority,
       (works) => {
-        this.#notBefore = now() + (works ? FIRST_PAUSE_MS : this.#pauseMs);
+        this.#notBefore = now() + (works ? SPACING_MS : this.#pauseMs);
         this.#pauseMs = works ? FIRST_PAUSE_MS : Math.min(2 * this.#pauseMs, LONGEST_PAUSE_MS);
       },
       () => this.#all.delete(connection),

@@ -67,19 +67,17 @@ export class NodeTransport implements Transport {
     const shared = this.#shared.get(target.origin) ?? new SharedConnections(target.origin);
     this.#shared.set(target.origin, shared);
     const authority = this.#authority?.text();
-    const read = { url: target, headers: withDeadline(headers, waitMs), body, waitMs, mostMs, abandon };
-    const sharing = shared.send(read, authority);
-    const reply = sharing && (await sharing);
-    if (reply) {
-      return reply.kind === "lost"
-        ? reply
-        : (mismatch(headers, reply.head) ?? interpret(false, reply.head, reply.json));
-    }
-    // A read changes nothing, so one whose shared connection has ended can simply go again by one of its own.
-    const spentMs = sharing ? Math.floor(now() - began) : 0;
-    return shared.unshared(authority, () =>
-      this.#alone(url, headers, body, Math.max(1, waitMs - spentMs), mostMs - spentMs, abandon),
-    );
+    return shared.during(authority, async () => {
+      const read = { url: target, headers: withDeadline(headers, waitMs), body, waitMs, mostMs, abandon };
+      const sharing = shared.send(read, authority);
+      const reply = sharing && (await sharing);
+      if (reply?.kind === "reply") {
+        return mismatch(headers, reply.head) ?? interpret(false, reply.head, reply.json);
+      }
+      // A read changes nothing, so one whose shared connection has ended can simply go again by one of its own.
+      const spentMs = sharing ? Math.floor(now() - began) : 0;
+      return reply ?? this.#alone(url, headers, body, Math.max(1, waitMs - spentMs), mostMs - spentMs, abandon);
+    });
   }
 
   async #alone(

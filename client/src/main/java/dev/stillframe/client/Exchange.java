@@ -46,14 +46,11 @@ final class Exchange {
                 return;
             }
             SharedConnections shared = pool.sharedTo(head.uri());
+            shared.began(head.uri(), tls);
+            var _ = reply.whenComplete((_, _) -> shared.ended());
             Runnable unshared = () -> inBackground(() -> {
                 hold(() -> {}, false);
-                shared.beganUnshared(head.uri(), tls);
-                try {
-                    return alone(pool, tls, headNow, body);
-                } finally {
-                    shared.endedUnshared();
-                }
+                return alone(pool, tls, headNow, body);
             });
             SharedConnection.Stream stream = shared.send(head, body, this::heard);
             if (stream == null) {

@@ -6,13 +6,14 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** The connections that reads to one address share. It opens one when many reads have found none with room. */
+/** The connections that reads to one address share. It opens them as the reads under way grow. */
 final class SharedConnections implements AutoCloseable {
     private final List<SharedConnection> all = new CopyOnWriteArrayList<>();
     private final Sharing sharing = new Sharing(System.nanoTime());
-    private int unsharedReads;
+    private final AtomicInteger reads = new AtomicInteger();
     private boolean closed;
 
     /** Whether a request is a read that is short enough. */
@@ -38,15 +39,16 @@ final class SharedConnections implements AutoCloseable {
         return null;
     }
 
-    /** Hears that a read goes by a connection of its own. */
-    synchronized void beganUnshared(URI url, @Nullable Authority tls) {
-        if (sharing.takeTurn(++unsharedReads, all.size(), System.nanoTime())) {
+    /** Hears of a read, whichever way it goes. */
+    synchronized void began(URI url, @Nullable Authority tls) {
+        if (sharing.takeTurn(reads.incrementAndGet(), all.size(), System.nanoTime())) {
             Thread.startVirtualThread(() -> serve(url, tls));
         }
     }
 
-    synchronized void endedUnshared() {
-        unsharedReads--;
+    /** It takes no lock, since a connection may call it while it holds its own. */
+    void ended() {
+        reads.decrementAndGet();
     }
 
     private void serve(URI url, @Nullable Authority tls) {
@@ -75,7 +77,7 @@ final class SharedConnections implements AutoCloseable {
 
     /** Whether it has had nothing to remember for this long. */
     synchronized boolean isUnused(long forNanos) {
-        return all.isEmpty() && unsharedReads == 0 && sharing.isAtRest(System.nanoTime() - forNanos);
+        return all.isEmpty() && reads.get() == 0 && sharing.isAtRest(System.nanoTime() - forNanos);
     }
 
     @Override

@@ -81,13 +81,13 @@ final class ConnectionPool {
             return;
         }
         standing.asked(exchange, now);
+        if (exchange.isQuick() && fleet.sharesConnections()) {
+            shareIfDue(now);
+        }
         SharedConnection common = sharedFor(exchange, now);
         if (common != null) {
             common.send(exchange, commonHeaders, now);
             return;
-        }
-        if (exchange.isQuick() && fleet.sharesConnections()) {
-            shareIfDue(now);
         }
         Connection connection = idle.pollLast();
         if (connection == null) {
@@ -102,9 +102,7 @@ final class ConnectionPool {
     }
 
     private void shareIfDue(long now) {
-        int unshared = standing.underWay()
-                - shared.stream().mapToInt(SharedConnection::underWay).sum();
-        if (sharing.takeTurn(unshared, shared.size(), now)) {
+        if (sharing.takeTurn(standing.underWay(), shared.size(), now)) {
             shared.add(new SharedConnection(this, fleet.isSecure()));
             fleet.connect(address, shared.getLast());
         }

@@ -84,10 +84,6 @@ final class SharedConnection extends Http2FrameAdapter {
         });
     }
 
-    int underWay() {
-        return streams.size();
-    }
-
     boolean hasRoom(long now) {
         retired |= unheard && now - askedAt > Sharing.SILENCE_NANOS;
         return ready != null

@@ -17,7 +17,11 @@ public final class Sharing {
     /** Fewer callers that never pause are faster on connections of their own, and would save the node little. */
     private static final int LEAST_READS = 32;
 
+    /** Another opens long before the last is full. Otherwise a slow node would also get a handshake for each further read. */
+    private static final int READS_PER_CONNECTION = 96;
+
     private static final int MOST_CONNECTIONS = 8;
+    private static final long SPACING_NANOS = 20_000_000;
     private static final long FIRST_PAUSE_NANOS = 1_000_000_000;
     private static final long LONGEST_PAUSE_NANOS = 600_000_000_000L;
 
@@ -30,8 +34,10 @@ public final class Sharing {
     }
 
     /** Whether to open one now. If so, {@link #opened} or {@link #failed} must follow. */
-    public boolean takeTurn(int unsharedReads, int connections, long nowNanos) {
-        boolean due = unsharedReads >= LEAST_READS && connections < MOST_CONNECTIONS && isAtRest(nowNanos);
+    public boolean takeTurn(int readsUnderWay, int connections, long nowNanos) {
+        boolean due = readsUnderWay >= LEAST_READS + connections * READS_PER_CONNECTION
+                && connections < MOST_CONNECTIONS
+                && isAtRest(nowNanos);
         opening |= due;
         return due;
     }
@@ -39,7 +45,7 @@ public final class Sharing {
     public void opened(long nowNanos) {
         opening = false;
         pauseNanos = FIRST_PAUSE_NANOS;
-        notBeforeNanos = nowNanos + pauseNanos;
+        notBeforeNanos = nowNanos + SPACING_NANOS;
     }
 
     /** The address may be that of a node of an earlier release, or of a proxy that speaks only HTTP/1.1. */

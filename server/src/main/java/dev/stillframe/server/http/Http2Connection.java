@@ -453,6 +453,7 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
 
     @Override
     void countSecond() {
+        seat.setBusy(callers.areBusy());
         callers.age();
         boolean heard = channel.isWritable();
         if (heard && takesFrames() && input.waitedTooLong()) {

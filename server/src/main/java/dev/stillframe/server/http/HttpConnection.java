@@ -45,8 +45,8 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
     private static final long FILLING_MS = 1_000;
 
     final Channel channel;
+    final HttpListener.Seat seat;
 
-    private final HttpListener.Seat seat;
     private HttpServer server;
     private @Nullable Tickets tickets;
 
@@ -351,6 +351,9 @@ abstract sealed class HttpConnection<E extends Exchange> extends ChannelInboundH
 
     /** Called once a second. */
     final void sweep() {
+        if (closed || !channel.isOpen()) {
+            return; // Its seat has been given back.
+        }
         quietSeconds++;
         seat.closeGap();
         noteProgress();

@@ -25,7 +25,7 @@ public final class HttpListener {
     private final HttpBudget budget;
     private final InetSocketAddress address;
     private final Numbers plain = new Numbers();
-    private final Numbers shared = new Numbers();
+    private final Numbers busy = new Numbers();
     private @Nullable Channel socket;
     private boolean closed;
 
@@ -66,7 +66,7 @@ public final class HttpListener {
     }
 
     private int open() {
-        return plain.count + shared.count;
+        return plain.count + busy.count;
     }
 
     private void place(Channel connection) {
@@ -112,11 +112,14 @@ public final class HttpListener {
             return servers.get(Seating.serverOf(number, inUse.getAsInt()));
         }
 
-        /** Shared connections are few and busy, so they are dealt by numbers of their own. */
-        void share() {
-            leave();
-            row = shared;
-            number = row.take();
+        /** A few busy connections bring most of the load, so they are dealt by numbers of their own. */
+        void setBusy(boolean isBusy) {
+            Numbers wanted = isBusy ? busy : plain;
+            if (!wanted.equals(row)) {
+                leave();
+                row = wanted;
+                number = row.take();
+            }
         }
 
         /** Takes the place of a connection that has closed, or those that remain might all be on one server. */

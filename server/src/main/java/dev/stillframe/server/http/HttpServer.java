@@ -198,7 +198,6 @@ public final class HttpServer {
             var preface = new Preface(() -> {
                 left(connection);
                 channel.pipeline().remove(connection).remove(decoder);
-                seat.share();
                 var successor = new Http2Connection(this, channel, seat);
                 joined(successor, channel);
                 successor.start();

@@ -53,6 +53,7 @@ public final class HttpLane implements Executor {
 
     private final HttpServer http;
     private final CompletableFuture<Intake> intake = new CompletableFuture<>();
+    private final Parcels parcels = new Parcels();
     private final Backlog backlog = new Backlog();
     private List<HttpLane> neighbours = List.of();
     private List<Backlog> backlogs = List.of();
@@ -90,22 +91,21 @@ public final class HttpLane implements Executor {
         if (other < 0) {
             reads.submit(request, done);
         } else {
-            neighbours.get(other).host(request, response -> execute(() -> done.accept(response)));
+            HttpLane host = neighbours.get(other);
+            host.backlog.expectGuest();
+            parcels.add(host, () -> host.take(request, this, done));
         }
     }
 
-    /** Any thread: runs a read that came to another lane. */
-    private void host(Request request, Consumer<Response> done) {
-        backlog.expectGuest();
-        execute(() -> {
-            Intake reads = intake.join();
-            reads.submit(request, response -> {
-                backlog.guestLeft();
-                done.accept(response);
-            });
-            noteQueue(reads);
-            backlog.guestArrived();
+    /** Runs a read that came to another lane. */
+    private void take(Request request, HttpLane home, Consumer<Response> done) {
+        Intake reads = intake.join();
+        reads.submit(request, response -> {
+            backlog.guestLeft();
+            parcels.add(home, () -> done.accept(response));
         });
+        noteQueue(reads);
+        backlog.guestArrived();
     }
 
     private long noteQueue(Intake reads) {
@@ -177,6 +177,7 @@ public final class HttpLane implements Executor {
             boolean idle = !behind && !http.hasUnflushed() && unparsed.isEmpty();
             long gatheringNanos = http.gathering().endIfDue(endedNanos);
             poll(idle ? Math.min(waitMicros * 1000, Math.min(gatheringNanos, untilTidyNanos())) : 0, endedNanos);
+            parcels.send();
             if (behind) {
                 http.flush();
             }
@@ -192,6 +193,7 @@ public final class HttpLane implements Executor {
                     return;
                 }
                 noteQueue(reads);
+                parcels.send();
                 http.flush();
                 endedNanos = System.nanoTime();
             } while (reads.hasQueue() && endedNanos - untilNanos < 0);
