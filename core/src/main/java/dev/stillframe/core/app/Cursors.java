@@ -19,6 +19,9 @@ public final class Cursors {
     /** A cursor's length tells its keys' only to within this. */
     private static final int PADDED_BYTES = 32;
 
+    /** To make one takes longer than to use it. */
+    private static final ThreadLocal<@Nullable Cipher> CIPHERS = new ThreadLocal<>();
+
     private final SecretKeySpec key;
 
     public Cursors(byte[] key) {
@@ -69,7 +72,11 @@ public final class Cursors {
     }
 
     private Cipher cipher(int mode) throws GeneralSecurityException {
-        Cipher cipher = Cipher.getInstance("AES/KWP/NoPadding");
+        Cipher cipher = CIPHERS.get();
+        if (cipher == null) {
+            cipher = Cipher.getInstance("AES/KWP/NoPadding");
+            CIPHERS.set(cipher);
+        }
         cipher.init(mode, key);
         return cipher;
     }

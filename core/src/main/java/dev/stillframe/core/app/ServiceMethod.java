@@ -45,9 +45,6 @@ public final class ServiceMethod {
      */
     record Key(String component, KeyCodec codec, boolean isWhole, boolean assigned) {}
 
-    /** The code that the engine of reads has compiled for it, kept here so that finding that is one load. */
-    public @Nullable Object compiled;
-
     private final ServiceType service;
 
     private final Entry entry;

@@ -16,13 +16,16 @@ final class Digits {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** Up to three digits from the lowest byte up, and in the highest byte how many they are. */
-    private static final int[] SMALL = new int[SMALL_LIMIT];
+    private static final int[] SMALL = new int[1024];
+
+    /** Three digits, with leading zeros. */
+    private static final int[] PADDED = new int[1024];
 
     static {
         for (int i = 0; i < SMALL_LIMIT; i++) {
             int length = i < 10 ? 1 : i < 100 ? 2 : 3;
-            int digits = ('0' + i / 100) | ('0' + i / 10 % 10) << 8 | ('0' + i % 10) << 16;
-            SMALL[i] = digits >>> (Byte.SIZE * (3 - length)) | length << 24;
+            PADDED[i] = ('0' + i / 100) | ('0' + i / 10 % 10) << 8 | ('0' + i % 10) << 16;
+            SMALL[i] = PADDED[i] >>> (Byte.SIZE * (3 - length)) | length << 24;
         }
     }
 
@@ -40,7 +43,15 @@ final class Digits {
 
     /** A reader does not inline this, so that the code for a record stays small. */
     private static int writeLarge(long value, byte[] into, int at) {
-        return writeAny(value, into, at);
+        if (value < 0 || value >= SMALL_LIMIT * SMALL_LIMIT) {
+            return writeAny(value, into, at);
+        }
+        // This product and shift divide exactly.
+        int thousands = (int) ((value * 274_877_907L) >>> 38);
+        int first = SMALL[thousands & (SMALL.length - 1)];
+        long last = PADDED[((int) value - thousands * SMALL_LIMIT) & (PADDED.length - 1)];
+        WORD.set(into, at, (first & 0xFF_FFFF) | last << ((first >>> 24) * Byte.SIZE));
+        return at + (first >>> 24) + 3;
     }
 
     /** For a loop. No jump depends on how many digits a usual number has, which no processor could foresee. */

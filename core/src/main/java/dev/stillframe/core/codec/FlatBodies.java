@@ -6,14 +6,38 @@ import static dev.stillframe.core.codec.FlatReader.numberAt;
 import static dev.stillframe.core.codec.FlatReader.wordAt;
 
 import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.FlatReader.Body;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the parts of one {@link FlatReader}. Each takes only the usual form of its type, and leaves any other to the general codec. */
 final class FlatBodies {
     private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
+    /** They are tried one by one. */
+    private static final int MOST_CONSTANTS = 32;
+
+    /** The words at the ends of a name, which are all of a short one. */
+    private record Name(long first, long last, int length) {
+        static Name of(String name) {
+            var bytes = new Encoder();
+            Cesu8.write(name, bytes);
+            int length = bytes.size();
+            return at(bytes.i64(0).toBytes(), 0, length);
+        }
+
+        static Name at(byte[] bytes, int start, int length) {
+            boolean isShort = length < Long.BYTES;
+            return new Name(
+                    wordAt(bytes, start) & (isShort ? ~(-1L >>> (Byte.SIZE * length)) : -1),
+                    isShort ? 0 : wordAt(bytes, start + length - Long.BYTES),
+                    length);
+        }
+    }
 
     private final Map<Codec, Body> made = new HashMap<>();
 
@@ -48,6 +72,23 @@ final class FlatBodies {
             case BooleanCodec _ ->
                 (bytes, start, length, depth) ->
                         length == 1 && bytes[start] == 1 ? true : general(codec, bytes, start, length, depth);
+            case EnumCodec constants
+            when constants.names.all().size() <= MOST_CONSTANTS -> {
+                Name[] names = constants.names.all().stream().map(Name::of).toArray(Name[]::new);
+                yield (bytes, start, length, depth) -> constant(constants, names, bytes, start, length, depth);
+            }
+            case TupleCodec _
+            when codec.type == Instant.class ->
+                (bytes, start, length, depth) -> instant(codec, bytes, start, length, depth);
+            case OptionalCodec optional -> {
+                Body content = of(optional.content);
+                yield (bytes, start, length, depth) -> {
+                    int size = bodyLength(bytes, start);
+                    return size >= 0 && bodyStart(bytes, start) + size == start + length
+                            ? counted(heap, Optional.of(content.read(bytes, start + length - size, size, depth)))
+                            : general(codec, bytes, start, length, depth);
+                };
+            }
             case StringCodec _ -> (bytes, start, length, _) -> counted(heap + length, text(bytes, start, length));
             case ListCodec list
             when list.item.type == Integer.class ->
@@ -76,12 +117,41 @@ final class FlatBodies {
         return Cesu8.read(new Decoder(bytes, start, length), length);
     }
 
+    private static Object constant(EnumCodec codec, Name[] names, byte[] bytes, int start, int length, int depth) {
+        if (length <= 2 * Long.BYTES) {
+            Name stored = Name.at(bytes, start, length);
+            for (int ordinal = 0; ordinal < names.length; ordinal++) {
+                Name name = names[ordinal];
+                if (name.first == stored.first && name.last == stored.last && name.length == length) {
+                    return codec.constant(ordinal);
+                }
+            }
+        }
+        return general(codec, bytes, start, length, depth);
+    }
+
+    private static Object instant(Codec codec, byte[] bytes, int start, int length, int depth) {
+        int secondsSize = bytes[start];
+        // Seconds of so few bytes are always in range.
+        if (secondsSize >= 0 && secondsSize < Long.BYTES - 1 && secondsSize + 2 <= length) {
+            int nanosSize = length - secondsSize - 2;
+            long nanos = nanosSize <= Integer.BYTES && bytes[start + 1 + secondsSize] == nanosSize
+                    ? numberAt(bytes, start + 2 + secondsSize, nanosSize)
+                    : -1;
+            if (nanos >= 0 && nanos < 1_000_000_000) {
+                return counted(
+                        codec.shallowBytes, Instant.ofEpochSecond(numberAt(bytes, start + 1, secondsSize), nanos));
+            }
+        }
+        return general(codec, bytes, start, length, depth);
+    }
+
     private static Object integers(ListCodec list, byte[] bytes, int start, int length, int depth) {
         int count = bytes[start];
         if (count <= 0 || count >= length || depth >= Walk.MAX_DEPTH) {
             return general(list, bytes, start, length, depth);
         }
-        Object[] items = new Object[count];
+        int[] items = new int[count];
         int at = start + 1;
         int end = start + length;
         int boxes = 0;

@@ -27,7 +27,7 @@ final class FlatShapeGenerator {
     private static final int LENGTH = 2;
     private static final int DEPTH = 3;
     private static final Type OBJECT = Type.getType(Object.class);
-    private static final Type READER = Type.getType(FlatReader.class);
+    private static final Type SHAPE = Type.getType(FlatShape.class);
     private static final Method READ = Method.getMethod("Object read(byte[], int, int, int)");
 
     private final HiddenClass<FlatShape> generated;
@@ -36,6 +36,10 @@ final class FlatShapeGenerator {
     private final Label unusual = new Label();
     private final int at;
     private final int heap;
+    // The first eight bytes of a field, and the length that they give, plus one.
+    private final int word;
+    private final int head;
+
     private int fields;
     private int deepest;
 
@@ -45,6 +49,8 @@ final class FlatShapeGenerator {
         this.code = generated.method(READ);
         this.at = code.newLocal(INT_TYPE);
         this.heap = code.newLocal(INT_TYPE);
+        this.word = code.newLocal(Type.LONG_TYPE);
+        this.head = code.newLocal(INT_TYPE);
     }
 
     /** What a constructor does with a collection or an array must be checked, which is left to the general codec. */
@@ -125,30 +131,39 @@ final class FlatShapeGenerator {
                 && fields + inner.fields().size() <= MOST_FIELDS;
     }
 
-    /** Returns the local that has it. A number that is too long is taken for absent, so the record will not end where it should. */
+    /**
+     * Returns the local that has it. A number that is too long is taken for absent, as is a zero, which no codec writes. The record then
+     * does not end where it should.
+     */
     private int readPrimitive(Component field, Class<?> declared, int end) {
         Label absent = new Label();
         Type type = declared == long.class ? Type.LONG_TYPE : INT_TYPE;
         code.push(0);
         code.cast(INT_TYPE, type);
         int value = store(type);
-        pushHead(field, end, absent);
-        code.push(1);
-        code.math(SUB, INT_TYPE);
-        int length = store(INT_TYPE);
-        code.loadLocal(length);
-        ifAbove(declared == boolean.class ? 1 : declared == int.class ? Integer.BYTES : Long.BYTES, absent);
-        code.iinc(at, Component.TAG_BYTES + 1);
-        code.loadArg(BYTES);
-        code.loadLocal(at);
-        code.loadLocal(length);
-        code.invokeStatic(READER, Method.getMethod("long numberAt(byte[], int, int)"));
-        code.cast(Type.LONG_TYPE, type);
+        readHead(field, end, absent);
+        ifOutside(
+                head,
+                2,
+                1 + (declared == boolean.class ? 1 : declared == int.class ? Integer.BYTES : Long.BYTES),
+                absent);
+        if (declared == long.class) {
+            code.loadArg(BYTES);
+            code.loadLocal(at);
+            code.push(Component.TAG_BYTES + 1);
+            code.math(ADD, INT_TYPE);
+            code.loadLocal(head);
+            code.invokeStatic(SHAPE, Method.getMethod("long numberAt(byte[], int, int)"));
+        } else {
+            code.loadLocal(word);
+            code.loadLocal(head);
+            code.invokeStatic(SHAPE, Method.getMethod("int numberIn(long, int)"));
+        }
         code.storeLocal(value);
-        add(at, length);
+        code.iinc(at, Component.TAG_BYTES);
+        add(at, head);
         if (declared == boolean.class) {
-            code.loadLocal(value);
-            ifAbove(1, unusual);
+            ifOutside(value, 1, 1, unusual);
         }
         code.mark(absent);
         return value;
@@ -205,42 +220,51 @@ final class FlatShapeGenerator {
 
     /** Moves to the body of a field, which is not null and ends in time, and leaves its length in a local. */
     private void enterBody(Component field, int end, int length, Label absent) {
-        pushHead(field, end, absent);
-        ifAbove(0xFF, absent);
-        code.iinc(at, Component.TAG_BYTES);
-        code.loadArg(BYTES);
-        code.loadLocal(at);
-        code.invokeStatic(READER, Method.getMethod("int bodyLength(byte[], int)"));
+        Label known = new Label();
+        readHead(field, end, absent);
+        ifOutside(head, 1, 0xFF, absent);
+        code.iinc(at, Component.TAG_BYTES + 1);
+        code.loadLocal(head);
+        code.push(0x80);
+        code.ifICmp(GeneratorAdapter.LT, known);
+        code.loadLocal(word);
+        code.invokeStatic(SHAPE, Method.getMethod("int longHeadIn(long)"));
+        code.storeLocal(head);
+        code.iinc(at, 1);
+        code.loadLocal(head);
+        code.ifZCmp(GeneratorAdapter.LE, unusual);
+        code.mark(known);
+        code.loadLocal(head);
+        code.push(1);
+        code.math(SUB, INT_TYPE);
         code.storeLocal(length);
-        code.loadArg(BYTES);
         code.loadLocal(at);
-        code.invokeStatic(READER, Method.getMethod("int bodyStart(byte[], int)"));
-        code.storeLocal(at);
+        code.loadLocal(length);
+        code.math(ADD, INT_TYPE);
         code.loadLocal(end);
-        code.loadLocal(at);
-        code.math(SUB, INT_TYPE);
-        code.loadLocal(length);
-        code.math(SUB, INT_TYPE);
-        code.loadLocal(length);
-        code.math(GeneratorAdapter.OR, INT_TYPE);
-        code.ifZCmp(GeneratorAdapter.LT, unusual);
+        code.ifICmp(GeneratorAdapter.GT, unusual);
     }
 
-    private void pushHead(Component field, int end, Label absent) {
+    private void readHead(Component field, int end, Label absent) {
         code.loadLocal(at);
         code.loadLocal(end);
         code.ifICmp(GeneratorAdapter.GE, absent);
         code.loadArg(BYTES);
         code.loadLocal(at);
+        code.invokeStatic(Type.getType(FlatReader.class), Method.getMethod("long wordAt(byte[], int)"));
+        code.storeLocal(word);
+        code.loadLocal(word);
         code.push(field.tag());
-        code.invokeStatic(Type.getType(FlatShape.class), Method.getMethod("int headAt(byte[], int, int)"));
+        code.invokeStatic(SHAPE, Method.getMethod("int headIn(long, int)"));
+        code.storeLocal(head);
     }
 
-    /** Jumps if the number on the stack, taken as unsigned, is above another. The JIT makes one comparison of this. */
-    private void ifAbove(int most, Label target) {
-        code.push(Integer.MIN_VALUE);
+    /** Jumps unless a local lies in a range, with one comparison. */
+    private void ifOutside(int local, int least, int most, Label target) {
+        code.loadLocal(local);
+        code.push(Integer.MIN_VALUE - least);
         code.math(ADD, INT_TYPE);
-        code.push(most + Integer.MIN_VALUE);
+        code.push(Integer.MIN_VALUE + most - least);
         code.ifICmp(GeneratorAdapter.GT, target);
     }
 

@@ -165,20 +165,17 @@ public final class JsonOutput extends OutputStream {
         return at + 5 - bit;
     }
 
-    /** Writes a short list that has only Integers. Otherwise it returns false, and has added nothing. */
-    boolean integers(@Nullable Object[] items) {
+    /** Writes a short list that is not empty. Otherwise it returns false. */
+    boolean integers(int[] items) {
         if (items.length == 0 || items.length >= SLACK_BYTES / Digits.MOST_BYTES) {
             return false;
         }
         byte[] into = buffer;
         int start = positionBeforeSlack();
         int at = start;
-        for (Object item : items) {
-            if (!(item instanceof Integer number)) {
-                return false;
-            }
+        for (int item : items) {
             into[at] = ',';
-            at = Digits.writeAny(number, into, at + 1);
+            at = Digits.writeAny(item, into, at + 1);
         }
         into[start] = '[';
         into[at] = ']';

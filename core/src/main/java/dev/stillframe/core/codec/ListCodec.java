@@ -152,11 +152,12 @@ final class ListCodec extends Codec {
 
     @Override
     void printBody(Object value, JsonOutput out) {
-        Part part = item.shortcuts().part();
-        @Nullable Object[] items = value instanceof FrozenList frozen ? frozen.items() : ((List<?>) value).toArray();
-        if (item.type == Integer.class && out.integers(items)) {
+        if (value instanceof FrozenList frozen && frozen.numbers != null && out.integers(frozen.numbers)) {
             return;
         }
+        Part part = item.shortcuts().part();
+        @Nullable Object[] items = value instanceof FrozenList frozen ? frozen.items() : ((List<?>) value).toArray();
+
         out.write('[');
         for (int i = 0; i < items.length; i++) {
             if (i > 0) {

@@ -13,7 +13,7 @@ import org.objectweb.asm.commons.Method;
  */
 final class PrinterGenerator {
     /** In one method. The JIT would not inline the steps of many more. */
-    private static final int MOST_FIELDS = 32;
+    private static final int MOST_FIELDS = 16;
 
     private static final Type JSON = Type.getType(JsonOutput.class);
     private static final Type OBJECT = Type.getType(Object.class);

@@ -29,8 +29,6 @@ enum Tuple {
     DURATION(Duration.class, 2, true, "duration", "PT1H30M"),
     PERIOD(Period.class, 3, false, "duration", "P1Y2M3D");
 
-    private static final long SECONDS_TO_YEAR_10000 = 253_402_300_800L;
-
     final Class<?> type;
     final int size;
     final boolean canBeKey;
@@ -112,20 +110,12 @@ enum Tuple {
     /** Mostly {@code toString}, but that drops the seconds that RFC 3339 needs, and the sign of a long year. */
     String print(Object value) {
         return switch (value) {
-            case Instant t
-            when isOrdinary(t) -> LocalDateTime.ofEpochSecond(t.getEpochSecond(), t.getNano(), ZoneOffset.UTC) + "Z";
             case LocalTime t -> DateTimeFormatter.ISO_LOCAL_TIME.format(t);
             case LocalDateTime t -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(t);
             case OffsetDateTime t -> DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(t);
             case YearMonth m when m.getYear() > 9999 -> "+" + m;
             default -> value.toString();
         };
-    }
-
-    /** Whether a date and time in UTC has the instant's text, which it makes several times as fast. */
-    private static boolean isOrdinary(Instant instant) {
-        long seconds = instant.getEpochSecond();
-        return seconds >= 0 && seconds < SECONDS_TO_YEAR_10000 && (instant.getNano() != 0 || seconds % 60 != 0);
     }
 
     Object parse(String text) {

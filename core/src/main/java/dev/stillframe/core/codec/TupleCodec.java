@@ -5,6 +5,7 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import java.io.IOException;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,11 @@ final class TupleCodec extends ScalarCodec implements Textual {
 
     @Override
     void printBody(Object value, JsonOutput out) {
-        out.string(toText(value));
+        if (value instanceof Instant instant && Instants.isOrdinary(instant)) {
+            Instants.print(instant, out);
+        } else {
+            out.string(toText(value));
+        }
     }
 
     @Override

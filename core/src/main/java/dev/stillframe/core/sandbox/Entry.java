@@ -12,6 +12,9 @@ public abstract class Entry {
     /** What the platform knows about the method, kept here so that finding it from a reference is one load. */
     public @Nullable Object attachment;
 
+    /** The same for the code that the engine has compiled for a read. */
+    public @Nullable Object compiled;
+
     protected Entry() {}
 
     public abstract @Nullable Object invoke(

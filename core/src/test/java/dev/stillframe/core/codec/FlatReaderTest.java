@@ -6,9 +6,11 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.codec.Samples.Colour;
 import dev.stillframe.core.codec.Samples.Everything;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -39,7 +41,10 @@ class FlatReaderTest {
             List<List<Integer>> lists,
             List<String> tags,
             Colour colour,
-            Boolean set) {}
+            Boolean set,
+            Optional<Leaf> spare,
+            Instant at,
+            Thread.State state) {}
 
     /** Another version of {@link Top}. */
     record Other(int id, int added, Middle middle, List<String> tags) {}
@@ -149,7 +154,10 @@ class FlatReaderTest {
                 list(random, () -> list(random, number)),
                 list(random, text),
                 maybe(random, samples::colour),
-                maybe(random, random::nextBoolean));
+                maybe(random, random::nextBoolean),
+                Optional.ofNullable(maybe(random, leaf)),
+                maybe(random, samples::instant),
+                Thread.State.values()[random.nextInt(6)]);
     }
 
     private static <T> List<T> list(Random random, Supplier<T> item) {

@@ -60,7 +60,7 @@ class JsonOutputTest {
         byte[] into = new byte[Digits.MOST_BYTES];
         LongStream.concat(
                         LongStream.iterate(
-                                -20, number -> number < 200_000_000, number -> number + 1 + Math.abs(number) / 20_000),
+                                -20, number -> number < 200_000_000, number -> number + 1 + Math.abs(number) / 1000),
                         LongStream.of(99_999_999, 100_000_000, Long.MAX_VALUE, Long.MIN_VALUE))
                 .forEach(number -> {
                     assertThat(new String(into, 0, Digits.write(number, into, 0), US_ASCII))

@@ -67,6 +67,12 @@ final class CompiledBugs {
                     "PlainJson",
                     "|| (text[start] == '0' && end - at > 1)",
                     ""),
+            onStore(bug("every result is shared", "CompiledMethod", "method.result().isAlwaysShareable()", "true")),
+            inCluster(bug(
+                    "an index's calls get one another's arguments",
+                    "Callee",
+                    "calls.size())), true)",
+                    "calls.size() / 2)), true)")),
             onStore(bug("a repeated call is free", "Spending", "sparedSteps += steps;", "")),
             onStore(bug("a log line is lost", "Callee", "throw run.giveUp(Fallback.FEATURE);", "")),
             onStore(bug(

@@ -85,7 +85,7 @@ final class ReuseBugs {
                     bug(
                             "a reused call may close a cycle",
                             "chain/CompiledRun",
-                            "&& (methods & stack.methodsAbove(depth)) == 0",
+                            "&& (methods == 0 || (methods & stack.methodsAbove(depth)) == 0)",
                             "")),
             inCase(
                     "aResultFromLentStateIsNotKeptSinceTheFeedHasNotStampedIt",

@@ -44,7 +44,8 @@ class BothEnginesTest {
         Comparison(int seed) {
             this.seed = seed;
             this.random = new SplittableRandom(seed);
-            this.source = new RandomApplication(seed).source();
+            this.source =
+                    (seed % 2 == 0 ? new RandomApplication(seed) : new RandomApplication(seed).withIndexes()).source();
             this.stage = new Stage(
                     TestJars.compile(source),
                     new Topology(GROUPS, 3).withReadersApart(1),

@@ -35,19 +35,25 @@ public final class IndexCalls {
 
     /** Calls a read in each of some shards, side by side, with the argument for its place among them. Returns the results. */
     public List<@Nullable Object> each(ServiceMethod read, List<Shard> shards, IntFunction<Object> arguments) {
-        List<Pending<?>> calls = new ArrayList<>(shards.size());
-        for (int place = 0; place < shards.size(); place++) {
-            calls.add(start(read, shards.get(place), arguments.apply(place)));
-            run.proceed();
-        }
+        List<Pending<?>> calls =
+                run instanceof Update ? startInUpdate(read, shards, arguments) : run.startEach(read, shards, arguments);
         Object results = run.join(calls).get();
         run.proceed();
         return Run.cast(results);
     }
 
+    private List<Pending<?>> startInUpdate(ServiceMethod read, List<Shard> shards, IntFunction<Object> arguments) {
+        List<Pending<?>> calls = new ArrayList<>(shards.size());
+        for (int place = 0; place < shards.size(); place++) {
+            calls.add(start(read, shards.get(place), arguments.apply(place)));
+            run.proceed();
+        }
+        return calls;
+    }
+
     /** An update reads its own shard itself, and so sees what it has written. */
     private Pending<?> start(ServiceMethod read, Shard shard, Object argument) {
-        if (shard.index() != run.shard.index() || !(run instanceof Update)) {
+        if (shard.index() != run.shard.index()) {
             return run.start(shard, read, argument, true);
         }
         Object result = read.entry().invoke((Context) run, argument, null);

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,16 @@ public abstract class Run implements GapRead.Scanner {
 
     /** Starts a call. {@code byNumber} says that its shard was not picked by its argument. */
     protected abstract Pending<?> start(Shard callee, ServiceMethod read, @Nullable Object argument, boolean byNumber);
+
+    /** Starts a call in each of some shards, which are named by number, with the argument for its place among them. */
+    protected List<Pending<?>> startEach(ServiceMethod read, List<Shard> callees, IntFunction<Object> arguments) {
+        List<Pending<?>> calls = new ArrayList<>(callees.size());
+        for (int place = 0; place < callees.size(); place++) {
+            calls.add(start(callees.get(place), read, arguments.apply(place), true));
+            proceed();
+        }
+        return calls;
+    }
 
     /** Hears that the calls up to {@link #release} are of one method, and may begin together. */
     protected void gather() {}

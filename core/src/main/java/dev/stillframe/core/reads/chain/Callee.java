@@ -19,11 +19,13 @@ import dev.stillframe.core.group.run.Tables;
 import dev.stillframe.core.reads.reuse.CallKey;
 import dev.stillframe.core.reads.store.TableHandle;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.sandbox.Entry;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,26 +83,25 @@ final class Callee extends Run implements Read {
 
     @Override
     public <A, R> R call(ReadMethod<A, R> read, A argument) {
-        ServiceMethod target = ServiceMethod.of(read);
-        return cast(handOver(target, compiledOf(target).ask(this, argument)));
+        CompiledMethod target = compiledOf(read);
+        return cast(handOver(target, target.ask(this, argument)));
     }
 
     @Override
     public <A, R> Pending<R> ask(ReadMethod<A, R> read, A argument) {
-        ServiceMethod target = ServiceMethod.of(read);
-        Object result = compiledOf(target).ask(this, argument);
+        CompiledMethod target = compiledOf(read);
+        Object result = target.ask(this, argument);
         return cast(new Answer(this, target, result));
     }
 
     @Override
     public <A, R> Pending<List<R>> askEach(ReadMethod<A, R> read, List<? extends A> arguments) {
-        ServiceMethod target;
+        CompiledMethod each;
         List<Invocation> calls = new ArrayList<>(Prefetcher.STRIDE);
         try {
-            target = ServiceMethod.of(read);
-            CompiledMethod each = compiledOf(target);
+            each = compiledOf(read);
             for (A argument : arguments) {
-                calls.add(new Invocation(each.pick(this, argument).shard, target, each.admit(run, argument)));
+                calls.add(new Invocation(each.pick(this, argument).shard, each.method, each.admit(run, argument)));
                 run.spending.requireCalls(calls.size());
             }
         } catch (Throwable _) {
@@ -111,7 +112,7 @@ final class Callee extends Run implements Read {
         return () -> {
             List<R> values = new ArrayList<>(results.size());
             for (Object result : results) {
-                values.add(cast(handOver(target, result)));
+                values.add(cast(handOver(each, result)));
             }
             return Collections.unmodifiableList(values);
         };
@@ -123,10 +124,33 @@ final class Callee extends Run implements Read {
         Callee callee = code.calleeOf(read, named);
         return new Answer(
                 this,
-                read,
+                callee.compiled,
                 run.foreseen
                         ? callee.compiled.call(callee, admitted, isNamed)
                         : run.seekAndCall(callee, admitted, isNamed));
+    }
+
+    /** Together, so that their rows are sought ahead. */
+    @Override
+    protected List<Pending<?>> startEach(ServiceMethod read, List<Shard> named, IntFunction<Object> arguments) {
+        if (named.size() < 2) {
+            return super.startEach(read, named, arguments);
+        }
+        List<Invocation> calls = new ArrayList<>(named.size());
+        try {
+            run.spending.requireCalls(named.size());
+            for (Shard each : named) {
+                calls.add(new Invocation(each, read, compiledOf(read).admit(run, arguments.apply(calls.size())), true));
+            }
+        } catch (Throwable _) {
+            // The general engine would first make the calls that came before.
+            throw run.giveUp(Fallback.EXCEPTION);
+        }
+        List<Pending<?>> answers = new ArrayList<>(calls.size());
+        for (Object result : run.callEach(code, calls)) {
+            answers.add(new Answer(this, compiledOf(read), result));
+        }
+        return answers;
     }
 
     @Override
@@ -197,9 +221,15 @@ final class Callee extends Run implements Read {
         return failureOf(thrown);
     }
 
+    private CompiledMethod compiledOf(ReadMethod<?, ?> read) {
+        return (Object) read instanceof Entry entry && entry.compiled instanceof CompiledMethod known
+                ? known
+                : compiledOf(ServiceMethod.of(read));
+    }
+
     /** A cast can pass off an update as a read. */
     private CompiledMethod compiledOf(ServiceMethod target) {
-        if (target.compiled == null && target.kind() != ServiceMethod.Kind.READ) {
+        if (target.kind() != ServiceMethod.Kind.READ) {
             throw run.giveUp(Fallback.EXCEPTION);
         }
         return CompiledMethod.of(target);
@@ -218,10 +248,14 @@ final class Callee extends Run implements Read {
     }
 
     /** A callee's result, out of any other call's reach. */
-    private @Nullable Object handOver(ServiceMethod callee, @Nullable Object result) {
+    private @Nullable Object handOver(CompiledMethod target, @Nullable Object result) {
         if (result instanceof Failure rejection) {
             throw raise(rejection);
         }
+        if (target.sharesResult) {
+            return result;
+        }
+        ServiceMethod callee = target.method;
         return callee.result().isShareable() ? result : isolate(callee.result(), result);
     }
 
@@ -236,10 +270,10 @@ final class Callee extends Run implements Read {
     /** It is no record, whose parts service code could compare and print. */
     private static final class Answer implements Pending<Object> {
         private final Callee asker;
-        private final ServiceMethod callee;
+        private final CompiledMethod callee;
         private final @Nullable Object result;
 
-        Answer(Callee asker, ServiceMethod callee, @Nullable Object result) {
+        Answer(Callee asker, CompiledMethod callee, @Nullable Object result) {
             this.asker = asker;
             this.callee = callee;
             this.result = result;

@@ -9,6 +9,7 @@ import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.metrics.Counters;
+import dev.stillframe.core.runtime.metrics.OwnCounts;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -23,7 +24,7 @@ final class ChainHost {
     final long mostValueBytes;
     final Source source;
     final Memory memory;
-    final Counters counters;
+    final OwnCounts counters;
     final LongSupplier clock;
     final ServiceLog log;
     final Prefetcher prefetcher = new Prefetcher();
@@ -46,7 +47,7 @@ final class ChainHost {
         this.source = source;
         this.memory = memory;
         this.scanned = new ScannedRows(memory);
-        this.counters = counters;
+        this.counters = counters.newPart();
         this.clock = clock;
         this.log = log;
         this.compiled = new CompiledRun(this);

@@ -10,15 +10,25 @@ abstract class CompiledMethod {
     private static final Template<CompiledMethod> TEMPLATE =
             new Template<>(MethodHandles.lookup(), CompiledMethod.class, MethodTemplate.class);
 
+    final ServiceMethod method;
+
+    /** Whether every caller may have the very object that it returns. */
+    final boolean sharesResult;
+
+    CompiledMethod(ServiceMethod method) {
+        this.method = method;
+        this.sharesResult = method.result().isAlwaysShareable();
+    }
+
     /** It is compiled at its first call, so a node pays nothing for the methods that it never runs. */
     static CompiledMethod of(ServiceMethod method) {
-        return method.compiled instanceof CompiledMethod known ? known : compile(method);
+        return method.entry().compiled instanceof CompiledMethod known ? known : compile(method);
     }
 
     /** Threads that race here make copies that do the same, and have no state. */
     private static CompiledMethod compile(ServiceMethod method) {
         CompiledMethod copy = TEMPLATE.copyFor(method);
-        method.compiled = copy;
+        method.entry().compiled = copy;
         return copy;
     }
 

@@ -338,7 +338,8 @@ final class CompiledRun {
                 boolean sought = seek(callees[0], reuser.withoutResults(callees, reusable, stride), calls, done);
                 for (Invocation call : stride) {
                     soughtWithOthers = sought;
-                    results.add(callees[0].compiled.call(callees[call.shard().index()], call.argument(), false));
+                    results.add(
+                            callees[0].compiled.call(callees[call.shard().index()], call.argument(), call.byNumber()));
                 }
                 soughtWithOthers = false;
             } else {
@@ -461,7 +462,7 @@ final class CompiledRun {
 
     /** Whether callees of so many levels, and of these methods, surely make the path neither too long nor a cycle. */
     boolean hasRoomOnPath(int levels, int methods) {
-        return depth + levels < mostDepth && (methods & stack.methodsAbove(depth)) == 0;
+        return depth + levels < mostDepth && (methods == 0 || (methods & stack.methodsAbove(depth)) == 0);
     }
 
     void enterForReused(int group) {

@@ -177,8 +177,8 @@ final class Lookups implements Guesser.Rows {
     }
 
     @Override
-    public void expectResult(long prefix, long word) {
-        Objects.requireNonNull(host.compiled.reuser).expect(prefix, word);
+    public void expectResult(long prefix, long word, boolean endsOpen) {
+        Objects.requireNonNull(host.compiled.reuser).expect(prefix, word, endsOpen);
     }
 
     @Override

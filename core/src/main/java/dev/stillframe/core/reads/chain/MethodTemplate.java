@@ -25,6 +25,10 @@ final class MethodTemplate extends CompiledMethod {
     private static final Shortcuts RESULT = METHOD.result().shortcuts();
     private static final boolean SHARES_ARGUMENT = METHOD.argument().isAlwaysShareable();
 
+    MethodTemplate() {
+        super(METHOD);
+    }
+
     @Override
     @Nullable
     Object ask(Callee caller, @Nullable Object argument) {

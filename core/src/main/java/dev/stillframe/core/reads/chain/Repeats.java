@@ -1,6 +1,5 @@
 package dev.stillframe.core.reads.chain;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,17 +7,22 @@ import org.jspecify.annotations.Nullable;
  * user is. At one frame that has one answer, and a repeat is charged what the first call was, so nobody can tell.
  */
 final class Repeats {
+    private static final Call[] NONE = {};
+
     /** Of each method, the last call that returned having used nothing but its argument and its own rows. */
-    private final @Nullable Call[] last = new Call[Integer.SIZE];
+    private @Nullable Call[] last = NONE;
 
     void remember(Call call) {
+        if (last.length == 0) {
+            last = new Call[Integer.SIZE];
+        }
         last[slotOf(call)] = call;
     }
 
     /** An earlier call that this one would repeat, if one is known. */
     @Nullable
     Call earlier(Call call) {
-        Call known = last[slotOf(call)];
+        Call known = last.length == 0 ? null : last[slotOf(call)];
         return known != null
                         && areSame(known.argument, call.argument)
                         && known.method == call.method
@@ -29,7 +33,7 @@ final class Repeats {
     }
 
     void clear() {
-        Arrays.fill(last, null);
+        last = NONE;
     }
 
     /** A record's {@code equals} is service code, so only numbers are compared by value. */

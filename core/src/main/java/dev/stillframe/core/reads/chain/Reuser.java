@@ -23,7 +23,7 @@ import dev.stillframe.core.reads.store.ResultReader;
 import dev.stillframe.core.reads.store.ResultRing;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.metrics.Counter;
-import dev.stillframe.core.runtime.metrics.Counters;
+import dev.stillframe.core.runtime.metrics.OwnCounts;
 import dev.stillframe.core.sandbox.Meter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,7 @@ final class Reuser {
     private final CompiledRun run;
     private final Spending spending;
     private final Source source;
-    private final Counters counters;
+    private final OwnCounts counters;
     private final ResultRing ring;
     private final ResultReader results;
     private final ExpectedResults expected;
@@ -111,8 +111,8 @@ final class Reuser {
         results.expect(ResultReader.hashOf(resultKey.buffer(), resultKey.size()));
     }
 
-    void expect(long prefix, long keyWord) {
-        expected.expect(prefix, keyWord);
+    void expect(long prefix, long keyWord, boolean endsOpen) {
+        expected.expect(prefix, keyWord, endsOpen);
     }
 
     void prefetch() {

@@ -5,6 +5,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.codec.FlatReader;
 import dev.stillframe.core.codec.KeyCodec;
+import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.codec.Template;
 import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.TableHandle;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class TableTemplate extends CompiledTable {
     private static final TableType TABLE = Template.subject(MethodHandles.lookup(), TableType.class);
     private static final KeyCodec KEY = TABLE.key();
+    private static final boolean BY_INTEGER = KEY.asValue().shortcuts().type() == Integer.class;
     private static final FlatReader VALUE = TABLE.value().flatReader();
 
     private static final boolean LENDS_ROWS = TABLE.service().lendsRows();
@@ -24,7 +26,8 @@ final class TableTemplate extends CompiledTable {
     @Nullable
     Object get(Callee reader, TableHandle table, Object key) {
         CompiledRun run = reader.run;
-        Cursor found = LENDS_ROWS ? run.findUnlent(table, KEY.word(key)) : run.find(table, KEY.word(key));
+        long word = BY_INTEGER && key instanceof Integer number ? KeyWord.of(number) : KEY.word(key);
+        Cursor found = LENDS_ROWS ? run.findUnlent(table, word) : run.find(table, word);
         if (found != null) {
             return VALUE.fromBytes(found.buffer(), found.offset(), found.length());
         }

@@ -34,8 +34,8 @@ public final class Guesser {
         /** Names a kept result. */
         default void expectResult(Encoder key) {}
 
-        /** The same by its key's first eight bytes, and a {@link KeyWord}. */
-        default void expectResult(long prefix, long word) {}
+        /** The same by its key's first eight bytes, and a {@link KeyWord}, which may lack the last part. */
+        default void expectResult(long prefix, long word, boolean endsOpen) {}
 
         /** Brings in all that were named, with their misses overlapping. */
         void prefetch();
@@ -109,32 +109,45 @@ public final class Guesser {
     private void locate(Plan.Guess guess, Invocation[] calls, int shardCount, int first) {
         int count = calls.length;
         int[] parts = guess.key();
-        int shardClue = shardCount == 1 ? Plan.NO_CLUE : guess.shard();
-        ServiceType service = guess.service();
         long[] clues = values.words;
+        long[] located = words;
         long last = ClueValues.UNKNOWN;
-        for (int call = 0; call < count; call++) {
-            long word = clues[parts[0] * count + call];
-            for (int part = 1; part < parts.length; part++) {
-                long next = clues[parts[part] * count + call];
-                word = (word | next) == ClueValues.UNKNOWN ? ClueValues.UNKNOWN : KeyWord.concat(word, next);
-            }
-            long located = word;
-            if (word == last && word != ClueValues.UNKNOWN && (word != KeyWord.NONE || repeats(parts, call, count))) {
-                located = REPEATED;
-            } else if (shardClue == Plan.NO_CLUE) {
-                // The service may have had more shards when this was learnt.
-                int index =
-                        guess.index() == Plan.OWN_SHARD ? calls[call].shard().index() : guess.index();
-                shards[first + call] = Math.min(index, shardCount - 1);
-            } else if (clues[shardClue * count + call] == ClueValues.UNKNOWN) {
-                located = ClueValues.UNKNOWN;
-            } else {
-                shards[first + call] = service.shardOf(values.shardHashes[shardClue * count + call], shardCount);
-            }
-            words[first + call] = located;
+        for (int call = 0, clue = parts[0] * count; call < count; call++) {
+            long word = parts.length == 1 ? clues[clue + call] : wordOf(parts, call, count);
+            boolean repeated = word == last && word >= 0 && (word != KeyWord.NONE || repeats(parts, call, count));
+            located[first + call] = repeated ? REPEATED : word;
             last = word;
         }
+        int[] picked = shards;
+        if (guess.shard() == Plan.NO_CLUE || shardCount == 1) {
+            for (int call = 0; call < count; call++) {
+                int index =
+                        guess.index() == Plan.OWN_SHARD ? calls[call].shard().index() : guess.index();
+                // The service may have had more shards when this was learnt.
+                picked[first + call] = Math.min(index, shardCount - 1);
+            }
+            return;
+        }
+        ServiceType service = guess.service();
+        long[] hashes = values.shardHashes;
+        for (int call = 0, clue = guess.shard() * count; call < count; call++) {
+            picked[first + call] = service.shardOf(hashes[clue + call], shardCount);
+        }
+        for (int call = 0, clue = guess.shard() * count; guess.shard() != parts[0] && call < count; call++) {
+            if (clues[clue + call] == ClueValues.UNKNOWN) {
+                located[first + call] = ClueValues.UNKNOWN;
+            }
+        }
+    }
+
+    /** The {@link KeyWord} of some clues, or {@link ClueValues#UNKNOWN} if one is missing. */
+    private long wordOf(int[] parts, int call, int count) {
+        long word = values.words[parts[0] * count + call];
+        for (int part = 1; part < parts.length; part++) {
+            long next = values.words[parts[part] * count + call];
+            word = (word | next) == ClueValues.UNKNOWN ? ClueValues.UNKNOWN : KeyWord.concat(word, next);
+        }
+        return word;
     }
 
     /** For a key that has no word. */
@@ -157,8 +170,8 @@ public final class Guesser {
                 continue;
             }
             TableHandle table = tables[shards[first + call]];
-            if (word != KeyWord.NONE && ofResults) {
-                rows.expectResult(table.id(), word);
+            if (ofResults && (word != KeyWord.NONE || guess.endsOpen())) {
+                rows.expectResult(table.id(), word, guess.endsOpen());
             } else if (word == KeyWord.NONE || guess.scans() || !rows.expect(table, word)) {
                 expectByBytes(guess, table, call, calls.length, rows);
             }

@@ -30,6 +30,7 @@ public final class Plan {
      * One row.
      *
      * @param key the clue for each part of its key
+     * @param endsOpen whether it is of kept results, and lacks the last part, which the first call of a list will show
      * @param shard the clue for its shard key, or {@link #NO_CLUE}
      * @param index without that clue, the number of its shard, or {@link #OWN_SHARD} for the call's
      * @param sure whether it is nearly always read
@@ -40,6 +41,7 @@ public final class Plan {
             ServiceType service,
             boolean scans,
             int[] key,
+            boolean endsOpen,
             int shard,
             int index,
             boolean sure,
@@ -85,7 +87,7 @@ public final class Plan {
     }
 
     static final class Builder {
-        private record Row(Slot slot, int[] key, int shard, int index, boolean sure) {}
+        private record Row(Slot slot, int[] key, boolean endsOpen, int shard, int index, boolean sure) {}
 
         private final List<Clue> clues = new ArrayList<>();
         private final List<Row> rows = new ArrayList<>();
@@ -95,10 +97,11 @@ public final class Plan {
             return levelAfter(clue) < MOST_LEVELS;
         }
 
-        void add(Slot slot, List<Clue> key, @Nullable Clue shard, int index, boolean sure) {
+        void add(Slot slot, List<Clue> key, boolean endsOpen, @Nullable Clue shard, int index, boolean sure) {
             rows.add(new Row(
                     slot,
                     key.stream().mapToInt(this::number).toArray(),
+                    endsOpen,
                     shard == null ? NO_CLUE : number(shard),
                     index,
                     sure));
@@ -122,6 +125,7 @@ public final class Plan {
                                     row.slot().sought().service(),
                                     row.slot().scans(),
                                     row.key(),
+                                    row.endsOpen(),
                                     row.shard(),
                                     row.index(),
                                     row.sure(),

@@ -73,16 +73,19 @@ final class Tally {
     private void guess(Slot slot, Votes cast, Plan.Builder plan) {
         List<Clue> key = new ArrayList<>();
         int right = lessons;
+        boolean mayEndOpen = slot.sought() instanceof Sought.Results && cast.parts.size() > 1;
         for (Map<Clue, Integer> part : cast.byPart) {
             Clue best = best(part, plan::canFollow);
-            if (best == null || !isOften(part.getOrDefault(best, 0), LIKELY_PERCENT)) {
+            int percent = mayEndOpen && key.size() == cast.parts.size() - 1 ? SURE_PERCENT : LIKELY_PERCENT;
+            if (best == null || !isOften(part.getOrDefault(best, 0), percent)) {
                 break;
             }
             right = Math.min(right, part.getOrDefault(best, 0));
             key.add(best);
         }
+        boolean endsOpen = mayEndOpen && key.size() == cast.parts.size() - 1;
         // The leading parts of a scan's first key lead near enough to it.
-        if (key.isEmpty() || (key.size() < cast.parts.size() && !slot.scans())) {
+        if (key.isEmpty() || (key.size() < cast.parts.size() && !slot.scans() && !endsOpen)) {
             return;
         }
         Clue shardKey = best(cast.forShard, plan::canFollow);
@@ -95,6 +98,7 @@ final class Tally {
             plan.add(
                     slot,
                     key,
+                    endsOpen,
                     byKey >= byPlace ? shardKey : null,
                     cast.forOwnShard >= byIndex ? Plan.OWN_SHARD : index,
                     isOften(right, SURE_PERCENT) && !slot.scans());

@@ -8,6 +8,9 @@ import dev.stillframe.core.reads.store.ResultReader;
  * with a user's tier. So if the first turns out to end otherwise than was guessed, the rest are sought again with that ending.
  */
 public final class ExpectedResults {
+    /** The word of a last byte that is not known. No small number is written so. */
+    private static final long OPEN_END = 0x100;
+
     private static final int MOST = 64;
 
     private final ResultReader results;
@@ -27,13 +30,16 @@ public final class ExpectedResults {
         count = 0;
     }
 
-    public void expect(long prefix, long word) {
+    /** If its end is open, the word lacks the key's last part, and the result is not sought before the first has been seen. */
+    public void expect(long prefix, long word, boolean endsOpen) {
         if (count == MOST) {
             clear();
         }
         prefixes[count] = prefix;
-        words[count++] = word;
-        results.expect(ResultReader.hashOf(prefix, word));
+        words[count++] = endsOpen ? KeyWord.concat(word, OPEN_END) : word;
+        if (!endsOpen) {
+            results.expect(ResultReader.hashOf(prefix, word));
+        }
     }
 
     /** Hears of a result that is about to be looked for. */

@@ -13,6 +13,14 @@ public final class Gains {
     private Payoff.Verdict verdict;
     private Payoff.Mode mode;
     private int untilReport;
+
+    // The bits of a hash that must equal the sample's: of a shard key, of an argument that has been sifted by that, and
+    // of any other.
+    private int keyMask;
+    private int siftedMask;
+    private int argumentMask;
+    private int sample;
+
     private int sought;
     private long gained;
     private long possible;
@@ -22,8 +30,7 @@ public final class Gains {
         this.payoff = payoff;
         this.callsPerReport = callsPerReport;
         this.changed = changed;
-        this.verdict = payoff.verdict();
-        this.mode = verdict.mode();
+        follow(payoff.verdict());
         this.untilReport = callsPerReport;
     }
 
@@ -37,14 +44,12 @@ public final class Gains {
 
     /** A first test, for a call whose shard key is a number. */
     public boolean mayWant(long shardKey) {
-        return isSampled(
-                (int) ((shardKey * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - Byte.SIZE)),
-                SHARD_KEY_BITS + verdict.thinning());
+        return isSampled((int) ((shardKey * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - Byte.SIZE)), keyMask);
     }
 
     /** Whether to look for a call, and keep it. {@code sifted} says that it has passed {@link #mayWant}. */
     public boolean wants(int argumentHash, boolean sifted) {
-        return isSampled(argumentHash, sifted ? SAMPLE_BITS - SHARD_KEY_BITS : SAMPLE_BITS + verdict.thinning());
+        return isSampled(argumentHash, sifted ? siftedMask : argumentMask);
     }
 
     /** Whether most calls are likely to be found, so that their rows are not worth seeking ahead. */
@@ -71,14 +76,26 @@ public final class Gains {
         possible += gainIfFound;
     }
 
-    private boolean isSampled(int hash, int bits) {
-        return mode != Payoff.Mode.SAMPLING || ((hash - verdict.sample()) & ((1 << bits) - 1)) == 0;
+    private boolean isSampled(int hash, int mask) {
+        return ((hash - sample) & mask) == 0;
+    }
+
+    private void follow(Payoff.Verdict next) {
+        verdict = next;
+        mode = next.mode();
+        sample = next.sample();
+        keyMask = maskOf(SHARD_KEY_BITS + next.thinning());
+        siftedMask = maskOf(SAMPLE_BITS - SHARD_KEY_BITS);
+        argumentMask = maskOf(SAMPLE_BITS + next.thinning());
+    }
+
+    private int maskOf(int bits) {
+        return mode == Payoff.Mode.SAMPLING ? (1 << bits) - 1 : 0;
     }
 
     private void report() {
         boolean kept = keepsAll();
-        verdict = payoff.report(verdict, sought, gained, possible);
-        mode = verdict.mode();
+        follow(payoff.report(verdict, sought, gained, possible));
         untilReport = callsPerReport;
         sought = 0;
         gained = 0;

@@ -1,25 +1,25 @@
 package dev.stillframe.core.reads.reuse;
 
 /**
- * About how many nanoseconds each kind of work takes, by the profiles in journal/result-reuse.md. Only their ratios matter. A clock
+ * About how many nanoseconds each kind of work takes, by the counts in journal/engine-instructions.md. Only their ratios matter. A clock
  * would cost more than most calls, and no seed of the simulator could be replayed.
  */
 public final class Prices {
-    public static final int CALL = 70;
+    public static final int CALL = 100;
     public static final int LOOKUP = 150;
     /** Beyond its {@link #LOOKUP}, and its rows' bytes, which count 1 each. */
-    public static final int SCAN = 400;
+    public static final int SCAN = 800;
 
     public static final int STEPS_PER_NANO = 2;
     /** To look for a result in vain. */
-    public static final int MISS = 150;
+    public static final int MISS = 200;
 
     /** To note a call among the {@link SeenCalls}. */
     public static final int FIRST_SIGHT = 80;
 
-    private static final int FIND = 220;
-    private static final int KEEP = 400;
-    private static final int MARK = 5;
+    private static final int FIND = 420;
+    private static final int KEEP = 500;
+    private static final int MARK = 8;
 
     private Prices() {}
 

@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.store;
 
+import dev.stillframe.core.codec.KeyWord;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
@@ -100,10 +101,12 @@ final class Bucket {
         return entry;
     }
 
-    /** The same for a key of fewer than eight bytes. */
-    static int searchShort(Region memory, long line, int form, long word) {
-        int unused = Long.SIZE - Byte.SIZE * form;
-        return search(memory, line, Long.BYTES, (long) form << (Long.SIZE - FORM_SHIFT) | word << unused, unused);
+    /** The same by a {@link KeyWord}. */
+    static int search(Region memory, long line, long keyWord) {
+        // The key moves up to the entry's second byte, and loses the word's own set bit.
+        int unused = Long.numberOfLeadingZeros(keyWord) - (Byte.SIZE - 1);
+        long form = (long) (Long.SIZE - unused) << (Long.SIZE - FORM_SHIFT - 3);
+        return search(memory, line, Long.BYTES, form ^ (keyWord << unused) ^ (1L << (Long.SIZE - Byte.SIZE)), unused);
     }
 
     /** The next entry that starts with a word, apart from its value's length and the word's last bits. */

@@ -61,7 +61,7 @@ public final class ChangeStamps {
     ChangeStamps(long storeBytes, long heapBytes) {
         this.tableMask = Integer.highestOneBit(Math.clamp(storeBytes >> 16, 1 << 6, 1 << 14)) - 1;
         this.partMask =
-                Integer.highestOneBit(Math.clamp(Math.min(storeBytes >> 10, heapBytes >> 8), 1 << 6, 1 << 20)) - 1;
+                Integer.highestOneBit(Math.clamp(Math.min(storeBytes >> 10, heapBytes >> 8), 1 << 6, 1 << 22)) - 1;
         this.tables = new long[SLOT_LONGS * (tableMask + 1)];
     }
 

@@ -1,5 +1,7 @@
 package dev.stillframe.core.reads.store;
 
+import dev.stillframe.core.codec.KeyWord;
+
 /**
  * Leads from a key to the newest version of its row in one cache miss, for a table that is held whole. The leaves remain
  * the truth, and answer whatever this cannot: a frame before its bucket's last change, and a row that found no room. So it
@@ -55,7 +57,13 @@ final class HashIndex {
     }
 
     int homeOf(int form, long word) {
-        return (int) (((Keys.mix(word + form) >>> Integer.SIZE) * buckets) >>> Integer.SIZE);
+        return homeOf(form <= Long.BYTES ? word | 1L << (Byte.SIZE * (form - 1)) : word);
+    }
+
+    /** The same by a {@link KeyWord}. */
+    int homeOf(long keyWord) {
+        long hash = (keyWord ^ (keyWord >>> 23)) * 0x9E3779B97F4A7C15L;
+        return (int) (((hash >>> Integer.SIZE) * buckets) >>> Integer.SIZE);
     }
 
     long addressOf(int bucket) {

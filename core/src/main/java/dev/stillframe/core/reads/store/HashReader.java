@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 final class HashReader {
     private static final int MOST_EXPECTED = 128;
 
+    /** No key has this form. */
+    private static final int BY_KEY_WORD = 0;
+
     private final Cells cells;
     private final Region memory;
     private final Leaf leaf;
@@ -45,18 +48,20 @@ final class HashReader {
 
     /** By a {@link KeyWord}. A row that only a search of its leaf would find is unknown. */
     Found find(HashIndex index, long keyWord, long frame) {
-        int form = KeyWord.length(keyWord) + 1;
-        long word = KeyWord.bytes(keyWord);
+        return isAtHome(index, keyWord, frame)
+                ? Found.FOUND
+                : probe(index, KeyWord.length(keyWord) + 1, KeyWord.bytes(keyWord), null, 0, frame);
+    }
+
+    /** Finds a row in its first bucket, where 24 in 25 are. False says nothing. */
+    private boolean isAtHome(HashIndex index, long keyWord, long frame) {
         int generation = cells.generation();
         if (!index.serves(frame)) {
-            return Found.UNKNOWN;
+            return false;
         }
-        long line = memory.line(index.addressOf(index.homeOf(form, word)));
-        int entry = Bucket.searchShort(memory, line, form, word);
-        // About one row in 25 is not in its first bucket.
-        return entry == Bucket.NO_ENTRY
-                ? probe(index, form, word, null, 0, frame)
-                : take(line, entry, null, 0, frame, generation);
+        long line = memory.line(index.addressOf(index.homeOf(keyWord)));
+        int entry = Bucket.search(memory, line, keyWord);
+        return entry != Bucket.NO_ENTRY && take(line, entry, null, 0, frame, generation);
     }
 
     private Found probe(HashIndex index, int form, long word, byte @Nullable [] key, int keyLength, long frame) {
@@ -69,7 +74,7 @@ final class HashReader {
             long line = memory.line(index.addressOf(home ^ probe));
             int entry = Bucket.search(memory, line, form, word);
             if (entry != Bucket.NO_ENTRY) {
-                return take(line, entry, key, keyLength, frame, generation);
+                return take(line, entry, key, keyLength, frame, generation) ? Found.FOUND : Found.UNKNOWN;
             }
             boolean spilled = Bucket.hasSpilled(Bucket.state(memory, line));
             if (isDisturbed(line, frame, generation)) {
@@ -82,18 +87,16 @@ final class HashReader {
         return Found.UNKNOWN;
     }
 
-    private Found take(long line, int entry, byte @Nullable [] key, int keyLength, long frame, int generation) {
+    private boolean take(long line, int entry, byte @Nullable [] key, int keyLength, long frame, int generation) {
         inLeaf = false;
         if (Bucket.isPointer(entry)) {
             long pointer = Bucket.pointer(memory, line, entry);
-            return !isDisturbed(line, frame, generation) && follow(pointer, key, keyLength, generation)
-                    ? Found.FOUND
-                    : Found.UNKNOWN;
+            return !isDisturbed(line, frame, generation) && follow(pointer, key, keyLength, generation);
         }
         Bucket.copyValue(memory, line, entry, value);
         length = Bucket.valueLength(entry);
         offset = Bucket.VALUE_END - length;
-        return isDisturbed(line, frame, generation) ? Found.UNKNOWN : Found.FOUND;
+        return !isDisturbed(line, frame, generation);
     }
 
     /** Of what has just been read in a bucket. The frame was sealed before that, so any change that has disturbed it has a later stamp. */
@@ -115,15 +118,17 @@ final class HashReader {
     }
 
     void expect(HashIndex index, byte[] key, int keyLength) {
-        expect(index, Bucket.formOf(keyLength, index.skip), Bucket.wordOf(key, keyLength, index.skip));
+        int form = Bucket.formOf(keyLength, index.skip);
+        long word = Bucket.wordOf(key, keyLength, index.skip);
+        expect(index, index.homeOf(form, word), form, word);
     }
 
     void expect(HashIndex index, long keyWord) {
-        expect(index, KeyWord.length(keyWord) + 1, KeyWord.bytes(keyWord));
+        expect(index, index.homeOf(keyWord), BY_KEY_WORD, keyWord);
     }
 
-    private void expect(HashIndex index, int form, long word) {
-        long address = index.addressOf(index.homeOf(form, word));
+    private void expect(HashIndex index, int home, int form, long word) {
+        long address = index.addressOf(home);
         lines.add(address);
         if (index.hasPointers) {
             addresses[pointing] = address;
@@ -140,10 +145,10 @@ final class HashReader {
         lines.load();
         for (int row = 0; row < pointing; row++) {
             long bucket = memory.line(addresses[row]);
-            int entry = Bucket.search(memory, bucket, forms[row], words[row]);
+            int entry = searchExpected(bucket, row);
             if (entry == Bucket.NO_ENTRY && Bucket.hasSpilled(Bucket.state(memory, bucket))) {
                 bucket = memory.line(addresses[row] ^ Bucket.BYTES);
-                entry = Bucket.search(memory, bucket, forms[row], words[row]);
+                entry = searchExpected(bucket, row);
             }
             if (Bucket.isPointer(entry)) {
                 long pointer = Bucket.pointer(memory, bucket, entry);
@@ -156,6 +161,12 @@ final class HashReader {
         }
         pointing = 0;
         lines.load();
+    }
+
+    private int searchExpected(long line, int row) {
+        return forms[row] == BY_KEY_WORD
+                ? Bucket.search(memory, line, words[row])
+                : Bucket.search(memory, line, forms[row], words[row]);
     }
 
     private boolean follow(long pointer, byte @Nullable [] key, int keyLength, int generation) {

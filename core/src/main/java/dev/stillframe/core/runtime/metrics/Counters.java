@@ -3,6 +3,9 @@ package dev.stillframe.core.runtime.metrics;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Overload;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,6 +19,26 @@ public final class Counters {
 
     /** By shard. Only one that has been deployed can have an update, which bounds this. */
     private final Map<String, LongAdder> updates = new ConcurrentHashMap<>();
+
+    /** It outlives its owner, whose counts must not be lost. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Part(WeakReference<OwnCounts> owner, long[] counts) {}
+
+    private final List<Part> parts = new ArrayList<>();
+
+    /** For one thread at a time. Those of threads that have gone are added up here, which bounds the parts. */
+    public synchronized OwnCounts newPart() {
+        for (Part gone :
+                parts.stream().filter(part -> part.owner().refersTo(null)).toList()) {
+            parts.remove(gone);
+            for (int i = 0; i < counts.length; i++) {
+                counts[i].add(OwnCounts.get(gone.counts(), i));
+            }
+        }
+        var own = new OwnCounts();
+        parts.add(new Part(new WeakReference<>(own), own.counts));
+        return own;
+    }
 
     public void add(Counter counter, long amount) {
         counts[counter.ordinal()].add(amount);
@@ -32,8 +55,12 @@ public final class Counters {
         }
     }
 
-    public long get(Counter counter) {
-        return counts[counter.ordinal()].sum();
+    public synchronized long get(Counter counter) {
+        long sum = counts[counter.ordinal()].sum();
+        for (Part part : parts) {
+            sum += OwnCounts.get(part.counts(), counter.ordinal());
+        }
+        return sum;
     }
 
     public long failures(Code code) {

@@ -33,6 +33,7 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.metrics.Counters;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -246,6 +247,14 @@ class CompiledReadsTest {
             Object value = switch (table.name()) {
                 case "items" ->
                     "{'name':'item " + number + "','next':" + number + ",'numbers':[0,null," + number + "]}";
+                case "notes" ->
+                    "{'kind':'%s','at':'%s','item':%s,'pair':{'a':%d,'b':%d},'items':[{'name':'é','next':0,'numbers':[%4$d,1]}]}"
+                            .formatted(
+                                    number % 2 == 0 ? "NEW" : "IN_PROGRESS",
+                                    Instant.ofEpochMilli(number),
+                                    number % 3 == 0 ? null : "{'next':5}",
+                                    number,
+                                    number % 4);
                 case "texts" -> "'" + "word ".repeat(random.nextInt(40)) + "!'";
                 default -> number;
             };

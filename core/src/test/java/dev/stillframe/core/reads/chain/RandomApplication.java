@@ -36,12 +36,20 @@ public final class RandomApplication {
     private final List<Shape> arguments = new ArrayList<>();
     private final List<Shape> results = new ArrayList<>();
 
+    private boolean indexed;
+
     public RandomApplication(long seed) {
         random = new SplittableRandom(seed);
         for (int method = 0; method < METHODS; method++) {
             arguments.add(method % 2 == 0 ? ARGUMENTS.getFirst() : any(ARGUMENTS));
             results.add(any(RESULTS));
         }
+    }
+
+    /** Has some reads scan an index, whose entries only a cluster makes. */
+    public RandomApplication withIndexes() {
+        indexed = true;
+        return this;
     }
 
     /**
@@ -58,6 +66,8 @@ public final class RandomApplication {
                 }
                 record Raised(int n, double real, List<Long> none) { Raised { n++; } }
                 record Item(String name, int next, List<Integer> numbers) {}
+                enum Kind { NEW, IN_PROGRESS }
+                record Note(Kind kind, java.time.Instant at, Optional<Item> item, Pair pair, List<Item> items) {}
                 record Page(int total, Item item, List<Integer> numbers) {}
                 @Service(name = "spread", shards = 2, reshardable = true) class Spread {
                     static final Table<Integer, Long> OWNED = Table.of("owned", Integer.class, Long.class).shardedByKey();
@@ -73,14 +83,20 @@ public final class RandomApplication {
                     static final Table<Pair, Long> PAIRS = Table.of("pairs", Pair.class, Long.class).perShard();
                     static final Table<String, String> TEXTS = Table.of("texts", String.class, String.class).perShard();
                     static final Table<Integer, Long> OWNED = Table.of("owned", Integer.class, Long.class).shardedByKey();
+                    static final Table<Integer, Note> NOTES = Table.of("notes", Integer.class, Note.class).perShard();
                     static int key(int x) { return Math.floorMod(x, %d); }
                         @Exposed public static void write(Update cx, @ShardKey int x) {
                             int n = key(x);
                             cx.put(ITEMS, n, new Item("item " + x, x, List.of(n, x)));
                             cx.put(PAIRS, new Pair(n, 300L * (n & 1)), (long) x);
                             cx.put(TEXTS, "a long key " + n, "word ".repeat(n) + "!");
+                            cx.put(NOTES, n, new Note(Kind.values()[n & 1], cx.now(), cx.get(ITEMS, n), new Pair(n, x), List.of()));
                         }
                     """.formatted(service, 1 + random.nextInt(3), KEYS));
+            if (indexed) {
+                source.append(
+                        "static final Index<Integer, Integer, Item> BY_NEXT = ITEMS.index(\"by_next\", Integer.class, (n, item) -> item.next());\n");
+            }
             for (int method = service; method < METHODS; method += SERVICES) {
                 source.append(method(method));
             }
@@ -94,6 +110,9 @@ public final class RandomApplication {
         var body = new StringBuilder(recursive ? "if (key(x) > 5) { int n = key(x) - 3; " + call(number) + " }\n" : "");
         for (int left = 1 + random.nextInt(4); left > 0; left--) {
             body.append("{ int n = key(x); ").append(statement(number)).append(" }\n");
+        }
+        if (indexed && number % 3 == 0) {
+            body.append("for (var row : cx.scan(BY_NEXT.all(), 1 + key(x)).rows()) x += row.value().next();\n");
         }
         return """
                 @Exposed %s public static %s m%d(Read cx, %s given) {
@@ -120,6 +139,7 @@ public final class RandomApplication {
                     "item = cx.get(ITEMS, n).orElse(null); x += item == null ? 1 : item.next();",
                     "x += cx.get(PAIRS, new Pair(n, 300L * (n % 2))).orElse(2L).intValue();",
                     "x += cx.get(TEXTS, \"a long key \" + n).orElse(\"\").indexOf('!');",
+                    "x += cx.get(NOTES, n).map(note -> note.toString().hashCode()).orElse(3);",
                     "x += cx.call(Spread::one, n).intValue() + cx.askAll(Spread::some, n).get().hashCode();",
                     "for (var row : cx.scan(ITEMS, n, null, 4)) x += row.value().next();",
                     "for (var row : cx.scanBackward(TEXTS, null, null, n)) x += row.value().length();",

@@ -141,6 +141,18 @@ class ReuserTest {
     }
 
     @Test
+    void anAnswerIsKeptOnlyOnceItsCallHasComeAgain() throws Refusal {
+        for (int n = 0; n < 3_000; n++) {
+            read("text", 20_000 + n % 8);
+        }
+        long kept = counters.get(Counter.RESULTS_KEPT);
+        for (int more : new int[] {0, 1, 1}) {
+            assertThat(read("text", 9_999)).hasSize(9_999 + "{\"result\":\"\"}".length());
+            assertThat(counters.get(Counter.RESULTS_KEPT)).isEqualTo(kept + more);
+        }
+    }
+
+    @Test
     void aRecordWhoseConstructorCrossesItsArgumentsIsNotBuiltTwice() throws Refusal {
         for (int n = 0; n < 100; n++) {
             assertThat(read("start", n)).isEqualTo("{\"result\":2}");

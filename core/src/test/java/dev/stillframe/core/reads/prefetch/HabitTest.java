@@ -11,6 +11,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
@@ -18,6 +19,8 @@ import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
 import dev.stillframe.core.group.run.Tables;
+import dev.stillframe.core.reads.reuse.CallKey;
+import dev.stillframe.core.reads.reuse.Form;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -45,6 +48,7 @@ class HabitTest {
                 static final Table<Long, Order> ORDERS = Table.of("orders", Long.class, Order.class).perShard();
 
                 @Exposed public static Line look(Read cx, Look look) { return null; }
+                public static int price(Read cx, Line line) { return 0; }
             }
 
             @Service(name = "people", shards = 3) class People {
@@ -136,6 +140,22 @@ class HabitTest {
                 .startsWith(Arrays.stream(numbers).mapToObj(this::orderKey).toArray(String[]::new));
     }
 
+    @Test
+    void aKeptResultWhoseLastPartNothingExplainsIsNamedWithoutIt() {
+        ServiceMethod price = orders.method("price");
+        teach((lesson, order) -> {
+            Object line = look.result().fromJson(json("{'order':" + order + ",'number':" + random.nextInt(4) + "}"));
+            var key = new CallKey(price, Form.VALUE, new Encoder());
+            key.set(CallKey.prefixOf(price, shardOf(order)), line);
+            lesson.recalled(shardOf(order), price, key.bytes());
+        });
+
+        warm(77);
+
+        assertThat(done)
+                .containsExactly(CallKey.prefixOf(price, shardOf(77)) + " " + KeyWord.of(77) + " open", "prefetch");
+    }
+
     private void teach(BiConsumer<Lesson, Long> reads) {
         for (long order = 1_000; ; order++) {
             Lesson lesson = habit.watch(call(order));
@@ -168,6 +188,11 @@ class HabitTest {
             @Override
             public void expect(int group, Encoder key, boolean scans) {
                 done.add(name(group, key));
+            }
+
+            @Override
+            public void expectResult(long prefix, long word, boolean endsOpen) {
+                done.add(prefix + " " + word + (endsOpen ? " open" : ""));
             }
 
             @Override
