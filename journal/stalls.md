@@ -1,3 +1,61 @@
 # A short stall must stay short
 
-The rule is that trouble never moves work to a colder or dearer path.
+## The problem
+
+A rush on a few products, or a leader's freeze, became a collapse of 15 s or more. Each time, trouble moved work to a path that was both dearer and colder:
+
+| At the first sign of lateness | It went to |
+|---|---|
+| A reader handed back an update's reads | The leader, which fetched every row from the other busy replicas |
+| A read was ahead of the feed | The general engine, which also made the JVM discard compiled code |
+| A follower was 20 ms late with a block | All the other followers |
+
+The counters showed it. In the run below, voters fetched 281,000 rows during the rush, and ran 29,000 reads in the general engine.
+
+## The rule
+
+Trouble never moves work to a colder or dearer path. [The architecture](../docs/architecture.md#where-an-updates-reads-run) has the cases. All of its state is soft, and belongs to the
+leader's `Inquiries`.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| When does a leader run the reads? | When the readers are dead, have taken none for 0.8 s, or lack a group that the leader hears | Never: that breaks P8 once the readers are lost. A ration of 20 a second, as before: a silent group or a near deadline lifted it, and a collapse has both |
+| Who says that a group is dead? | The reader and the leader together | The reader alone: it may be the one that is cut off |
+| How does a claim know what its reads await? | The reader names the groups, unasked once one is `hold_ms` behind | To run a claimant's reads on the leader, as before. Only when asked: with the reader 80 ms away, plain updates of a hot key waited 330 ms, where a test allows 300 |
+| What if a reader answers late? | The work stays there, and its late answer counts | To drop it after 120 ms and offer it again: a reader that is short of processor then never delivers |
+| What if a reader trails? | It still takes updates' reads, which wait up to 5 s for its feed | To fetch after 1 s, as pages do: no budget limits those fetches |
+| Who gets a late block? | One more follower in each round | A fixed number: a follower may be up and still unable to reproduce |
+
+## Measured
+
+One run of each build, in turn, on five cores of a crowded Xeon. There were 12 groups of 3 on three shared nodes, one reader with one core, no TLS, scale 0.005 and 70 s of warm-up. The base rate was 6,000 pages a second,
+which is near that core's limit. Both runs were checked, and had no wrong page. The second build also had other work of the same hour, but none on the cost of a page.
+
+| Phase | Before these changes | After |
+|---|---|---|
+| Calm | No page failed | 7% of pages were refused, so the harness called the run void |
+| `surge.toml`'s rush, 15 s | **89% of pages and 29% of updates failed**, and it went on for 5 s more | No update failed, and their p99 was 118 ms. 16% of pages were refused by the reader's queue |
+| `writes.toml`'s mix | 1.6% of pages failed. Updates' p99 was 311 ms | None failed, and 79 ms |
+| A freeze of 300 ms at 4,800 updates a second | None failed. Updates' p99 over 10 s was 505 ms, and the node led 4 groups | None failed, and 331 ms, though it led 10. The p99 was near 100 ms again after 3 s |
+| Five times the pages | No update failed. Their p99 was 145 ms | None failed. Their p99 was 1,166 ms in the first second, and at most 109 ms in each later one |
+| Reads that left compiled code on the reader | 76,753 | 111 |
+| Rows that voters fetched | 369,518 | 185 |
+
+The parts were not timed one by one. Each has a scenario in `LateFeedTest`, `LateReproducerTest` or `UpdatesFirstTest` that fails without it. So the gain of putting updates' reads before pages
+is shown only in the simulator, since the old build lost no update to five times the pages either.
+
+## Failures on the way
+
+- The leader first took a group for late if it had not sealed the frame. But no group has sealed a new frame, so a reader that was cut off from a healthy group was excused for 1.4 s. The seal must now be `hold_ms` overdue.
+- The first choice of followers skipped one place in the ring once the usual follower had lost its vote. That stalled a group of two for good, and random seeds found it within the hour (`f5195e38`).
+- **A cold start on too few cores still collapsed.** With 12 groups of 3 and a load that rose to 6,000 updates a second, calls failed for 45 to 60 s, also without TLS. Compilers took over half of the five cores, and the node threads
+  waited for a core five times as long as they ran.
+
+## What is left
+
+| Case | What happens |
+|---|---|
+| A reader freezes, with its links up | Updates wait 0.8 s. Above about 1,700 a second in one group, the leader's limit of 512 long waits refuses some meanwhile |
+| The readers are gone, and a group is silent too | The limit of 32 runs is lifted, or the dead group's reads would keep all the room |
+| A group is 1.2 s late | In the simulator the reader's feed fell further behind than the leader's seals, so a tenth of such updates still ran on the leader |
+| The feed is over 40 ms late | Up to 200 rows a second are fetched in its stead, and their reads use the general engine |

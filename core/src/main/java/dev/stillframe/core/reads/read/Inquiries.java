@@ -270,8 +270,9 @@ public final class Inquiries {
 
     /** Runs that wait for a silent group would otherwise keep all the room, and their updates would fill the backlog. */
     private boolean hasRoom() {
+        long holdMicros = node.limits().micros(Limit.HOLD_MS);
         return open < MOST_OPEN
-                || node.topology().groupNumbers().stream().anyMatch(group -> reads.fetches.isDown(group, node.now()));
+                || node.topology().groupNumbers().stream().anyMatch(group -> reads.fetches.isUnheard(group, holdMicros, node.now()));
     }
 
     private void rest(ArrayDeque<Resting> line, Asked asked, Inquiry inquiry) {
