@@ -59,3 +59,20 @@ is shown only in the simulator, since the old build lost no update to five times
 | The readers are gone, and a group is silent too | The limit of 32 runs is lifted, or the dead group's reads would keep all the room |
 | A group is 1.2 s late | In the simulator the reader's feed fell further behind than the leader's seals, so a tenth of such updates still ran on the leader |
 | The feed is over 40 ms late | Up to 200 rows a second are fetched in its stead, and their reads use the general engine |
+
+## The other heuristics for load
+
+Each was switched off by itself, in one seed of `simulate overload --groups 6 --replicas 3 --readers 2`. The figures are the mean share of good reads, from the cause to the run's end.
+
+| Switched off | `surge` | `paused_readers` | `lost_readers` | Verdict |
+|---|--:|--:|--:|---|
+| Nothing | 84.0% | 81.6% | 86.2% | |
+| The short queue after an overflow | 85.2% | 80.3% | 86.1% | Kept: the surge's median went from 21 to 200 ms |
+| Loyalty to one reader | 83.9% | 80.4% | 84.5% | Kept |
+| More patience with a reader after a false alarm | 84.0% | 81.6% | 86.2% | Not shown |
+| The credit for offers to other nodes | 84.0% | 81.6% | 86.2% | Not shown |
+| No offers to voters in a flood | 84.0% | 81.6% | 86.2% | Not shown |
+| A reader's rounds of fetches | 84.0% | 81.6% | 86.2% | Not shown |
+| The ration of fetches in a feed's stead | 84.0% | 81.6% | 86.2% | Kept: `LateFeedTest` bounds those fetches |
+
+These runs have no starved, deaf or small reader, which is what the four that are not shown were made for. So they stay until such runs have judged them. Only the leader's ration of its own runs was deleted.

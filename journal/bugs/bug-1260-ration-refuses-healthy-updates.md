@@ -17,3 +17,5 @@ Of three groups, one was killed. A second took 1,000 updates a second that calle
 
 A group is silent once it has answered none of the node's fetches for `hold_ms`. One that is only late still answers, so the ration stays for the case that it was made for.
 `RationTest` fails without the rule. The surge has not been run again with it.
+
+The ration has since been [replaced](../stalls.md).

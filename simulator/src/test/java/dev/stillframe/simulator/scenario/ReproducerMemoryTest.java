@@ -30,6 +30,9 @@ class ReproducerMemoryTest {
         Machine leader = cluster.awaitLeader(0);
         Machine follower = cluster.machines().get((leader.node() + 1) % 3);
         stage.update(leader.node(), "shop.write", 0).result();
+        // Every 250 ms comes a block that is not proposed, and no follower can run ahead across one.
+        long height = leader.replica().status().height();
+        cluster.await("an empty block", () -> leader.replica().status().height() > height);
         long before = HeldArrays.bytesOf(follower);
         follower.drive().slowBy(5_000_000);
 

@@ -272,7 +272,8 @@ public final class Inquiries {
     private boolean hasRoom() {
         long holdMicros = node.limits().micros(Limit.HOLD_MS);
         return open < MOST_OPEN
-                || node.topology().groupNumbers().stream().anyMatch(group -> reads.fetches.isUnheard(group, holdMicros, node.now()));
+                || node.topology().groupNumbers().stream()
+                        .anyMatch(group -> reads.fetches.isUnheard(group, holdMicros, node.now()));
     }
 
     private void rest(ArrayDeque<Resting> line, Asked asked, Inquiry inquiry) {
