@@ -1,12 +1,12 @@
 package dev.stillframe.api;
 
-/** How a message ended. */
+/** How a message or an outside call ended. */
 public sealed interface Outcome<R> {
     /** The handler ran and returned {@code value}. */
     record Done<R>(R value) implements Outcome<R> {}
 
     /**
-     * The handler changed nothing. The code is one of HTTP's error codes, such as {@code rejected}. If the handler threw
+     * The handler changed nothing, and nor did an outside call unless it {@link #isUnknown}. The code is one of HTTP's error codes, such as {@code rejected}. If the handler threw
      * a {@link Rejected} with a code, that follows a colon, as in {@code rejected:sold_out}.
      */
     record Failed<R>(String code, String message) implements Outcome<R> {
@@ -15,6 +15,11 @@ public sealed interface Outcome<R> {
         /** Whether the handler threw {@link Rejected}, with a code or without. */
         public boolean wasRejected() {
             return "rejected".equals(code) || !rejectionCode().isEmpty();
+        }
+
+        /** Whether this is an outside call that may have taken effect. */
+        public boolean isUnknown() {
+            return "outcome_unknown".equals(code);
         }
 
         /** The {@linkplain Rejected#code code} of the handler's rejection, or else the empty string. */

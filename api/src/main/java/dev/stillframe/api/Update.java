@@ -1,6 +1,7 @@
 package dev.stillframe.api;
 
 import java.time.Instant;
+import java.util.Map;
 
 /** The context of an update, whose changes and messages are committed together or not at all. */
 public non-sealed interface Update extends Context {
@@ -34,6 +35,26 @@ public non-sealed interface Update extends Context {
 
     /** Cancels a {@link #sendAt} of this shard. Returns false if that was sent already, cancelled, or never made. */
     boolean cancel(long timer);
+
+    /**
+     * Posts JSON to a path of an endpoint that an operator has named, once this update is committed. It is tried until it succeeds
+     * or its time is up, always with one idempotency key. {@code callback} then runs once, with the body of the reply or a failure.
+     */
+    <C> void post(String endpoint, String path, String json, Callback<C, String> callback, C context);
+
+    /** The same with any of GET, POST, PUT, PATCH and DELETE, and with headers such as {@code Content-Type}. */
+    <C> void request(
+            String endpoint,
+            String method,
+            String path,
+            Map<String, String> headers,
+            String body,
+            Callback<C, String> callback,
+            C context);
+
+    /** Posts JSON to a public URL that a customer has supplied, signed with that customer's secret. The endpoint must be for customers. */
+    <C> void webhook(
+            String endpoint, String customer, String url, String json, Callback<C, String> callback, C context);
 
     /** A positive number that no other call returns in this cluster. A shard's ids increase. They are no secret. */
     long newId();

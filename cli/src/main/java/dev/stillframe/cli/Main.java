@@ -32,6 +32,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DropCommand.class,
             MessagesCommand.class,
             TimersCommand.class,
+            EndpointCommand.class,
+            CallsCommand.class,
             BackfillCommand.class,
             MoveCommand.class,
             ReshardCommand.class,

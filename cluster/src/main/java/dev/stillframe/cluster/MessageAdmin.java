@@ -41,8 +41,18 @@ public final class MessageAdmin {
         }
     }
 
+    static String pathOf(Triage.Verb verb) {
+        return "/v1/admin/messages/" + verb.name().toLowerCase(Locale.ROOT);
+    }
+
+    static List<String> changesSeenBy(ShardWatch watch) {
+        return watch.changedGroups().stream()
+                .map(group -> Topology.groupName(group) + ": its shards changed meanwhile, so run this again")
+                .toList();
+    }
+
     static Answers ask(ClusterFolder folder, AdminClient admin, int node, ShardWatch watch, Triage triage) {
-        String path = "/v1/admin/messages/" + triage.verb().name().toLowerCase(Locale.ROOT);
+        String path = pathOf(triage.verb());
         List<Answers> each = folder.config().topology().groupNumbers().stream()
                 .gather(Gatherers.mapConcurrent(SIDE_BY_SIDE, (Integer group) -> {
                     try {
@@ -52,8 +62,7 @@ public final class MessageAdmin {
                     }
                 }))
                 .toList();
-        Stream<String> changed = watch.changedGroups().stream()
-                .map(group -> Topology.groupName(group) + ": its shards changed meanwhile, so run this again");
+        Stream<String> changed = changesSeenBy(watch).stream();
         return new Answers(
                 each.stream().flatMap(one -> one.answers().stream()).toList(),
                 Stream.concat(each.stream().flatMap(one -> one.problems().stream()), changed)

@@ -3,6 +3,7 @@ package dev.stillframe.server;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.DataFolder;
+import dev.stillframe.cluster.EndpointSecrets;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.Identity;
 import dev.stillframe.cluster.Member;
@@ -35,6 +36,7 @@ import dev.stillframe.server.link.Membership;
 import dev.stillframe.server.net.PolledLoop;
 import dev.stillframe.server.net.Tls;
 import dev.stillframe.server.net.Transport;
+import dev.stillframe.server.outside.HttpWorld;
 import dev.stillframe.server.routes.Access;
 import dev.stillframe.server.routes.AdminRoutes;
 import dev.stillframe.server.routes.Health;
@@ -86,6 +88,7 @@ final class NodeLoop {
     private final KnownKeys knownKeys = new KnownKeys();
     private final LargeRuns largeRuns;
     private final RealSeats seats;
+    private final HttpWorld outside;
     private final RosterFile rosterFile;
     private final Settings settings;
     private final FaultyInbox inbox;
@@ -125,6 +128,10 @@ final class NodeLoop {
     private boolean tasked;
 
     NodeLoop(NodeFolder folder, NodeOptions options) throws IOException {
+        outside = new HttpWorld(
+                EndpointSecrets.of(
+                        folder.path().toAbsolutePath().resolveSibling(".").normalize()),
+                this::runOnLoop);
 
         long heapBytes = Runtime.getRuntime().maxMemory();
         RosterFile.requireOwnGeneration(folder);
@@ -303,8 +310,12 @@ final class NodeLoop {
         }
     }
 
+    private void runOnLoop(Runnable task) {
+        loop.execute(() -> Halt.onFailure(task));
+    }
+
     private RealHost newHost(Path scratchFolder, Disk disk, ServiceRunner service) {
-        return new RealHost(links, directory, inbox, knownKeys, disk, scratchFolder, loop, log, service);
+        return new RealHost(links, directory, inbox, knownKeys, outside, disk, scratchFolder, loop, log, service);
     }
 
     private void started(HostedReplica life) {

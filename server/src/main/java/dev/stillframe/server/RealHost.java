@@ -5,6 +5,7 @@ import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.Jit;
 import dev.stillframe.core.runtime.host.KeyRights;
+import dev.stillframe.core.runtime.host.OutsideWorld;
 import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.Worker;
 import dev.stillframe.server.lane.RealJit;
@@ -31,6 +32,7 @@ final class RealHost implements Host {
     private final Directory directory;
     private final FaultyInbox faults;
     private final KeyRights keyRights;
+    private final OutsideWorld outside;
     private final Disk disk;
     private final Path scratchFolder;
     private final Worker logWorker;
@@ -47,6 +49,7 @@ final class RealHost implements Host {
             Directory directory,
             FaultyInbox faults,
             KeyRights keyRights,
+            OutsideWorld outside,
             Disk disk,
             Path scratchFolder,
             Executor loop,
@@ -56,6 +59,7 @@ final class RealHost implements Host {
         this.directory = directory;
         this.faults = faults;
         this.keyRights = keyRights;
+        this.outside = outside;
         this.disk = disk;
         this.scratchFolder = scratchFolder;
         this.logWorker = logWorker;
@@ -71,6 +75,11 @@ final class RealHost implements Host {
     @Override
     public KeyRights keyRights() {
         return keyRights;
+    }
+
+    @Override
+    public OutsideWorld outside() {
+        return outside;
     }
 
     @Override

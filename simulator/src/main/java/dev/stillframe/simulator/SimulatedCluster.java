@@ -3,6 +3,9 @@ package dev.stillframe.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.stillframe.core.across.backup.Founding;
+import dev.stillframe.core.across.message.Triage;
+import dev.stillframe.core.across.outside.EndpointChange;
+import dev.stillframe.core.base.cluster.Endpoint;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Place;
@@ -21,6 +24,8 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.KeyRights;
 import dev.stillframe.core.runtime.host.MemoryDisk;
+import dev.stillframe.core.runtime.host.OutsideReply;
+import dev.stillframe.core.runtime.host.OutsideRequest;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.updates.submit.Command;
 import java.io.IOException;
@@ -40,6 +45,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -84,6 +90,7 @@ public final class SimulatedCluster {
     private List<Machine> present = List.of();
     private @Nullable Checkpoint founding;
     private ServiceLog serviceLog = ServiceLog.STANDARD;
+    private Function<OutsideRequest, OutsideReply> outside = _ -> new OutsideReply.Unsent("nothing stands in for it");
     private ScratchQuirks scratchQuirks = ScratchQuirks.SOUND;
     private IntFunction<String> hosts = _ -> "";
     private BiFunction<Topology, Integer, Place> placeOf = (_, _) -> new Place("here", null);
@@ -387,6 +394,34 @@ public final class SimulatedCluster {
 
     public void administer(int node, int group, Command command, Consumer<Response> done) {
         connect(node, (replica, reply) -> replica.administer(group, command, reply), done);
+    }
+
+    /** Tells every group of an endpoint, and runs until they have it. */
+    public void setEndpoint(Endpoint endpoint) {
+        changeEndpoint(new EndpointChange(EndpointChange.Verb.SET, endpoint));
+    }
+
+    public void changeEndpoint(EndpointChange change) {
+        for (int group : topology.groupNumbers()) {
+            if (triage(group, new Triage(Triage.Verb.CHANGE_ENDPOINT, change.toText())) instanceof Failure failure) {
+                throw new IllegalStateException("the endpoint was not changed: " + failure.message());
+            }
+        }
+    }
+
+    /** Runs until a group's leader has answered an operator. */
+    public Response triage(int group, Triage triage) {
+        int leader = awaitLeader(group).node();
+        return awaitResponse(done -> administer(leader, group, new Command.Messages(triage), done));
+    }
+
+    /** Has a function play every endpoint. */
+    public void answerOutsideCallsWith(Function<OutsideRequest, OutsideReply> standIn) {
+        outside = standIn;
+    }
+
+    OutsideReply answerOutsideCall(OutsideRequest request) {
+        return outside.apply(request);
     }
 
     /** Every node refuses the client key with this mark from now on. */

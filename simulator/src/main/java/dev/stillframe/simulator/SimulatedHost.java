@@ -7,6 +7,7 @@ import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.KeyRights;
+import dev.stillframe.core.runtime.host.OutsideWorld;
 import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.host.StepCost;
@@ -83,6 +84,11 @@ final class SimulatedHost implements Host {
     @Override
     public KeyRights keyRights() {
         return cluster.keyRights();
+    }
+
+    @Override
+    public OutsideWorld outside() {
+        return new SimulatedOutside(cluster, process);
     }
 
     @Override

@@ -68,7 +68,9 @@ final class IdleTime {
     /** The time of day at which a leader next has a message, a timer or an expired row to see to. */
     private static long nextWorkMicros(Replica leader) {
         Map<String, Long> gauges = leader.status().gauges();
-        if (!leader.isReady() || gauges.getOrDefault("busy_channels", 1L) > 0) {
+        if (!leader.isReady()
+                || gauges.getOrDefault("busy_channels", 1L) > 0
+                || gauges.getOrDefault("outside_tries_under_way", 0L) > 0) {
             return 0;
         }
         long expiryMicros = gauges.getOrDefault("next_expiry_ms", Long.MAX_VALUE / 1000) * 1000;

@@ -8,6 +8,7 @@ import dev.stillframe.api.Row;
 import dev.stillframe.core.across.backfill.BackfillDriver;
 import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.app.ServiceMethod;
+import dev.stillframe.core.base.cluster.Endpoint;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.ReaderChoice;
@@ -28,8 +29,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -58,6 +61,7 @@ public final class TestCluster extends TestClient {
     private final SimulatedCluster cluster;
     private final Transcript transcript = new Transcript();
     private final List<TestGroup> groups;
+    private final Map<String, StandIn> standIns = new HashMap<>();
 
     private TestCluster(SimulatedCluster cluster, long seed) {
         super(new Simulation(cluster, seed), new Session(Request.ANONYMOUS, true), null);
@@ -66,6 +70,8 @@ public final class TestCluster extends TestClient {
                 .mapToObj(group -> new TestGroup(cluster, group))
                 .toList();
         cluster.logServicesTo(transcript);
+        cluster.answerOutsideCallsWith(request ->
+                Objects.requireNonNull(standIns.get(request.endpoint().name())).answer(StandIn.Call.of(request)).reply);
     }
 
     /** For the class marked {@code @Application}, with the other classes of its module. */
@@ -146,7 +152,7 @@ public final class TestCluster extends TestClient {
     }
 
     /**
-     * Waits until every message and callback has been handled, and every timer that is due by now, and until every index is whole. Each client's next read sees their effects.
+     * Waits until every message and callback has been handled, and every timer and try of an outside call that is due by now, and until every index is whole. Each client's next read sees their effects.
      *
      * @throws CallFailed if a message with no callback has failed, other than by being rejected
      */
@@ -156,6 +162,33 @@ public final class TestCluster extends TestClient {
         cluster.await("every message to be handled", () -> isQuiet() && hasNoTimerDueBy(nowMicros));
         simulation.settled();
         transcript.requireNoBug();
+    }
+
+    /** Names an endpoint with the default limits, and has a function play it from now on. */
+    public void endpoint(String name, StandIn standIn) {
+        standIn(Endpoint.at(name, "https://stand-in.invalid"), standIn);
+    }
+
+    /** The same for one that takes customers' URLs, as {@code cx.webhook} needs. The stand-in gets every URL, public or not. */
+    public void customersEndpoint(String name, StandIn standIn) {
+        standIn(
+                new Endpoint(
+                        name,
+                        "",
+                        "",
+                        "",
+                        "signing",
+                        Endpoint.DEFAULT_TIMEOUT_MS,
+                        Endpoint.DEFAULT_REPLY_BYTES,
+                        Endpoint.DEFAULT_CONCURRENCY,
+                        Endpoint.DEFAULT_GIVE_UP_MS),
+                standIn);
+    }
+
+    private void standIn(Endpoint endpoint, StandIn standIn) {
+        endpoint.requireValid();
+        standIns.put(endpoint.name(), standIn);
+        cluster.setEndpoint(endpoint);
     }
 
     /** Lets simulated time pass. Timers run and rows expire when they are due, and the idle time between them is skipped. */
@@ -213,7 +246,8 @@ public final class TestCluster extends TestClient {
     }
 
     private boolean isQuiet() {
-        return isZeroOnEveryLeader("busy_channels");
+        return isZeroOnEveryLeader("busy_channels")
+                && (standIns.isEmpty() || isZeroOnEveryLeader("outside_tries_under_way"));
     }
 
     private boolean isZeroOnEveryLeader(String gauge) {

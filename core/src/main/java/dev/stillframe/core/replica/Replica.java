@@ -3,6 +3,7 @@ package dev.stillframe.core.replica;
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.across.backup.Pins;
 import dev.stillframe.core.across.change.Progress;
+import dev.stillframe.core.across.message.CallQueue;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.base.cluster.Memory;
 import dev.stillframe.core.base.cluster.Settings;
@@ -568,7 +569,9 @@ public final class Replica {
     public long firstTimerMicros() {
         return voter == null
                 ? Long.MAX_VALUE
-                : Timer.firstDueMicros(voter.ledger.certified().state());
+                : Math.min(
+                        Timer.firstDueMicros(voter.ledger.certified().state()),
+                        CallQueue.firstDueMicros(voter.ledger.certified().state()));
     }
 
     /** The time that services saw in the last certified block, or 0 unless this replica leads. */

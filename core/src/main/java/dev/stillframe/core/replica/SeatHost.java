@@ -14,6 +14,9 @@ import dev.stillframe.core.runtime.host.DiskLease;
 import dev.stillframe.core.runtime.host.Host;
 import dev.stillframe.core.runtime.host.Jit;
 import dev.stillframe.core.runtime.host.KeyRights;
+import dev.stillframe.core.runtime.host.OutsideReply;
+import dev.stillframe.core.runtime.host.OutsideRequest;
+import dev.stillframe.core.runtime.host.OutsideWorld;
 import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.host.StepCost;
@@ -126,6 +129,22 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
     @Override
     public KeyRights keyRights() {
         return node.host.keyRights();
+    }
+
+    @Override
+    public OutsideWorld outside() {
+        OutsideWorld world = host.outside();
+        return new OutsideWorld() {
+            @Override
+            public void send(OutsideRequest request, Consumer<OutsideReply> done) {
+                world.send(request, reply -> life.run(_ -> done.accept(reply)));
+            }
+
+            @Override
+            public boolean lacksSecret(String name) {
+                return world.lacksSecret(name);
+            }
+        };
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.across.rejoin.HistoryLoss;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.group.catalog.Condemned;
@@ -84,6 +85,9 @@ final class VoterStatuses {
 
     static List<String> warnings(Node node, Replication replication) {
         List<String> warnings = new ArrayList<>();
+        Endpoints.of(replication.ledger.newestState())
+                .lackedSecrets(node.host().outside())
+                .forEach(warnings::add);
         String waitingFor = waitingFor(node, replication);
         if (waitingFor != null) {
             warnings.add(waitingFor);

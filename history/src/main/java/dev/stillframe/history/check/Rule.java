@@ -54,6 +54,11 @@ public enum Rule {
     RECOVERS("P8", "once the faults end, every replica catches up and every message is delivered"),
     ZONES_ARE_SPARED("P14", "no change gives one zone half of a group's votes, or all readers"),
     REPAIRS_KEEP_COPIES("P14", "a repair shuts a disk out only once a majority of the others holds all that it did"),
+    CALL_FOLLOWS_ITS_COMMIT("P16", "an outside call is sent only once its update is certified"),
+    CALL_HAS_ONE_KEY("P16", "all tries of an outside call have one idempotency key, which no other call has"),
+    CALLBACK_RUNS_ONCE("P16", "an outside call's callback runs exactly once"),
+    CALL_OUTCOME_IS_TRUE("P16", "an outside call is tried until it ends, and its callback is told what became of it"),
+    RESTORE_PAUSES_CALLS("P16", "a restored cluster sends no outside call until an operator resumes it"),
     ENDED_KEYS_STAY_ENDED(
             "Security", "every change of a client key counts, and no old file or disk gives back what one took away"),
     NO_CRASH("P8", "a replica stops only when a fault stops it"),

@@ -60,6 +60,11 @@ public final class AdminRoutes {
             case "/v1/admin/messages/skip" -> triage(head, key, Triage.Verb.SKIP);
             case "/v1/admin/messages/list_timers" -> triage(head, key, Triage.Verb.LIST_TIMERS);
             case "/v1/admin/messages/cancel_timers" -> triage(head, key, Triage.Verb.CANCEL_TIMERS);
+            case "/v1/admin/messages/list_calls" -> triage(head, key, Triage.Verb.LIST_CALLS);
+            case "/v1/admin/messages/retry_calls" -> triage(head, key, Triage.Verb.RETRY_CALLS);
+            case "/v1/admin/messages/drop_calls" -> triage(head, key, Triage.Verb.DROP_CALLS);
+            case "/v1/admin/messages/list_endpoints" -> triage(head, key, Triage.Verb.LIST_ENDPOINTS);
+            case "/v1/admin/messages/change_endpoint" -> triage(head, key, Triage.Verb.CHANGE_ENDPOINT);
             case "/v1/admin/pin" -> ofVoter(pin(head));
             case "/v1/admin/pinned" -> ofVoter(pinned(head));
             case "/v1/admin/archive" -> ofVoter(ArchiveRoute.of(head, replica, access));

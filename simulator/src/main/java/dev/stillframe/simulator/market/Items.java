@@ -7,6 +7,7 @@ import dev.stillframe.api.Exposed;
 import dev.stillframe.api.Index;
 import dev.stillframe.api.IndexPage;
 import dev.stillframe.api.IndexRange;
+import dev.stillframe.api.Outcome;
 import dev.stillframe.api.Read;
 import dev.stillframe.api.Rejected;
 import dev.stillframe.api.Row;
@@ -55,7 +56,42 @@ public final class Items {
     static final Table<Integer, Integer> LABELS =
             Table.of("labels", Integer.class, Integer.class).shardedByKey();
 
+    public static final String PROVIDER = "provider";
+
+    /** What one outside call charges. */
+    public record Bill(@ShardKey int owner, int number) {}
+
+    record Outcomes(List<String> told) {}
+
+    static final Table<Bill, Outcomes> BILLS =
+            Table.of("bills", Bill.class, Outcomes.class).shardedBy("owner");
+
     private Items() {}
+
+    @Exposed
+    public static Bill bill(Update cx, Bill bill) {
+        cx.put(BILLS, bill, new Outcomes(List.of()));
+        cx.post(PROVIDER, "/charges", Integer.toString(bill.number()), Items::billed, bill);
+        if (bill.number() % 7 == 0) {
+            throw new Rejected("it changes its mind");
+        }
+        return bill;
+    }
+
+    public static void billed(Update cx, Bill bill, Outcome<String> outcome) {
+        List<String> told = new ArrayList<>(cx.get(BILLS, bill).orElseThrow().told());
+        told.add(
+                switch (outcome) {
+                    case Outcome.Done<String> done -> done.value();
+                    case Outcome.Failed<String> failed -> failed.code();
+                });
+        cx.put(BILLS, bill, new Outcomes(told));
+    }
+
+    @Exposed
+    public static List<String> outcomesOf(Read cx, Bill bill) {
+        return cx.get(BILLS, bill).orElseThrow().told();
+    }
 
     @Exposed
     @Atomic

@@ -73,6 +73,7 @@ public final class MarketRun {
     private final Coverage coverage = new Coverage();
     private final List<Violation> violations = new ArrayList<>();
     private final Map<SimulatedBackup, MarketEdition> backups = new LinkedHashMap<>();
+    private final MarketBills bills;
     private final Archivists archivists;
     private final Optional<Zones> zones;
     private final NavigableMap<Long, MarketEdition> editions = new TreeMap<>();
@@ -93,6 +94,8 @@ public final class MarketRun {
         scene = new MarketScene(cluster, new MarketTruth(), coverage, violations::add);
         deals = new MarketDeals(scene.truth, dice.split());
         zones = Zones.of(plan, cluster, zoneDice, violations::add);
+        bills = new MarketBills(
+                scene, new Dice(new SplittableRandom(~seed)), Collections.disjoint(plan.faults(), OF_CLOCKS));
         archivists = new Archivists(cluster, seed, coverage, violations::add);
     }
 
@@ -167,6 +170,10 @@ public final class MarketRun {
             borrowFromAfar(traders);
         }
 
+        // A lost majority may lose a call that has been sent.
+        if (loss == Loss.NONE) {
+            bills.start();
+        }
         var health = new Health(cluster);
         var nemesis = new Nemesis(cluster, plan, health, coverage, dice.split());
         nemesis.lostMachines().reportTo(violations::add);
@@ -182,6 +189,7 @@ public final class MarketRun {
         nemesis.lostMachines().awaitReturns();
 
         stopped = true;
+        bills.stop();
         List.<Runnable>of(nemesis::stop, traders::stop, items::stop, labels::stop, deployer::stop, shuffler::stop)
                 .forEach(Runnable::run);
         cluster.await("the last deployment", deployer::isIdle);
@@ -196,6 +204,7 @@ public final class MarketRun {
         traders.repeatFirstSinceTheLoss(REPEATED_AT_THE_END);
         scene.agreeOnTheTime();
         audit(scene, traders, onlookers);
+        bills.audit();
         restoreOne();
     }
 
@@ -346,6 +355,7 @@ public final class MarketRun {
         scene.note(() -> "the operator restores the frame " + backup.frame());
         MarketScene restored = scene.restore(backup, dice.random().nextLong());
         follow(restored.cluster);
+        MarketBills.expectNoCall(restored);
         var deployer = new MarketDeployer(restored, new MarketBackfills(restored, "labels", 1, dice), dice.split(), 0);
         deployer.finishRestored(Objects.requireNonNull(backups.get(backup)));
         restored.cluster.await("a deployment in the restored cluster", deployer::isIdle);

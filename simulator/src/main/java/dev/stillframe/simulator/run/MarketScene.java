@@ -45,6 +45,7 @@ final class MarketScene implements Observer {
     private final Map<Machine, Long> certifiedCounts = new HashMap<>();
     private final Map<Machine, Long> oldLeadersHeights = new HashMap<>();
     private final Set<Deed> oldLeadersDeeds = new HashSet<>();
+    private Consumer<JsonNode> blockWatcher = _ -> {};
     private List<Machine> absent = List.of();
     private JsonNode deployment = MissingNode.getInstance();
     private int elections;
@@ -106,6 +107,11 @@ final class MarketScene implements Observer {
     /** A leader that is cut off may still certify a block that its group loses. */
     boolean wasCertifiedByOldLeader(Deed deed) {
         return oldLeadersDeeds.contains(deed);
+    }
+
+    /** Each certified block is shown once. */
+    void showBlocksTo(Consumer<JsonNode> watcher) {
+        blockWatcher = watcher;
     }
 
     void welcomeBack() {
@@ -225,6 +231,7 @@ final class MarketScene implements Observer {
             return;
         }
         lastStamps.put(group, stamp);
+        blockWatcher.accept(block);
         for (JsonNode message : block.path("messages")) {
             if (message.has("error")) {
                 judgeFailure(message, stamp);

@@ -33,6 +33,26 @@ class MarketBugsTest {
                     "gate.require(Writer.WORK_UNDER_WAY, item.subject().shard());",
                     ""),
             new PlantedBug(
+                    "outside-call-has-many-keys",
+                    "updates/outside/CallsJob.java",
+                    "endpoint, call.idempotencyKey(timer.id()),",
+                    "endpoint, call.idempotencyKey(timer.id() + call.tries()),"),
+            new PlantedBug(
+                    "outside-call-outlives-callback",
+                    "updates/outside/CallsJob.java",
+                    "timer.remove(builder.writes()); tell(",
+                    "tell("),
+            new PlantedBug(
+                    "outside-call-forgets-doubt",
+                    "updates/outside/CallsJob.java",
+                    "Verdict.of(end.reply(), attempt.wasInDoubt())",
+                    "Verdict.of(end.reply(), false)"),
+            new PlantedBug(
+                    "outside-call-survives-restore-unpaused",
+                    "across/outside/Endpoints.java",
+                    "saved.names(), micros",
+                    "saved.paused, micros"),
+            new PlantedBug(
                     "follower-forgets-borrower",
                     "reads/export/TableLog.java",
                     "borrowings.remove(borrowing);",

@@ -45,6 +45,7 @@ class ScriptedBugsTest {
                     LegacyBugs.ALL,
                     MessageBugs.ALL,
                     OrderBugs.ALL,
+                    OutsideBugs.ALL,
                     PageBugs.ALL,
                     ReadBugs.ALL,
                     ReaderDiskBugs.ALL,

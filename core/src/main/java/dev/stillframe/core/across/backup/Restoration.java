@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.backup;
 
+import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Sha256;
@@ -57,10 +58,10 @@ public final class Restoration {
         Tally tally = saved.header().tally();
         var atFrame =
                 new Tally(tally.wallMicros() + frame - saved.stamp(), tally.runningMicros(), tally.keyBytes(), ids);
-        return opening(saved.header(), saved.height() + 1, frame, atFrame, restored(saved.state()));
+        return opening(saved.header(), saved.height() + 1, frame, atFrame, restored(saved.state(), frame));
     }
 
-    private static Snapshot restored(Snapshot state) {
+    private static Snapshot restored(Snapshot state, long frame) {
         Draft draft = state.edit();
         for (PlatformRow kind : PlatformRow.values()) {
             if (!outlivesItsCluster(kind)) {
@@ -73,6 +74,7 @@ public final class Restoration {
         draft.put(
                 Deployment.key(),
                 saved.stopped(false).lost(List.of(LostTime.OF_RESTORE)).toBytes());
+        Endpoints.pauseForRestore(draft, frame);
         return draft.commit();
     }
 
@@ -113,6 +115,8 @@ public final class Restoration {
                     FAILED_TOTALS,
                     TIMERS,
                     TIMER_IDS,
+                    CALL_QUEUES,
+                    ENDPOINTS,
                     MOVES,
                     KEYED_BUNDLES,
                     ATTEMPT_BUNDLES,

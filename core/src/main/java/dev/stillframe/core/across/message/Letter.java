@@ -96,6 +96,15 @@ public record Letter(
         return callback == null ? null : new Letter(service, callback, context, null, new byte[0], outcome);
     }
 
+    /** An outside call's letter, whose context holds the call, as its callback gets it. */
+    public Letter telling(Result outcome) {
+        return new Letter(sender, method, argument, null, new byte[0], outcome);
+    }
+
+    Letter holding(byte[] call) {
+        return new Letter(sender, method, argument, null, call, reply);
+    }
+
     public Letter with(byte[] otherArgument, @Nullable Result otherReply) {
         return new Letter(sender, method, otherArgument, callback, context, otherReply);
     }

@@ -56,8 +56,9 @@ public record Salvage(WritableRows state, int group) {
     public boolean takeTimers(String shard, long nowMicros, long stamp) {
         List<Timer> page = Timer.first(state, List.of(shard), Timer.Place.FIRST, TIMERS_PER_BLOCK);
         for (Timer timer : page) {
-            Timer.cancel(state, shard, timer.id());
-            if (mayLeadOut(timer.channel())) {
+            timer.remove(state);
+            // An outside call has gone with its shard, and its callback must not run again.
+            if (!timer.isCall() && mayLeadOut(timer.channel())) {
                 // It is filed under the next free number.
                 var message = new Message(
                         timer.channel(),

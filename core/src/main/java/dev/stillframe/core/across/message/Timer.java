@@ -1,6 +1,7 @@
 package dev.stillframe.core.across.message;
 
 import dev.stillframe.core.across.move.Move;
+import dev.stillframe.core.across.outside.OutsideCall;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.Version1;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A message for later. It is two rows of its sender's shard: one in the order of time, and one by which to cancel it.
  * When its time comes, one block deletes both and posts the letter, so it is sent once whoever leads.
+ *
+ * <p>An {@link OutsideCall} is a timer that never falls due, with a third row in its {@link CallQueue}.
  *
  * @param channel its addressee is the shard that had the argument's key when this was set
  * @param toGroup where that shard lay then
@@ -49,6 +52,9 @@ public record Timer(
 
     private static final Place BEFORE_EPOCH = new Place(-1, Long.MAX_VALUE);
 
+    /** The time of every outside call. No timer can be set for it. */
+    private static final long NEVER_MICROS = Long.MAX_VALUE - 1;
+
     private static final int PAGE_ROWS = 100;
     private static final int PAGE_BYTES = 32 << 10;
 
@@ -56,6 +62,10 @@ public record Timer(
     public record Place(long dueMicros, long id) implements Comparable<Place> {
         public static final Place FIRST = new Place(Long.MIN_VALUE, 0);
         public static final Place END = new Place(Long.MAX_VALUE, 0);
+
+        public static Place ofCall(long id) {
+            return new Place(NEVER_MICROS, id);
+        }
 
         public Place next() {
             return new Place(dueMicros, id + 1);
@@ -73,6 +83,54 @@ public record Timer(
         public int compareTo(Place other) {
             return dueMicros != other.dueMicros ? Long.compare(dueMicros, other.dueMicros) : Long.compare(id, other.id);
         }
+    }
+
+    /**
+     * With no owner, a split could part it from the rows that its callback needs, so it counts as loose.
+     *
+     * @param callback has an example of a reply, by which a deployment can tell whether its callback could read one
+     */
+    public static Timer ofCall(
+            String shard, int group, long id, Letter callback, OptionalLong ownerHash, OutsideCall call) {
+        return new Timer(
+                new Channel(shard, shard),
+                id,
+                NEVER_MICROS,
+                group,
+                callback.holding(call.toBytes()),
+                ownerHash,
+                false,
+                ownerHash.isEmpty(),
+                OptionalLong.empty());
+    }
+
+    public boolean isCall() {
+        return dueMicros == NEVER_MICROS;
+    }
+
+    /** It must be one. */
+    public OutsideCall call() {
+        return OutsideCall.read(letter.context());
+    }
+
+    /** Stores another state of this outside call. */
+    public void change(WritableRows state, OutsideCall next) {
+        state.delete(queueKey());
+        with(letter.holding(next.toBytes())).store(state);
+    }
+
+    /** Deletes a timer or an outside call that is stored. */
+    public void remove(WritableRows state) {
+        state.delete(idKey(channel.from(), id));
+        state.delete(key(channel.from(), place()));
+        if (isCall()) {
+            state.delete(queueKey());
+        }
+    }
+
+    private byte[] queueKey() {
+        OutsideCall call = call();
+        return new CallQueue(channel.from(), call.queue()).key(call.nextMicros(), id);
     }
 
     public Place place() {
@@ -180,10 +238,10 @@ public record Timer(
         return page(state, shard, place, place.next(), 1).getFirst();
     }
 
-    /** Returns whether the shard had a timer with this id that was still waiting. */
+    /** Returns whether the shard had a timer with this id that was still waiting. An outside call cannot be cancelled. */
     public static boolean cancel(WritableRows state, String shard, long id) {
         byte[] due = state.get(idKey(shard, id));
-        if (due == null) {
+        if (due == null || new Decoder(due).varint() == NEVER_MICROS) {
             return false;
         }
         state.delete(idKey(shard, id));
@@ -201,6 +259,9 @@ public record Timer(
         }
         state.put(key(channel.from(), place()), row.toBytes());
         state.put(idKey(channel.from(), id), new Encoder().varint(dueMicros).toBytes());
+        if (isCall()) {
+            state.put(queueKey(), new byte[] {0});
+        }
     }
 
     /** That of a shard's first timer from a place on, or the end. It loads no letter, since all shards' may not fit in memory. */

@@ -84,10 +84,12 @@ public record TimerQuery(String from, String to, String method, long id, Timer.P
                 : shards.stream()
                         .flatMap(shard -> Stream.ofNullable(Timer.find(state, shard, id)))
                         .toList();
-        Timer.Place next =
-                id != 0 || seen.isEmpty() ? null : seen.getLast().place().next();
+        Timer.Place next = id != 0 || seen.isEmpty() || seen.getLast().isCall()
+                ? null
+                : seen.getLast().place().next();
         return new Page(
                 seen.stream()
+                        .filter(timer -> !timer.isCall())
                         .filter(timer -> to.isEmpty() || to.equals(addresseeOf(state, catalog, timer)))
                         .filter(timer ->
                                 method.isEmpty() || method.equals(timer.letter().method()))

@@ -23,7 +23,14 @@ public record Triage(Verb verb, String name) {
 
         /** Its name is a {@link TimerQuery}. */
         LIST_TIMERS,
-        CANCEL_TIMERS
+        CANCEL_TIMERS,
+        /** For these three, its name is a {@code CallQuery}. */
+        LIST_CALLS,
+        RETRY_CALLS,
+        DROP_CALLS,
+        LIST_ENDPOINTS,
+        /** Its name is an {@code EndpointChange}. */
+        CHANGE_ENDPOINT
     }
 
     public static Triage read(Decoder in) {
@@ -37,7 +44,7 @@ public record Triage(Verb verb, String name) {
     }
 
     public boolean onlyLists() {
-        return verb == Verb.LIST || verb == Verb.LIST_TIMERS;
+        return verb == Verb.LIST || verb == Verb.LIST_TIMERS || verb == Verb.LIST_CALLS || verb == Verb.LIST_ENDPOINTS;
     }
 
     public void write(Encoder out) {

@@ -67,6 +67,11 @@ final class TimerCheck {
                     .filter(this::isStray)
                     .findFirst()
                     .orElse(null);
+            if (stray != null && stray.isCall()) {
+                return "it has outside calls that were made with no shard key, such as " + stray.id()
+                        + ", and nothing says whose they are. Let them end, and drop those that have failed."
+                        + " `stillframe calls list` shows them";
+            }
             if (stray != null) {
                 return "it has timers "
                         + originOf(stray)
@@ -82,7 +87,8 @@ final class TimerCheck {
 
     private boolean isForAllRows(Timer timer) {
         ServiceMethod handler = first.service().method(timer.letter().method());
-        if (!timer.channel().to().equals(first.name())
+        if (timer.isCall()
+                || !timer.channel().to().equals(first.name())
                 || handler == null
                 || timer.keyHash().isPresent()) {
             return false;

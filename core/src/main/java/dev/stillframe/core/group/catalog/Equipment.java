@@ -38,6 +38,7 @@ public final class Equipment {
     private static Fate fateOf(PlatformRow kind) {
         return switch (kind) {
             case DEPLOYMENT,
+                    ENDPOINTS,
                     JAR_LIST,
                     JAR,
                     PAST_RELEASES,
@@ -61,6 +62,7 @@ public final class Equipment {
                     FAILED_TOTALS,
                     TIMERS,
                     TIMER_IDS,
+                    CALL_QUEUES,
                     MOVES,
                     KEYED_BUNDLES,
                     ATTEMPT_BUNDLES,

@@ -45,7 +45,9 @@ record KeyLayout(Space space, Owner owner, String tagHex, boolean goesOn) {
         BACKFILLS,
         OUTAGES,
         CHANGE,
-        WITNESSED_SEALS;
+        WITNESSED_SEALS,
+        ENDPOINTS,
+        CALL_QUEUES;
 
         Encoder key() {
             return new Encoder().u8(0).u8(ordinal());

@@ -19,13 +19,14 @@ public enum ShardState {
             case KEYED_BUNDLES -> IDEMPOTENCY_KEYS;
             case CHANNELS, OUTGOING, RECEIVED, MERGED_QUEUES -> QUEUES;
             case FAILED, FAILED_TOTALS -> FAILED_MESSAGES;
-            case TIMERS, TIMER_IDS -> TIMERS;
+            case TIMERS, TIMER_IDS, CALL_QUEUES -> TIMERS;
             case BACKFILLS -> BACKFILL_PLACES;
             // An attempt's receipt stays in the group that ran it. The other three are older forms of receipts.
             case ATTEMPT_BUNDLES, ATTEMPT_RECEIPTS, KEYED_RECEIPTS, KEY_EXPIRIES -> null;
             // These are about rows, but a shard waits for them to end before it moves or is resharded.
             case SHARED_LOANS, BORROWERS, SWEEP -> null;
             case DEPLOYMENT,
+                    ENDPOINTS,
                     JAR_LIST,
                     JAR,
                     PAST_RELEASES,

@@ -23,6 +23,10 @@ public interface Host {
         return KeyRights.ALL;
     }
 
+    default OutsideWorld outside() {
+        return OutsideWorld.NONE;
+    }
+
     /** Null for a host whose cluster never changes. */
     default @Nullable Directory directory() {
         return null;

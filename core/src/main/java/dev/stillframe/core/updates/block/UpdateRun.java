@@ -13,11 +13,16 @@ import dev.stillframe.core.across.message.Channel;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Timer;
 import dev.stillframe.core.across.message.TimerSorting;
+import dev.stillframe.core.across.outside.CallRequest;
+import dev.stillframe.core.across.outside.Endpoints;
+import dev.stillframe.core.across.outside.OutsideCall;
+import dev.stillframe.core.across.outside.ReplyBody;
 import dev.stillframe.core.app.Allowance;
 import dev.stillframe.core.app.IndexType;
 import dev.stillframe.core.app.ReadBack;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.TableType;
+import dev.stillframe.core.base.cluster.Endpoint;
 import dev.stillframe.core.base.cluster.HeapShare;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
@@ -49,6 +54,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -326,14 +332,16 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
     }
 
     private void refuseToWrite(TableType table, String reason) {
-        // A message waits for the version that declares the table. A client is told the remedy, which a service's error
-        // would hide.
-        Code untilDeclared = task.letter() != null ? Code.UNAVAILABLE : Code.BAD_REQUEST;
         refuse(
                 table.isUndeclared()
-                        ? new Failure(untilDeclared, path() + " cannot write here: " + reason)
+                        ? new Failure(untilDeclared(), path() + " cannot write here: " + reason)
                         : wrongShard(WrongShard.WRITE, table, reason));
         haltIfRefused();
+    }
+
+    /** A message waits until its table or endpoint is declared. A client is told the remedy, which a service's error would hide. */
+    private Code untilDeclared() {
+        return task.letter() != null ? Code.UNAVAILABLE : Code.BAD_REQUEST;
     }
 
     /** A callback has no shard key, but nobody chose its shard either. */
@@ -390,7 +398,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
         ServiceMethod target = ServiceMethod.of(handler);
         Shard to = Callees.byKey(shard, target, argument);
         proceed();
-        long id = transaction.nextTimerId(settings);
+        long id = newTimerId();
         Letter letter = letterOf(target, argument, null, new byte[0]);
         new Timer(
                         new Channel(shard.name(), to.name()),
@@ -406,6 +414,76 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
         transaction.noteTimer(new Transaction.Posting(new Channel(shard.name(), to.name()), to.group(), letter));
         haltIfRefused();
         return id;
+    }
+
+    @Override
+    public <C> void post(String endpoint, String path, String json, Callback<C, String> callback, C context) {
+        request(endpoint, "POST", path, Map.of(), json, callback, context);
+    }
+
+    @Override
+    public <C> void request(
+            String endpoint,
+            String verb,
+            String path,
+            Map<String, String> headers,
+            String body,
+            Callback<C, String> callback,
+            C context) {
+        callOutside(CallRequest.of(endpoint, verb, path, headers, body), callback, context);
+    }
+
+    @Override
+    public <C> void webhook(
+            String endpoint, String customer, String url, String json, Callback<C, String> callback, C context) {
+        callOutside(CallRequest.toCustomer(endpoint, customer, url, json), callback, context);
+    }
+
+    private <C> void callOutside(CallRequest request, Callback<C, String> callback, C context) {
+        requireFirst(request.customer().isEmpty() ? "post" : "webhook");
+        ServiceMethod back = ServiceMethod.of(callback);
+        if (back.service() != shard.service() || !ReplyBody.isReadBy(back.reply())) {
+            throw new IllegalArgumentException("an outside call's callback must be a method of the caller, "
+                    + shard.service().name() + ", that takes an Outcome<String>");
+        }
+        if (!Endpoint.isName(request.endpoint())) {
+            throw new IllegalArgumentException("an outside call names an endpoint, such as \"payments\", and no URL");
+        }
+        Endpoint endpoint = Endpoints.of(transaction.base()).find(request.endpoint());
+        if (endpoint == null) {
+            refuse(new Failure(
+                    untilDeclared(),
+                    path() + " calls the endpoint " + request.endpoint()
+                            + ", which no operator has named: see `stillframe endpoint set --help`"));
+            haltIfRefused();
+            return;
+        }
+        if (!request.suits(endpoint)) {
+            throw new IllegalArgumentException(
+                    "cx.webhook is for the endpoints that take customers' URLs, and cx.post for the others");
+        }
+        var letter = new Letter(
+                shard.service().name(),
+                back.name(),
+                encodeStored(back.argument(), context),
+                null,
+                new byte[0],
+                ReplyBody.of(""));
+        Timer call = Timer.ofCall(
+                shard.name(),
+                shard.group(),
+                newTimerId(),
+                letter,
+                task.shardKeyHash(),
+                OutsideCall.madeAt(time, request));
+        var _ = withinLimit(call.letter().context());
+        call.store(transaction);
+        transaction.noteTimer(new Transaction.Posting(call.channel(), shard.group(), letter));
+        haltIfRefused();
+    }
+
+    private long newTimerId() {
+        return transaction.nextTimerId(settings);
     }
 
     @Override

@@ -121,7 +121,7 @@ public final class DroppedMail {
         for (Timer timer : timers) {
             if (isOwn(builder, timer.channel().from())
                     || isOwn(builder, timer.channel().to())) {
-                Timer.cancel(builder.writes(), timer.channel().from(), timer.id());
+                timer.remove(builder.writes());
             }
         }
         return timers.isEmpty() ? null : timers.getLast().place().next();

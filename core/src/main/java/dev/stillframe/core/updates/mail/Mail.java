@@ -35,6 +35,8 @@ import dev.stillframe.core.updates.lead.Overdraft;
 import dev.stillframe.core.updates.lead.RequestJob;
 import dev.stillframe.core.updates.lead.StepJob;
 import dev.stillframe.core.updates.lead.Ticket;
+import dev.stillframe.core.updates.outside.Dialer;
+import dev.stillframe.core.updates.outside.OutsideCommands;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -68,6 +70,7 @@ public final class Mail {
     private long timerDueMicros;
     private final TimerJob timerJob;
     private final Expirer expirer;
+    private final Dialer dialer;
     private boolean firing;
     private boolean seekingTimer;
     private boolean timersAreDue;
@@ -84,6 +87,7 @@ public final class Mail {
         this.starter = starter;
         this.timerJob = new TimerJob(node);
         this.expirer = new Expirer(leading, starter);
+        this.dialer = new Dialer(node, ledger, starter);
         this.room = node.memory().pool(Memory.Holder.INBOXES);
     }
 
@@ -138,6 +142,12 @@ public final class Mail {
         return switch (triage.verb()) {
             case RETRY, DROP -> new TriageJob(node, ticket, triage);
             case LIST_TIMERS, CANCEL_TIMERS -> new TimerListJob(ticket, triage);
+            case LIST_CALLS -> new RequestJob(ticket, builder -> OutsideCommands.list(builder, triage.name()));
+            case RETRY_CALLS -> new RequestJob(ticket, builder -> OutsideCommands.retry(builder, triage.name()));
+            case DROP_CALLS -> new RequestJob(ticket, builder -> OutsideCommands.drop(builder, triage.name()));
+            case LIST_ENDPOINTS -> new RequestJob(ticket, OutsideCommands::listEndpoints);
+            case CHANGE_ENDPOINT ->
+                new RequestJob(ticket, builder -> OutsideCommands.changeEndpoint(builder, triage.name()));
             case LIST ->
                 new RequestJob(
                         ticket,
@@ -167,10 +177,12 @@ public final class Mail {
             inbox.close();
         }
         firing &= !(job instanceof TimerJob);
+        dialer.ended(job);
     }
 
     /** Starts to fire timers if one is due, and otherwise asks for a turn when one will be. */
     public void turn() {
+        dialer.turn();
         if (node.now() >= jamLookAt
                 && !inboxes.isEmpty()
                 && overdraft.isSettledAt(ledger.tip().stamp())) {
@@ -263,6 +275,7 @@ public final class Mail {
                 .sorted(Comparator.comparingLong(WaitingQueue::ageMicros).reversed())
                 .limit(MOST_WARNED_QUEUES)
                 .forEach(queue -> warnings.add(queue.describe()));
+        dialer.warnings().forEach(warnings::add);
         return Stream.concat(warnings.stream(), inboxWarnings().sorted().limit(MOST_WARNED_QUEUES));
     }
 
@@ -274,6 +287,7 @@ public final class Mail {
         if (expirer.nextMicros() != RowExpiry.NEVER) {
             gauge.accept("next_expiry_ms", expirer.nextMicros() / 1000);
         }
+        dialer.gauges(gauge);
         gauge.accept("busy_channels", (long) leading.courier().busyChannels());
         gauge.accept(
                 "waiting_messages",

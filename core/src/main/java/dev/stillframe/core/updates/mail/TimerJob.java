@@ -113,7 +113,7 @@ public final class TimerJob implements Job {
                 return;
             }
             if (!channel.equals(timer.channel())) {
-                Timer.cancel(builder.writes(), timer.channel().from(), timer.id());
+                timer.remove(builder.writes());
                 timer.on(channel).store(builder.writes());
             }
         }

@@ -98,6 +98,7 @@ public final class Submissions {
         boolean isMiscountedBy(Settled last) {
             return command instanceof Command.Messages messages
                     && !messages.triage().onlyLists()
+                    && messages.triage().verb() != Triage.Verb.CHANGE_ENDPOINT
                     && earlierCopies > 0
                     && !(earlierCopies == 1 && earlierAnswer != null && Triage.tookNone(last.response()));
         }

@@ -1,0 +1,98 @@
+package dev.stillframe.core.across.outside;
+
+import dev.stillframe.core.base.cluster.Endpoint;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.ledger.PlatformRow;
+import dev.stillframe.core.group.ledger.Skew;
+import dev.stillframe.core.group.state.Rows;
+import dev.stillframe.core.group.state.WritableRows;
+import dev.stillframe.core.runtime.host.OutsideWorld;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's row of the operator's endpoints. It stays once it is written, so a group without it has no outside call.
+ *
+ * @param paused the names of those to which nothing is sent
+ * @param restoredMicros a call that was made before this time may have been tried by the cluster that was backed up
+ */
+public record Endpoints(List<Endpoint> all, List<String> paused, long restoredMicros) {
+    public static final int MOST = 256;
+
+    private static final Endpoints NONE = new Endpoints(List.of(), List.of(), 0);
+    private static final byte[] KEY = PlatformRow.ENDPOINTS.key().toBytes();
+
+    /** Groups differ a little on the time of day, and a call may have come from another. */
+    private static final long MARGIN_MICROS = 5_000_000;
+
+    public static boolean wereEverSet(Rows state) {
+        return state.get(KEY) != null;
+    }
+
+    public static Endpoints of(Rows state) {
+        byte[] row = state.get(KEY);
+        if (row == null) {
+            return NONE;
+        }
+        Decoder in = new Decoder(row);
+        return new Endpoints(in.list(Endpoint::read), in.list(Decoder::string), in.varint());
+    }
+
+    /** The cluster that was backed up may still run, and may have finished the calls that its backup holds. */
+    public static void pauseForRestore(WritableRows state, long frame) {
+        if (wereEverSet(state)) {
+            Endpoints saved = of(state);
+            long micros = Skew.of(state.get(Skew.key())).timeAt(frame) + MARGIN_MICROS;
+            new Endpoints(saved.all, saved.names(), micros).store(state);
+        }
+    }
+
+    public void store(WritableRows state) {
+        Encoder row = new Encoder().list(all, Endpoint::write).list(paused, (name, out) -> out.string(name));
+        state.put(KEY, row.varint(restoredMicros).toBytes());
+    }
+
+    public @Nullable Endpoint find(String name) {
+        return all.stream().filter(each -> each.name().equals(name)).findAny().orElse(null);
+    }
+
+    public List<String> names() {
+        return all.stream().map(Endpoint::name).toList();
+    }
+
+    /** One that is paused stays so. */
+    public Endpoints with(Endpoint endpoint) {
+        return new Endpoints(
+                Stream.concat(without(endpoint.name()).all.stream(), Stream.of(endpoint))
+                        .sorted(Comparator.comparing(Endpoint::name))
+                        .toList(),
+                paused,
+                restoredMicros);
+    }
+
+    public Endpoints without(String name) {
+        return new Endpoints(
+                all.stream().filter(each -> !each.name().equals(name)).toList(),
+                paused.stream().filter(each -> !each.equals(name)).toList(),
+                restoredMicros);
+    }
+
+    /** An empty name stands for all. */
+    public Endpoints pausing(String name, boolean pauses) {
+        List<String> after = names().stream()
+                .filter(each -> (name.isEmpty() || name.equals(each)) ? pauses : paused.contains(each))
+                .toList();
+        return new Endpoints(all, after, restoredMicros);
+    }
+
+    public Stream<String> lackedSecrets(OutsideWorld world) {
+        return all.stream()
+                .flatMap(endpoint -> Stream.of(endpoint.secret(), endpoint.signingSecret())
+                        .filter(secret -> !secret.isEmpty() && world.lacksSecret(secret))
+                        .map(secret -> "it lacks the secret " + secret + ", so it cannot call the endpoint "
+                                + endpoint.name() + " while it leads"));
+    }
+}

@@ -1,0 +1,72 @@
+package dev.stillframe.core.across.outside;
+
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.base.wire.Encoder;
+
+/**
+ * An outside call, and how far it has come. It is stored in a timer that never falls due, whose letter is for its callback. So it
+ * goes wherever its shard's timers go.
+ *
+ * @param madeMicros when it was asked for
+ * @param nextMicros when it is next tried, or forgotten if it has failed
+ * @param tries how many have begun
+ * @param inDoubt whether one of them may have taken effect. It is stored before a try is sent
+ * @param failed whether its callback has been sent a failure, so that it is kept only for an operator
+ * @param problem what became of the last try
+ */
+public record OutsideCall(
+        CallRequest request,
+        long madeMicros,
+        long nextMicros,
+        int tries,
+        boolean inDoubt,
+        boolean failed,
+        String problem) {
+    /** The queue of the calls that have failed. Every other has its endpoint's name. */
+    public static final String FAILED_QUEUE = "";
+
+    private static final long KEPT_MICROS = 7 * 86_400_000_000L;
+
+    public static OutsideCall madeAt(long micros, CallRequest request) {
+        return new OutsideCall(request, micros, micros, 0, false, false, "");
+    }
+
+    public static OutsideCall read(byte[] bytes) {
+        Decoder in = new Decoder(bytes);
+        return new OutsideCall(
+                CallRequest.read(in), in.varint(), in.varint(), (int) in.varint(), in.bool(), in.bool(), in.string());
+    }
+
+    public byte[] toBytes() {
+        return request.write(new Encoder())
+                .varint(madeMicros)
+                .varint(nextMicros)
+                .varint(tries)
+                .bool(inDoubt)
+                .bool(failed)
+                .string(problem)
+                .toBytes();
+    }
+
+    public String queue() {
+        return failed ? FAILED_QUEUE : request.endpoint();
+    }
+
+    /** The time tells it from an operator's retry, and from the call with the same id in another cluster. */
+    public String idempotencyKey(long id) {
+        return "sf_" + id + "_" + madeMicros;
+    }
+
+    /** If nothing is stored of this try's end, the next begins at that time. */
+    public OutsideCall tryingUntil(long micros) {
+        return new OutsideCall(request, madeMicros, micros, tries + 1, true, false, problem);
+    }
+
+    public OutsideCall waitingUntil(long micros, boolean doubt, String why) {
+        return new OutsideCall(request, madeMicros, micros, tries, doubt, false, why);
+    }
+
+    public OutsideCall failedAt(long micros, boolean doubt, String why) {
+        return new OutsideCall(request, madeMicros, micros + KEPT_MICROS, tries, doubt, true, why);
+    }
+}

@@ -1,0 +1,60 @@
+package dev.stillframe.core.updates.outside;
+
+import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.host.OutsideReply;
+import java.util.Set;
+
+/** What one try's reply means for its call. A callback is told that a call had no effect only if none of its tries can have had one. */
+sealed interface Verdict {
+    record Succeeded(String body) implements Verdict {}
+
+    record Failed(Failure failure, String problem) implements Verdict {}
+
+    record TryAgain(boolean inDoubt, String problem, long leastWaitMs) implements Verdict {}
+
+    /** The endpoint has not looked at the request yet. */
+    Set<Integer> NOT_NOW = Set.of(408, 425, 429);
+
+    /** These judge the request itself, so an earlier try with its key fared no better. Others may come from a gateway. */
+    Set<Integer> OF_THE_CONTENT = Set.of(400, 402, 422);
+
+    /** {@code inDoubt} says whether an earlier try may have taken effect. */
+    static Verdict of(OutsideReply reply, boolean inDoubt) {
+        return switch (reply) {
+            case OutsideReply.Unanswered(String reason) -> new TryAgain(true, reason, 0);
+            case OutsideReply.Unsent(String reason) -> new TryAgain(inDoubt, reason, 0);
+            case OutsideReply.Forbidden(String reason) -> ended(Code.BAD_REQUEST, inDoubt, reason);
+            case OutsideReply.Answered answered -> ofAnswer(answered, inDoubt);
+        };
+    }
+
+    static Failed ended(Code unlessInDoubt, boolean inDoubt, String problem) {
+        return new Failed(
+                inDoubt
+                        ? new Failure(Code.OUTCOME_UNKNOWN, "it may have taken effect: " + problem)
+                        : new Failure(unlessInDoubt, problem),
+                problem);
+    }
+
+    private static Verdict ofAnswer(OutsideReply.Answered reply, boolean inDoubt) {
+        int status = reply.status();
+        String problem = "the endpoint answered " + status;
+        if (status / 100 == 2) {
+            return reply.whole()
+                    ? new Succeeded(reply.body())
+                    : ended(Code.OUTCOME_UNKNOWN, true, problem + ", with a body over its limit");
+        }
+        if (status / 100 == 3) {
+            // A server may redirect to the result of what it has done.
+            return ended(Code.OUTCOME_UNKNOWN, true, problem + ", and no redirect is followed");
+        }
+        // A provider answers 409 while it still works on an earlier try.
+        if (status / 100 != 4 || NOT_NOW.contains(status) || (status == 409 && inDoubt)) {
+            return new TryAgain(inDoubt || !NOT_NOW.contains(status), problem, reply.retryAfterMs());
+        }
+        return inDoubt && !OF_THE_CONTENT.contains(status)
+                ? ended(Code.OUTCOME_UNKNOWN, true, problem + ", after a try whose outcome is unknown")
+                : new Failed(Failure.rejected(Integer.toString(status), reply.body()), problem);
+    }
+}

@@ -1,0 +1,39 @@
+# Outside calls
+
+**The problem.** An issue tracker that charged cards and sent webhooks needed an outbox table, leases, retries and a second program.
+
+## The rules
+
+1. A block stores the beginning of each try, with the doubt that it may take effect, and the time of the next. The try is sent once that block is certified.
+2. The block that posts the callback's letter also ends the call. From there the callback is an ordinary message.
+3. A callback hears that a call had no effect only if no try can have had one.
+
+A leader keeps nothing that matters. After a crash at any point, the stored time of the next try comes, and the key is the same.
+
+## Options
+
+| Where a call lies | Verdict |
+|---|---|
+| In a queue of messages | One slow call would hold up all behind it |
+| In rows of its own kind | Reshardings, drops, erasures and the checks of deployments would each need a second path |
+| In a timer that is due when the call's time is up | The leader would have to find calls among millions of timers, and keep each one's back-off in memory |
+| In a timer that is never due, with an index by shard, endpoint and next try | Chosen. All of those mechanisms carry it, and a leader reads only the head of each endpoint's index |
+
+| When a try is stored | Verdict |
+|---|---|
+| Only its end | Saves a block. But a new leader could not tell an untried call from a charged one, so every failure would be unknown |
+| Its beginning too | Chosen. It writes the request to the log once more for each try, and a failover delays the tries under way by their timeout |
+
+The JDK's HTTP client resolves names itself, so it cannot connect to the address that was checked. Netty's can, and serves all endpoints.
+
+A customer's secret is derived from the endpoint's, since a stored one would lie in rows and backups. So one customer's cannot be rotated alone, except by giving it another name.
+
+A group that has never had an endpoint pays one look-up of a resident row for each block, and a node starts no thread.
+
+## What stays
+
+- A callback has no shard key, so a call that it makes blocks a split. Passing the first call's key on would need a new field in letters.
+- A group that loses updates also loses the doubt that they stored. Only a restore marks all older calls as doubtful.
+- Each group has its own row of endpoints, and a command tells them one by one. `endpoint list` reports groups that differ.
+- Concurrency is limited for each group. There is no limit on a rate, nor one for the whole cluster.
+- Sixteen slow customers together can fill an endpoint. One can take half.

@@ -1,0 +1,82 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** One for each rule of outside calls. */
+final class OutsideBugs {
+    private static final String JOB = "updates/outside/CallsJob.java";
+    private static final String CALL = "across/outside/OutsideCall.java";
+    private static final String NEW_LEADER = "aNewLeaderTriesWithTheSameKeyAndRemembersTheDoubt";
+    private static final String BACK_OFF = "triesBackOffHeedRetryAfterAndEnd";
+    private static final String RETRY = "aRetryIsANewCallAndNeedsConsentAfterDoubt";
+    private static final String RESTORE = "aRestoredClusterIsPausedAndDoubtsItsCalls";
+    private static final String SPLIT = "callsFollowASplitAndAMergeAndOutlastTheTimersCommand";
+    private static final String SLOW = "aSlowEndpointOrCustomerDelaysNoOther";
+
+    static final List<ScriptedBug> ALL = List.of(
+            bug(
+                    "is sent before it is certified",
+                    "updates/outside/Dialer.java",
+                    "<= ledger.certified().stamp()",
+                    "<= ledger.tip().stamp()",
+                    "nothingIsSentBeforeItIsCertified"),
+            bug(
+                    "has a key for each try",
+                    JOB,
+                    "endpoint, call.idempotencyKey(timer.id()),",
+                    "endpoint, call.idempotencyKey(timer.id() + call.tries()),",
+                    NEW_LEADER),
+            bug("stores no doubt before its try", CALL, "tries + 1, true,", "tries + 1, inDoubt,", NEW_LEADER),
+            bug("stays after its callback", JOB, "timer.remove(builder.writes()); tell(", "tell(", BACK_OFF),
+            bug("ignores Retry-After", JOB, "again.leastWaitMs() * 1000", "0", BACK_OFF),
+            bug("is never given up", JOB, "now >= endOf(call, endpoint)", "now < 0", BACK_OFF),
+            bug(
+                    "is retried without consent",
+                    "updates/outside/OutsideCommands.java",
+                    "query.inDoubtToo()",
+                    "true",
+                    RETRY),
+            bug(
+                    "is sent by a restored cluster",
+                    "across/outside/Endpoints.java",
+                    "saved.names(), micros",
+                    "saved.paused, micros",
+                    RESTORE),
+            bug(
+                    "is not doubted after a restore",
+                    JOB,
+                    "|| call.madeMicros() < endpoints.restoredMicros()",
+                    "",
+                    RESTORE),
+            bug(
+                    "forgets its owner",
+                    "across/message/Timer.java",
+                    "call.toBytes()), ownerHash,",
+                    "call.toBytes()), OptionalLong.empty(),",
+                    SPLIT),
+            bug(
+                    "waits for another endpoint",
+                    "updates/outside/Dialer.java",
+                    "loads.computeIfAbsent(endpoint,",
+                    "loads.computeIfAbsent(\"\",",
+                    SLOW),
+            bug(
+                    "waits for another customer",
+                    "updates/outside/EndpointLoad.java",
+                    "return endpoint.isForCustomers()",
+                    "return false",
+                    SLOW),
+            bug(
+                    "leaves its base path",
+                    "across/outside/CallRequest.java",
+                    "!leadsUp(path)",
+                    "true",
+                    "noPathLeavesItsEndpointAndARemovedOneFailsItsCalls"));
+
+    private OutsideBugs() {}
+
+    private static ScriptedBug bug(String how, String file, String right, String wrong, String method) {
+        return new ScriptedBug(
+                new PlantedBug("An outside call " + how, file, right, wrong), "OutsideCallsTest", method);
+    }
+}

@@ -1,0 +1,305 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.core.across.message.Timer;
+import dev.stillframe.core.across.message.TimerQuery;
+import dev.stillframe.core.across.message.Triage;
+import dev.stillframe.core.across.outside.CallQuery;
+import dev.stillframe.core.across.outside.EndpointChange;
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Endpoint;
+import dev.stillframe.core.runtime.host.OutsideReply;
+import dev.stillframe.core.runtime.host.OutsideRequest;
+import dev.stillframe.core.updates.submit.Command;
+import dev.stillframe.simulator.LinkFault;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedBackup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** P16, in the cases that the market's seeds meet seldom or never. */
+class OutsideCallsTest {
+    private static final String SOURCE = """
+            @Application(name = "shop", services = {Billing.class}) class Shop {}
+            record Ask(@ShardKey int id, String endpoint, String path) {}
+            @Service(name = "billing", shards = 2) class Billing {
+                static final Table<Integer, String> TOLD = Table.of("told", Integer.class, String.class).shardedByKey();
+                @Exposed public static void ask(Update cx, Ask ask) {
+                    cx.post(ask.endpoint(), ask.path(), "" + ask.id(), Billing::%1$s, ask.id());
+                }
+                @Exposed public static void hook(Update cx, Ask ask) {
+                    for (int i = 0; i < ask.id(); i++) { cx.webhook("hooks", ask.path(), "https://a.invalid", "", Billing::%1$s, ask.id()); }
+                }
+                public static void %1$s(Update cx, int id, Outcome<String> outcome) {
+                    String word = outcome instanceof Outcome.Failed<String> failed ? failed.code() : ((Outcome.Done<String>) outcome).value();
+                    cx.put(TOLD, id, cx.get(TOLD, id).orElse("") + word + ";");
+                }
+                @Exposed public static String told(Read cx, @ShardKey int id) { return cx.get(TOLD, id).orElse(""); }
+            }
+            """;
+    private static final byte[] JAR = TestJars.compile(SOURCE.formatted("heard"));
+    private static final OutsideReply OK = new OutsideReply.Answered(200, "ok");
+    private static final OutsideReply SILENCE = new OutsideReply.Unanswered("no reply came");
+    private static final OutsideReply DOWN = new OutsideReply.Unsent("no connection");
+
+    private final List<OutsideRequest> sent = new ArrayList<>();
+    private Stage stage = new Stage(JAR, 2);
+
+    @Test
+    void nothingIsSentBeforeItIsCertified() {
+        serve(60_000, _ -> OK);
+        Machine leader = stage.cluster.awaitLeader(groupOf(1));
+        Set<Integer> others = stage.cluster.nodes(node -> node != leader.node());
+        stage.cluster.network().add(LinkFault.lag(others, Set.of(leader.node()), 60_000));
+        List<Boolean> certified = new ArrayList<>();
+        List<Long> heights = new ArrayList<>();
+        stage.cluster.answerOutsideCallsWith(_ -> {
+            certified.add(leader.replica().status().height() >= heights.getFirst());
+            return OK;
+        });
+        stage.startUpdate(leader.node(), "billing.ask", argument(1, "cards", ""), null);
+        long blocks = leader.replica().tip().height();
+        while (heights.isEmpty()) {
+            stage.runFor(1);
+            if (leader.replica().tip().height() > blocks && hasBegunATry(leader)) {
+                heights.add(leader.replica().tip().height());
+            }
+        }
+        stage.runFor(1_000);
+        assertThat(certified).containsExactly(true);
+    }
+
+    private static boolean hasBegunATry(Machine leader) {
+        var state = leader.replica().tip().state();
+        return Timer.shards(state).stream()
+                .flatMap(shard -> Timer.all(state, shard))
+                .anyMatch(timer -> timer.call().tries() > 0);
+    }
+
+    @Test
+    void aNewLeaderTriesWithTheSameKeyAndRemembersTheDoubt() {
+        serve(60_000, _ -> sent.size() == 1 ? SILENCE : new OutsideReply.Answered(401, ""));
+        ask(1);
+        stage.cluster.await("the first try", () -> !sent.isEmpty());
+        Machine leader = stage.cluster.awaitLeader(groupOf(1));
+        leader.kill();
+        stage.runFor(2_000);
+        leader.start();
+        stage.runFor(6_000);
+        assertThat(sent).hasSize(2);
+        assertThat(keys()).hasSize(1);
+        assertThat(told(1)).isEqualTo("outcome_unknown;");
+    }
+
+    @Test
+    void triesBackOffHeedRetryAfterAndEnd() {
+        serve(10_000, request -> switch (request.body()) {
+            case "1" -> DOWN;
+            case "2" -> new OutsideReply.Answered(429, "", true, 6_000);
+            case "3" -> new OutsideReply.Answered(500, "");
+            case "4" -> new OutsideReply.Answered(402, "declined");
+            case "5" -> new OutsideReply.Answered(302, "");
+            default -> OK;
+        });
+        IntStream.rangeClosed(1, 6).forEach(this::ask);
+        stage.runFor(11_000);
+        assertThat(IntStream.rangeClosed(1, 6).mapToObj(this::told))
+                .containsExactly(
+                        "unavailable;", "unavailable;", "outcome_unknown;", "rejected:402;", "outcome_unknown;", "ok;");
+        assertThat(IntStream.rangeClosed(1, 6)
+                        .mapToLong(id -> sent.stream()
+                                .filter(request -> request.body().equals("" + id))
+                                .count()))
+                .containsExactly(4L, 2L, 4L, 1L, 1L, 1L);
+    }
+
+    @Test
+    void aRetryIsANewCallAndNeedsConsentAfterDoubt() {
+        serve(2_000, request -> request.body().equals("1") ? DOWN : SILENCE);
+        ask(1);
+        ask(2);
+        stage.runFor(4_000);
+        assertThat(calls(Triage.Verb.LIST_CALLS, false).stream()
+                        .flatMap(page -> page.path("calls").valueStream())
+                        .map(call -> call.path("state").asText()))
+                .containsExactlyInAnyOrder("failed", "unknown");
+
+        serve(2_000, _ -> OK);
+        calls(Triage.Verb.RETRY_CALLS, false);
+        stage.runFor(1_000);
+        assertThat(List.of(told(1), told(2))).containsExactly("unavailable;ok;", "outcome_unknown;");
+        calls(Triage.Verb.RETRY_CALLS, true);
+        stage.runFor(1_000);
+        assertThat(List.of(told(1), told(2))).containsExactly("unavailable;ok;", "outcome_unknown;ok;");
+        assertThat(keys()).hasSize(4);
+        assertThat(calls(Triage.Verb.LIST_CALLS, false))
+                .allMatch(page -> page.path("calls").isEmpty());
+    }
+
+    @Test
+    void aRestoredClusterIsPausedAndDoubtsItsCalls() {
+        serve(60_000, _ -> DOWN);
+        ask(1);
+        stage.runFor(500);
+        var backup =
+                new SimulatedBackup(stage.cluster, List.of(stage.cluster.awaitLeader(0), stage.cluster.awaitLeader(1)));
+        stage.cluster.await("the backup", backup::isFinished);
+        stage = new Stage(backup.restore(1, 7));
+        int before = sent.size();
+        answer(_ -> new OutsideReply.Answered(401, ""));
+        stage.runFor(8_000);
+        assertThat(sent).hasSize(before);
+        assertThat(stage.warnings()).anyMatch(warning -> warning.contains("endpoint resume cards"));
+
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.RESUME, ""));
+        stage.runFor(2_000);
+        assertThat(keys()).hasSize(1);
+        assertThat(told(1)).isEqualTo("outcome_unknown;");
+    }
+
+    @Test
+    void callsFollowASplitAndAMergeAndOutlastTheTimersCommand() {
+        serve(60_000, _ -> DOWN);
+        IntStream.range(0, 12).forEach(this::ask);
+        var all = new TimerQuery("", "", "", 0, Timer.Place.FIRST);
+        for (int group = 0; group < 2; group++) {
+            stage.cluster.triage(group, new Triage(Triage.Verb.CANCEL_TIMERS, all.toText()));
+        }
+        assertThat(stage.cluster
+                        .tryDeploy(0, TestJars.compile(SOURCE.formatted("renamed")), 1)
+                        .toString())
+                .contains("Failure", "heard");
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.PAUSE, "cards"));
+        reshard(8);
+        reshard(4);
+        answer(_ -> OK);
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.RESUME, "cards"));
+        stage.runFor(5_000);
+        assertThat(IntStream.range(0, 12).mapToObj(this::told)).containsOnly("ok;");
+        assertThat(keys()).hasSize(12);
+    }
+
+    @Test
+    void aSlowEndpointOrCustomerDelaysNoOther() {
+        serve(
+                60_000,
+                request -> request.endpoint().name().equals("cards")
+                                || request.customer().equals("quick")
+                        ? OK
+                        : SILENCE);
+        stage.cluster.setEndpoint(new Endpoint("cards", "http://cards.invalid", "", "", "", 500, 100, 2, 60_000));
+        stage.cluster.setEndpoint(new Endpoint("slow", "http://slow.invalid", "", "", "", 20_000, 100, 2, 60_000));
+        stage.cluster.setEndpoint(new Endpoint("hooks", "", "", "", "key", 20_000, 100, 16, 60_000));
+        for (int id = 100; id < 110; id++) {
+            stage.update(0, "billing.ask", argument(id, "slow", ""));
+        }
+        for (int id = 20; id < 26; id++) {
+            stage.update(0, "billing.hook", argument(id, "", "sluggish"));
+        }
+        stage.update(0, "billing.hook", argument(2, "", "quick"));
+        ask(1);
+        stage.runFor(500);
+        assertThat(List.of(told(1), told(2))).containsExactly("ok;", "ok;ok;");
+        assertThat(sent.stream().filter(request -> request.endpoint().name().equals("slow")))
+                .hasSizeBetween(2, 4);
+    }
+
+    @Test
+    void noPathLeavesItsEndpointAndARemovedOneFailsItsCalls() {
+        serve(60_000, _ -> DOWN);
+        for (String path : List.of(
+                "@b.invalid",
+                ".b.invalid",
+                "//b.invalid",
+                "/../a",
+                "/a/..",
+                "/%2E%2e/a",
+                "/..%2fa",
+                "/%252e%252e/",
+                "/..;/a",
+                "/a b",
+                "/a#b")) {
+            assertThat(stage.update(0, "billing.ask", argument(1, "cards", path))
+                            .code())
+                    .as(path)
+                    .isEqualTo("service_error");
+        }
+        assertThat(stage.update(0, "billing.ask", argument(1, "other", "")).code())
+                .isEqualTo("bad_request");
+        assertThat(sent).isEmpty();
+
+        stage.update(0, "billing.ask", argument(1, "cards", "/a..b/c?back=/../"));
+        stage.runFor(100);
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.REMOVE, "cards"));
+        stage.runFor(2_000);
+        assertThat(told(1)).isEqualTo("not_found;");
+    }
+
+    private void reshard(int shards) {
+        var command = new Command.ReshardService("billing", shards);
+        stage.cluster.await(
+                "the resharding",
+                () -> stage.administer(0, groupOfShard("billing-0"), command)
+                        .body()
+                        .path("stage")
+                        .asText()
+                        .equals("done"));
+    }
+
+    private void serve(long giveUpMs, Function<OutsideRequest, OutsideReply> provider) {
+        stage.cluster.setEndpoint(new Endpoint("cards", "http://cards.invalid", "", "", "", 500, 100, 64, giveUpMs));
+        answer(provider);
+    }
+
+    private void answer(Function<OutsideRequest, OutsideReply> provider) {
+        stage.cluster.answerOutsideCallsWith(request -> {
+            sent.add(request);
+            return provider.apply(request);
+        });
+    }
+
+    private List<JsonNode> calls(Triage.Verb verb, boolean consent) {
+        var command =
+                new Command.Messages(new Triage(verb, new CallQuery("", true, consent, 1, Long.MAX_VALUE).toText()));
+        return IntStream.range(0, 2)
+                .mapToObj(group -> stage.administer(0, group, command).body())
+                .toList();
+    }
+
+    private List<String> keys() {
+        return sent.stream().map(OutsideRequest::idempotencyKey).distinct().toList();
+    }
+
+    private int groupOf(int id) {
+        return Integer.parseInt(stage.read(0, "billing.told", "" + id)
+                .body()
+                .path("heights")
+                .fieldNames()
+                .next()
+                .substring(1));
+    }
+
+    private int groupOfShard(String shard) {
+        return stage.cluster.machine(0).replica().status().services().get(shard);
+    }
+
+    private void ask(int id) {
+        assertThat(stage.update(0, "billing.ask", argument(id, "cards", "/charges"))
+                        .outcome())
+                .isEqualTo("null");
+    }
+
+    private String told(int id) {
+        return stage.read(0, "billing.told", "" + id).body().path("result").asText();
+    }
+
+    private static String argument(int id, String endpoint, String path) {
+        return "{\"id\":%d,\"endpoint\":\"%s\",\"path\":\"%s\"}".formatted(id, endpoint, path);
+    }
+}
