@@ -8,8 +8,8 @@ package dev.stillframe.core.runtime.time;
 public final class Chores {
     private static final long PERIOD_MICROS = 20_000;
 
-    /** Further off than a few blocks, so that the thread seldom wakes for chores alone. */
-    private static final long LATEST_MICROS = 50_000;
+    /** Longer than any follower goes without an append, so that the thread seldom wakes for chores alone. */
+    private static final long LATEST_MICROS = 150_000;
 
     private final Timers timers;
     private boolean due = true;
