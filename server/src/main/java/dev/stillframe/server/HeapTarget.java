@@ -16,10 +16,10 @@ final class HeapTarget {
     private static final long BYTES_PER_LANE = 128 << 20;
 
     /**
-     * Recent snapshots outlive young collections, and each collection marks them all again. This much room for garbage makes
-     * those about as far apart as a snapshot lasts.
+     * Recent snapshots outlive young collections, and each collection marks them all again. But a leader lets go of most of
+     * those that it counts within a quarter of a second, so this much room for garbage keeps collections further apart.
      */
-    private static final int ROOM_PER_SNAPSHOT_BYTE = 10;
+    private static final int ROOM_PER_SNAPSHOT_BYTE = 2;
 
     /**
      * How far the target may rise for each collection. The threads that run updates pay for the first touch of each page, and on a
@@ -79,7 +79,7 @@ final class HeapTarget {
     /** The target after so many more collections. What is live gets its room at once, and garbage gets more step by step. */
     long next(long liveBytes, long snapshotBytes, long newCollections) {
         long wantedBytes = leastBytes(liveBytes)
-                + liveBytes / 2
+                + Math.min(liveBytes / 2, Math.max(2 * GROWTH_BYTES, liveBytes / 16))
                 + ROOM_PER_SNAPSHOT_BYTE * snapshotBytes / GROWTH_BYTES * GROWTH_BYTES;
         reachedBytes = Math.clamp(reachedBytes + newCollections * STEP_BYTES, leastBytes(liveBytes), wantedBytes);
         return reachedBytes;

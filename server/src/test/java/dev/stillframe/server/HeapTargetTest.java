@@ -15,7 +15,7 @@ class HeapTargetTest {
 
         assertThat(target.next(1000 * MIB, 256 * MIB, 0)).isEqualTo(before);
         assertThat(target.next(1000 * MIB, 256 * MIB, 2)).isEqualTo(before + 64 * MIB);
-        assertThat(target.next(1000 * MIB, 256 * MIB, 1000)).isEqualTo(before + (500 + 2560) * MIB);
+        assertThat(target.next(1000 * MIB, 256 * MIB, 1000)).isEqualTo(before + (500 + 512) * MIB);
     }
 
     @Test
@@ -28,7 +28,7 @@ class HeapTargetTest {
     @Test
     void roomThatIsNoLongerWantedGoesAtOnce() {
         long idle = target.next(0, 0, 0);
-        assertThat(target.next(1000 * MIB, 256 * MIB, 1000)).isGreaterThan(4000 * MIB);
+        assertThat(target.next(1000 * MIB, 256 * MIB, 1000)).isGreaterThan(2200 * MIB);
 
         assertThat(target.next(0, 0, 0)).isEqualTo(idle);
     }

@@ -22,7 +22,7 @@ final class LeadShedding {
             shedAt = now + PATIENCE_MICROS;
         } else if (now >= shedAt) {
             shedAt = now + GAP_MICROS;
-            held.forEach(life -> life.run(replica -> raftOf(replica).declineBriefly()));
+            held.forEach(life -> life.run(replica -> raftOf(replica).decline()));
             shedOne(held.stream()
                     .filter(life -> life.isRunning() && life.replica().isLeader())
                     .toList());

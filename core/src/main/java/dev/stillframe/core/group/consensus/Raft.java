@@ -275,14 +275,12 @@ public final class Raft {
         member.hung = on;
     }
 
-    /** As {@link #decline}, for a replica whose whole node is overloaded. Its leader will see when that is over. */
-    public void declineBriefly() {
-        member.becomeReluctant(Timing.BRIEF_RELUCTANCE_MICROS);
-    }
-
-    /** For a while, declines to be handed the lead, unless no other replica can take it. */
+    /** For a while, declines to be handed the lead, unless no other replica can take it. A shared node's leaders see for themselves whether it has room. */
     public void decline() {
-        member.becomeReluctant(isLeader() ? Timing.LEADERS_RELUCTANCE_MICROS : Timing.RELUCTANCE_MICROS);
+        member.becomeReluctant(
+                member.isHeld()
+                        ? Timing.BRIEF_RELUCTANCE_MICROS
+                        : isLeader() ? Timing.LEADERS_RELUCTANCE_MICROS : Timing.RELUCTANCE_MICROS);
     }
 
     /** Begins to hand the lead to a follower that has time for it. Returns false if it does not lead, or there is none. */
