@@ -58,7 +58,7 @@ final class HeapTarget {
         }
         if (majorCycles.getFirst().getCollectionCount() != cycles) {
             cycles = majorCycles.getFirst().getCollectionCount();
-            liveBytes = ProcessUsage.liveHeapBytes();
+            liveBytes = ProcessUsage.bytesLeftIn("ZGC Old Generation");
         }
         long collected = cycles + minorCycles.getFirst().getCollectionCount();
         long suited = Math.min(mostBytes, next(liveBytes, snapshotBytes, collected - collections));

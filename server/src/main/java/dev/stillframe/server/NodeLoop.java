@@ -83,7 +83,7 @@ final class NodeLoop {
     private final Owner owner = Owner.current();
     private final Standby standby = new Standby(this::takeTurns);
     private final InlineWorker log =
-            new InlineWorker(new ThreadWorker("log", loop::executeQuietly), loop, standby, this::isAtEase);
+            new InlineWorker(new ThreadWorker("log", loop::executeQuietly), loop, standby, this::mayKeepLogJob);
     private final CountDownLatch stopped = new CountDownLatch(1);
     private final KnownKeys knownKeys = new KnownKeys();
     private final LargeRuns largeRuns;
@@ -415,6 +415,10 @@ final class NodeLoop {
     /** All of a shared node's groups have a job at the same tick, and one after another those would take longer than the rest of a round. */
     private boolean mayKeepServiceJob() {
         return isAtEase() && !hasServiceJob();
+    }
+
+    private boolean mayKeepLogJob() {
+        return isAtEase() && !replicas.leadsSeveral();
     }
 
     private boolean isAtEase() {

@@ -323,6 +323,15 @@ public final class NodeReplicas {
         return timers.load().isAtEase();
     }
 
+    /** Whether it leads several groups, whose blocks would all wait while the thread waited for the disk. */
+    public boolean leadsSeveral() {
+        int leads = 0;
+        for (HostedReplica life : held) {
+            leads += life.isRunning() && life.replica().isLeader() ? 1 : 0;
+        }
+        return leads > 1;
+    }
+
     /** Hears that the thread has spent so long on a job of this seat's. */
     public void ranJob(int seat, long micros) {
         timers.load().workedUnseen(micros);

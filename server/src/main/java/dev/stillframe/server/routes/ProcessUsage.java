@@ -48,11 +48,16 @@ public record ProcessUsage(
 
     /** A minor collection leaves the old generation's garbage, so only ZGC's major ones count. */
     public static long liveHeapBytes() {
+        return bytesLeftIn("ZGC");
+    }
+
+    /** What the last major collection left in the pools whose names begin so. The young one has what was allocated meanwhile. */
+    public static long bytesLeftIn(String pools) {
         return ManagementFactory.getPlatformMXBeans(com.sun.management.GarbageCollectorMXBean.class).stream()
                 .filter(collector -> collector.getName().equals("ZGC Major Cycles"))
                 .flatMap(collector -> Stream.ofNullable(collector.getLastGcInfo()))
                 .flatMap(last -> last.getMemoryUsageAfterGc().entrySet().stream())
-                .filter(pool -> pool.getKey().startsWith("ZGC"))
+                .filter(pool -> pool.getKey().startsWith(pools))
                 .mapToLong(pool -> pool.getValue().getUsed())
                 .sum();
     }

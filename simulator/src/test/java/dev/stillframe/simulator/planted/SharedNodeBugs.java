@@ -113,6 +113,27 @@ final class SharedNodeBugs {
                     SCENARIO,
                     "otherGroupsBytesStandInForHeartbeatsButNotForEver"),
             bug(
+                    "scattered leads stay away",
+                    "group/consensus/Timing",
+                    "BRIEF_RELUCTANCE_MICROS = 15_000_000",
+                    "BRIEF_RELUCTANCE_MICROS = 600_000_000",
+                    SCENARIO,
+                    "aSaturatedNodeShedsAllLeadsButOneAndTakesThemBackOnlyOnceTheyFit"),
+            bug(
+                    "a thinned height skips the one before",
+                    "group/ledger/Ledger",
+                    "block.withoutState(blocks.get(i - 1))",
+                    "block.withoutState(oldest())",
+                    "dev.stillframe.core.group.ledger.LedgerTest",
+                    "olderHeightsKeepFewStatesAndWorkOutTheOthersAgain"),
+            bug(
+                    "merged keys go with the first of them",
+                    "updates/block/Receipts",
+                    "time = Math.max(time, ReceiptBatch.timeOf(row.value()));",
+                    "time = ReceiptBatch.timeOf(rows.getFirst().value());",
+                    "dev.stillframe.core.updates.block.ReceiptsTest",
+                    "keysThatComeOneInABlockAreMergedAndKeepAllOfTheirReceipts"),
+            bug(
                     "a saturated node keeps its leads",
                     "replica/LeadShedding",
                     "i > 0 &&",

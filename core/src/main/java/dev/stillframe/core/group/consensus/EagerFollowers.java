@@ -1,20 +1,25 @@
 package dev.stillframe.core.group.consensus;
 
 import dev.stillframe.core.base.cluster.Topology;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Chooses the followers that get each entry at once. Waking and syncing is most of what a follower costs, and a commit needs
- * only a quorum, so the rest get several entries at a time. If a commit is late, all get its entry, and whoever held it up
- * loses its place for a while.
+ * only a quorum, so the rest get several entries at a time. If a commit is late, all get its entry, and whoever holds up
+ * several in a row loses its place for a while.
  */
 final class EagerFollowers {
     private static final long LEAST_PATIENCE_MICROS = 5_000;
     private static final long PASSED_OVER_MICROS = 3_000_000;
 
+    /** One late commit is only jitter. If it cost a place, a shared node's groups would soon keep every follower's node awake. */
+    private static final int LATE_IN_A_ROW = 3;
+
     private final RaftMember member;
     private final List<Progress> followers;
     private final long[] passedOverUntil = new long[Topology.MOST_REPLICAS];
+    private final int[] heldUp = new int[Topology.MOST_REPLICAS];
     private int insisted = Raft.EVERY_FOLLOWER;
     private int chosen = Raft.EVERY_FOLLOWER;
 
@@ -48,6 +53,9 @@ final class EagerFollowers {
         if (timedIndex != 0 && member.commitIndex >= timedIndex) {
             usualMicros += (Math.min(now - timedSinceMicros, Timing.BATCH_MICROS) - usualMicros) / 8;
             timedIndex = 0;
+            if (!late) {
+                Arrays.fill(heldUp, 0);
+            }
             late = false;
         }
         if (timedIndex == 0 && member.entries.lastIndex() > member.commitIndex) {
@@ -65,7 +73,9 @@ final class EagerFollowers {
         }
         late = true;
         for (Progress follower : followers) {
-            if (has(chosen, follower.replica) && follower.matchIndex() < timedIndex) {
+            boolean owes = has(chosen, follower.replica) && follower.matchIndex() < timedIndex;
+            heldUp[follower.replica] = owes ? heldUp[follower.replica] + 1 : 0;
+            if (heldUp[follower.replica] >= LATE_IN_A_ROW) {
                 passedOverUntil[follower.replica] = now + PASSED_OVER_MICROS;
             }
         }

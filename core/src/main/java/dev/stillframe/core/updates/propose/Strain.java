@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 
 /**
  * Asks for fewer blocks while a shared node's thread is short of time. That one thread takes every group's blocks through their
- * rounds, and its work is mostly for each block, so halving them frees about a third of it. Each step is judged only by windows
+ * rounds, and halving them frees a sixth to a third of it. Each step is judged only by windows
  * that had one interval throughout, and the two limits are so far apart that no step calls for its own undoing.
  */
 public final class Strain {
@@ -14,8 +14,10 @@ public final class Strain {
 
     private static final long SAMPLE_MICROS = 50_000;
     private static final int FULL_PERCENT = 88;
-    private static final int STRAINED_PERCENT = 62;
-    private static final int RELIEVED_PERCENT = 40;
+    private static final int STRAINED_PERCENT = 72;
+    private static final int RELIEVED_PERCENT = 52;
+
+    private static final int IDLE_PERCENT = 20;
 
     /** One is only a collection or a checkpoint. */
     private static final int WINDOWS_FOR_A_STEP = 2;
@@ -77,7 +79,7 @@ public final class Strain {
         if (strainedWindows >= WINDOWS_FOR_A_STEP) {
             strainedWindows = 0;
             asked = full ? Crowd.JAMMED : present.denser();
-        } else if (relievedWindows >= WINDOWS_FOR_A_STEP || meanPercent < RELIEVED_PERCENT / 2) {
+        } else if (relievedWindows >= WINDOWS_FOR_A_STEP || meanPercent < IDLE_PERCENT) {
             relievedWindows = 0;
             asked = asked.isDenserThan(Crowd.MEDIUM) ? asked.thinner() : Crowd.NONE;
         }
