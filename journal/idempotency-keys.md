@@ -32,6 +32,29 @@ Each burst leaves an eighth of what was free, so four in a row leave nothing. Th
 own. The shares come from the tree's sizes, and only when the room is nearly full, so no update pays for a count. Estimating a
 whole shelf that way was a wrong guess: a quiet service was charged for the large rows in its neighbour's leaf.
 
+## Few keys in each block
+
+A row of its own costs a block's keys about 200 bytes. With many shards and short ticks most rows have one or two keys, so the room filled
+after nine minutes of an ordinary load.
+
+| Option | Why, or why not |
+|---|---|
+| A larger share of the heap | The memory is the cost, and the collector marks every row |
+| Add each block's keys to the shard's last row | The log holds whole rows, so each key would be logged many times |
+| Merge the rows in place, and search from the indexed height onward | No second entry in the index. But a row that has come from another group could hide a key, and that key's update would run twice |
+| **Once a second, replace the small rows with a new one** | The index finds it like any other, and its old entries are only wrong hints. That costs 14 bytes a key |
+
+Nothing is merged while the group takes part in a move or a resharding, which would copy those keys twice. A merged row has the latest
+time of its parts, so a key may last up to 2 s longer. A new leader's count of [each user's keys](../docs/limits.md#room-for-idempotency-keys) may miss the last second's.
+
+| Ten minutes of keys, from the rate at which they grew | Before | After |
+|---|--:|--:|
+| The peak's updates, simulated at 5 ms: `auth`'s group, MB | 113 | 74 |
+| The other eleven groups | 39 to 62 | 15 to 26 |
+| Four real groups at 750 updates a second: `auth`'s group | About 35, where it refused | 17 |
+
+No run lasted the 30 minutes. At scale 0.1 the benchmark's small heaps would begin to refuse logins at about 82 MB.
+
 ## Resharding
 
 Every heir got every key, for its whole time again, and a merge added the copies up. A receipt now keeps its shard key's hash:
