@@ -272,7 +272,8 @@ final class Replication implements Raft.Events {
             raft.insistOn(horizon.isCrowded() ? proposer.reproducers() | certifier.eager() : Raft.EVERY_FOLLOWER);
         }
         raft.expectEntries(horizon.isCrowded());
-        raft.keepLead(horizon.crowd() == Crowd.JAMMED || (certifier != null && certifier.wouldOverloadHeir()));
+        boolean strained = horizon.crowd() == Crowd.JAMMED || (certifier != null && certifier.wouldOverloadHeir());
+        raft.keepLead((strained && node.topology().isHeld(node.self())) || horizon.hasSlowRounds());
         raft.hearOfTerm(leaders.term(node.group()));
         node.timers().wakeIn(raft.turn());
         vouching.turn(proposer != null);

@@ -8,6 +8,20 @@ final class HealthBugs {
 
     static final List<ScriptedBug> ALL = List.of(
             bug(
+                    "a copy of an answered update hurries its group",
+                    "updates/propose/Proposer",
+                    "leading.replies().isAnswered(ticket)",
+                    "ticket == null",
+                    "ErasTest",
+                    "copiesOfAnAnsweredUpdateDoNotHurryALateGroup"),
+            bug(
+                    "a late group hands its lead back",
+                    "replica/Replication",
+                    "|| horizon.hasSlowRounds()",
+                    "",
+                    "SlowTimekeepersTest",
+                    "itsLeadReturnsOnlyOnceItIsPrompt"),
+            bug(
                     "a ping that is still out counts for nothing",
                     "runtime/health/Neighbour",
                     "return awaited.isEmpty() ?",
@@ -19,8 +33,8 @@ final class HealthBugs {
                     "runtime/health/Health",
                     "3 * majorityTripMicros(now)",
                     "0 * majorityTripMicros(now)",
-                    "LateGroupTest",
-                    "aLeaderWhoseFollowersHaveBecomeAsSlowKeepsItsPlace"),
+                    POOR_LINKS,
+                    "whereAllLinksAreSlowNobodyIsDemoted"),
             bug(
                     "one accuser is enough",
                     "runtime/health/Health",
@@ -59,8 +73,8 @@ final class HealthBugs {
             bug(
                     "slow timekeepers count as silent",
                     "runtime/frame/OrderGate",
-                    "heardAt + patienceMicros()",
-                    "0",
+                    "silentAt = heardAt + patienceMicros()",
+                    "silentAt = 0",
                     "SlowTimekeepersTest",
                     "noPageWithoutATokenFailsWhileItSharesItsNodes"),
             bug(
@@ -73,8 +87,8 @@ final class HealthBugs {
             bug(
                     "the era changes under a late group",
                     "runtime/frame/EraSearch",
-                    "&& !isAnyGroupLate()",
-                    "",
+                    "better != null && !isAnyGroupLate()",
+                    "better != null",
                     "SlowTimekeepersTest",
                     "norIfItsNodesAreItsOwnAndOneIsATimekeeper"),
             bug(
@@ -82,8 +96,8 @@ final class HealthBugs {
                     "runtime/frame/Cover",
                     "return all.count() > 1",
                     "return all.count() < 1",
-                    "SlowTimekeepersTest",
-                    "aPageThatIsRefusedForALostGroupNamesIt"));
+                    "LateGroupTest",
+                    "aFloodOfPagesThatNeedALostGroupIsToldSo"));
 
     private HealthBugs() {}
 

@@ -328,8 +328,8 @@ final class OrderBugs {
             bug(
                     "a reply gives distant timekeepers up",
                     "OrderGate",
-                    "patience / 8 + tripMicros",
-                    "patience / 8",
+                    "long overdueAt = overdueAt(heldSince);",
+                    "long overdueAt = overdueAt(heldSince); if (heldSince != NEVER) { return heldSince + patienceMicros() / 8; }",
                     "ErasTest",
                     "twoBusyGroupsWhoseRoundTripIs400MsAreReadTogetherAndSeldomDrawTheTimekeepers"),
             bug(

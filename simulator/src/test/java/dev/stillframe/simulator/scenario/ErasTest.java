@@ -6,6 +6,7 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Consistency;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedBackup;
@@ -97,6 +98,24 @@ class ErasTest {
         }
 
         assertThat(updates).map(update -> stage.await(update).code()).containsOnly("ok");
+    }
+
+    @Test
+    void copiesOfAnAnsweredUpdateDoNotHurryALateGroup() {
+        Stage stage = start(new Topology(3, 3).withReadersApart(1));
+        Set<Integer> late = Set.of(3, 4, 5);
+        stage.cluster.network().add(LinkFault.lag(late, stage.cluster.nodes(node -> !late.contains(node)), 900_000));
+        List<Stage.Reply> calls = new ArrayList<>();
+
+        for (int passed = 0; passed < 5_000; passed += 50) {
+            calls.add(stage.startUpdate(9, "front.note", 0, null));
+            calls.add(stage.startUpdateWithin(2_500, 9, "back.note", 0));
+            calls.add(stage.startRead(9, "front.page", 0));
+            stage.runFor(50);
+        }
+
+        assertThat(calls).map(call -> stage.await(call).code()).containsOnly("ok");
+        assertThat(stage.count(Counter.HOLDS_BY_CLOCK)).isZero();
     }
 
     @ParameterizedTest

@@ -122,6 +122,23 @@ class LateGroupTest {
     }
 
     @Test
+    void aFloodOfPagesThatNeedALostGroupIsToldSo() {
+        stage.cluster.group(1).forEach(Machine::pause);
+        stage.cluster.machine(READER).kill();
+        stage.runFor(2_000);
+        List<Stage.Reply> pages = new ArrayList<>();
+
+        for (int key = 0; key < 1_000; key++) {
+            pages.add(stage.startRead(0, "front.page", key));
+            stage.cluster.timeline().runFor(100);
+        }
+
+        assertThat(pages).map(page -> stage.await(page).code()).containsOnly("unavailable");
+        assertThat(pages).map(Stage.Reply::message).allMatch(message -> message.contains("g1"));
+        assertThat(pages).map(Stage.Reply::message).anyMatch(message -> message.contains("late or down"));
+    }
+
+    @Test
     void noOtherReplicaIsTriedWhileTheWholeGroupIsSlow() {
         stage.cluster.network().add(LinkFault.lag(LATE, LATE, 40_000));
         play(5_000);

@@ -126,6 +126,16 @@ class PoorLinksTest {
     }
 
     @Test
+    void whereAllLinksAreSlowNobodyIsDemoted() {
+        start(3, 20);
+
+        cluster.network().add(LinkFault.lag(cluster.nodes(_ -> true), cluster.nodes(_ -> true), 60_000));
+
+        shop.runFor(3_000);
+        assertThat(gauge(first + 1, "slow_nodes")).isZero();
+    }
+
+    @Test
     void aFrozenZoneCostsAtMostTwoSeconds() {
         start(7, 200);
 

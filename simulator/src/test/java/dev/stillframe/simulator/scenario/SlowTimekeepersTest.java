@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Answer;
-import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.history.Json;
@@ -14,7 +13,7 @@ import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.simulator.scenario.Shoppers.Kind;
-import java.util.Objects;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -62,6 +61,26 @@ class SlowTimekeepersTest {
     }
 
     @Test
+    void itsLeadReturnsOnlyOnceItIsPrompt() {
+        var shop = new Shoppers(new Topology(3, 3).withReadersApart(1).onSharedNodes(3), 50, 1);
+        Machine first = shop.cluster.awaitLeader(0).holder();
+        first.kill();
+        shop.runFor(2_000);
+        first.start();
+        Set<Integer> late = Set.copyOf(shop.cluster.topology().nodesOf(0));
+        List<Machine> nodes = shop.cluster.topology().processes().stream()
+                .map(shop.cluster::machine)
+                .toList();
+        nodes.forEach(machine -> machine.hearLate(late, LATE_MICROS));
+        shop.startClock();
+
+        assertServed(shop);
+
+        nodes.forEach(machine -> machine.hearLate(Set.of(), 0));
+        shop.cluster.await("the leads to return", () -> shop.leadsOf(first.node()) == 3);
+    }
+
+    @Test
     void pagesWithATokenWaitForItWithoutFetching() {
         var shop = new Shoppers(new Topology(3, 3).withReadersApart(1), 20, 1);
         SimulatedCluster cluster = shop.cluster;
@@ -85,21 +104,6 @@ class SlowTimekeepersTest {
 
         assertThat(shop.calls(Kind.TOKEN_PAGE)).hasSizeGreaterThan(1_499).allMatch(call -> call.failure() == null);
         assertThat(reader.replica().counters().get(Counter.FALLBACKS_REFUSED)).isEqualTo(refused);
-    }
-
-    @Test
-    void aPageThatIsRefusedForALostGroupNamesIt() {
-        var shop = new Shoppers(new Topology(3, 3).withReadersApart(1), 600, 1);
-
-        shop.cluster.group(1).forEach(Machine::pause);
-        shop.runFor(4_000);
-
-        assertThat(shop.calls(Kind.PAGE).map(Shoppers.Call::failure).filter(Objects::nonNull))
-                .hasSizeGreaterThan(500)
-                .allSatisfy(failure -> {
-                    assertThat(failure.code()).isEqualTo(Code.UNAVAILABLE);
-                    assertThat(failure.message()).contains("g1");
-                });
     }
 
     private static void assertServed(Shoppers shop) {

@@ -68,7 +68,7 @@ final class Handover {
             failures++;
             steadySinceMicros = now;
         }
-        Progress better = member.jammed && member.isHeld() && !member.isReader(member.self) ? null : better();
+        Progress better = member.keepsLead && !member.isReader(member.self) ? null : better();
         if (better == null) {
             steadySinceMicros = now;
         }

@@ -260,9 +260,9 @@ public final class Raft {
         member.busy = busy;
     }
 
-    /** While on, a shared node keeps the leads that it has won. A node that has just returned is too cold for them. */
+    /** While on, it does not hand the lead back to the usual replica, which may be too cold for it, or late to reach the timekeepers. */
     public void keepLead(boolean on) {
-        member.jammed = on;
+        member.keepsLead = on;
     }
 
     /** While on, it takes no entries. To its leader that is as if they were lost on the way. */

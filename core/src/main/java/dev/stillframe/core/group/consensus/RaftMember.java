@@ -37,8 +37,8 @@ final class RaftMember {
     /** Whether entries are expected to follow one another closely. */
     boolean busy;
 
-    /** Whether some node of the cluster can barely keep up. */
-    boolean jammed;
+    /** Whether a return of the lead to its usual replica would cost too much now. */
+    boolean keepsLead;
 
     private boolean abstaining;
 

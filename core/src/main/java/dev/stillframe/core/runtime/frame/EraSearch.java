@@ -1,8 +1,11 @@
 package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One term's part in keeping the cluster in a single era whose timekeepers answer. No promise rests on it. A leader searches if
@@ -11,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class EraSearch {
     static final long NEVER = Long.MAX_VALUE / 2;
+
+    private static final Logger LOG = LoggerFactory.getLogger(EraSearch.class);
 
     /** How far a round may exceed the time that the last ones took. */
     private static final long SILENCE_MICROS = 200_000;
@@ -73,6 +78,9 @@ final class EraSearch {
                     || register.usualMicros() > SILENCE_MICROS);
         }
         long silentAt = Math.max(gate.silentSince(), adoptedAt) + patience;
+        if (node.now() >= silentAt && eras.inUse().exists() && isAnyGroupLate()) {
+            silentAt += SILENCE_MICROS;
+        }
         if (node.timers().isDue(Math.min(silentAt, rivalSince + WAVE_MICROS) + jitterMicros)) {
             audit.stop();
             nearer = null;
@@ -146,7 +154,8 @@ final class EraSearch {
                 && gate.waitingCount() > 0
                 && !eras.hasRival()
                 && node.now() >= drawAt
-                && hasRested();
+                && hasRested()
+                && !isAnyGroupLate();
     }
 
     private void drawNearer() {
@@ -183,7 +192,15 @@ final class EraSearch {
         Era last = eras.highest();
         boolean contested = last.draws() > 0 && node.now() - adoptedAt < restMicros(last.draws() + 1);
         int draws = contested ? Math.min(last.draws() + 1, Era.MOST_DRAWS) : drawsAway ? 1 : 0;
-        adopt(new Era(last.number() + 1, node.host().random().nextLong() | 1, canvass.pick(), draws));
+        var era = new Era(last.number() + 1, node.host().random().nextLong() | 1, canvass.pick(), draws);
+        LOG.info(
+                "{} names the timekeepers of era {}: {}",
+                Topology.groupName(node.group()),
+                era.number(),
+                era.keepers().stream()
+                        .map(keeper -> node.topology().nodeName(keeper.node()))
+                        .toList());
+        adopt(era);
     }
 
     private void adopt(Era era) {

@@ -120,6 +120,11 @@ public final class Horizon {
         return table.isLagging(group);
     }
 
+    /** Whether its rounds take so long that a new leader's entry into the era would leave readers without a recent frame. */
+    public boolean hasSlowRounds() {
+        return register.tripMicros() > SealTable.LAG_MICROS;
+    }
+
     /** The latest seal of this replica's group that it has heard from anywhere. */
     public long ownSeal() {
         return table.sealed(node.group());

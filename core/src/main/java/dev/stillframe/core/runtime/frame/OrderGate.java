@@ -1,10 +1,13 @@
 package dev.stillframe.core.runtime.frame;
 
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One term's standing with the {@link Register}, which puts its updates in order with other groups' without hearing from them.
@@ -20,6 +23,7 @@ import java.util.PriorityQueue;
  * left an era, the first rule still holds there for as far as its {@link Pledge} reaches.
  */
 final class OrderGate {
+    private static final Logger LOG = LoggerFactory.getLogger(OrderGate.class);
     private static final long NEVER = EraSearch.NEVER;
     private static final long PROBE_MICROS = 100_000;
 
@@ -262,6 +266,10 @@ final class OrderGate {
                 && node.timers().isDue(heldSince + node.limits().micros(Limit.HOLD_MS) / 4 * 7 - waitBefore(heldSince));
     }
 
+    long waitedMicros(long heldSince) {
+        return waitBefore(heldSince) + node.now() - heldSince;
+    }
+
     /** Has it go alone in its next turn, which lets every reply out. */
     void hurry() {
         hurried = true;
@@ -291,6 +299,9 @@ final class OrderGate {
             hasty.remove();
         }
         if (state != State.ALONE && (isOnlyGroup() || node.timers().isDue(giveUpAt(heldSince)))) {
+            if (!isOnlyGroup()) {
+                LOG.info("{} goes on alone, since {}", Topology.groupName(node.group()), whyAlone());
+            }
             change(State.ALONE);
             low = lastStamp + 1;
             // Whatever has waited may start, even if a probe returns first. It arrived before any round that will
@@ -361,6 +372,18 @@ final class OrderGate {
         long silentAt = heardAt + patienceMicros();
         long hasteAt = hasty.isEmpty() ? NEVER : hasty.element().byMicros();
         return Math.clamp(Math.min(silentAt, hasteAt), overdueAt, overdueAt + longestTripMicros() - patienceMicros());
+    }
+
+    private String whyAlone() {
+        if (node.now() >= heardAt + patienceMicros()) {
+            return "the timekeepers are silent";
+        }
+        if (hurried) {
+            return "a reply would wait past its deadline for the timekeepers";
+        }
+        return !hasty.isEmpty() && node.now() >= hasty.element().byMicros()
+                ? "an update would wait past its deadline for the timekeepers"
+                : "the timekeepers take too long to answer it";
     }
 
     /** An update's two waits together must leave it time to commit, but the second may be as long as rounds are by now. */

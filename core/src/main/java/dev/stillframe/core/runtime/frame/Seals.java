@@ -141,6 +141,11 @@ public final class Seals {
         return gate.isOverdue(stores.heldSince());
     }
 
+    /** How long the oldest held reply's update has waited for the timekeepers in all, while the hold is overdue. */
+    public long waitedMicros() {
+        return gate.waitedMicros(stores.heldSince());
+    }
+
     /** Gives up the timekeepers for now, and with them the reads that join this group with others. */
     public void endHold() {
         gate.hurry();

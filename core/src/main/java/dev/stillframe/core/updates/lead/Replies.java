@@ -44,12 +44,16 @@ public final class Replies {
         long deadlineAt;
         boolean proposed;
 
+        /** The time that its first copy allowed. */
+        final int allowedMicros;
+
         @Nullable
         Settled reply;
 
         Taken(Ticket ticket) {
             this.waiting = ticket;
             this.deadlineAt = ticket.deadlineAt();
+            this.allowedMicros = Math.clamp(ticket.forward().allowedMicros(), 0, Integer.MAX_VALUE);
         }
     }
 
@@ -198,6 +202,15 @@ public final class Replies {
         return response instanceof Answer answer ? HeapBytes.of(answer.json().length) : 0;
     }
 
+    /** Whether it is a further copy of a command whose reply is on its way, as that is for long from a late group. */
+    public boolean isAnswered(Ticket ticket) {
+        return answered.contains(ticket.attempt());
+    }
+
+    private boolean isAnswered(Taken command) {
+        return command.waiting != null && isAnswered(command.waiting);
+    }
+
     public int heldCount() {
         return held.size();
     }
@@ -215,14 +228,18 @@ public final class Replies {
         if (!held.isEmpty() && hold.isHoldOverdue() && node.timers().isDue(searchAt)) {
             searchAt = node.now() + SEARCH_MICROS;
             node.timers().wakeAt(searchAt);
-            if (held.stream().anyMatch(reply -> reply.stamp() <= ownSeal && isLastChanceOf(reply.taken()))) {
+            if (held.stream().anyMatch(reply -> reply.stamp() <= ownSeal && isLastChanceOf(reply.taken(), hold))) {
                 hold.endHold();
             }
         }
     }
 
-    private boolean isLastChanceOf(Taken command) {
-        return command.deadlineAt <= node.now() && node.now() < command.deadlineAt + LISTENING_MICROS;
+    /** One that has spent most of its time on other things is no reason to fail every read that joins this group with another. */
+    private boolean isLastChanceOf(Taken command, Seals hold) {
+        return command.deadlineAt <= node.now()
+                && node.now() < command.deadlineAt + LISTENING_MICROS
+                && command.allowedMicros <= 2 * hold.waitedMicros()
+                && !isAnswered(command);
     }
 
     /** Forgets commands as a block forgets their receipts. */

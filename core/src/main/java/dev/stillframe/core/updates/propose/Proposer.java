@@ -295,7 +295,7 @@ public final class Proposer {
             // It changes nothing, so it has no place in the order.
             turnstile.pass(start);
         } else if (forward.command() instanceof Command.Call || forward.command() instanceof Command.Recall) {
-            leading.admit(start, ticket.deadlineAt());
+            leading.admit(start, leading.replies().isAnswered(ticket) ? Long.MAX_VALUE : ticket.deadlineAt());
         } else {
             leading.admitChange(start);
         }

@@ -1,0 +1,67 @@
+# Judging health by comparison
+
+## The problem
+
+At the peak, a leader that lost a fifth of its packets cost [19 bad seconds](bad-day.md), and a group that was 900 ms late cost 21. Both came from judging by a fixed time.
+
+- The lossy leader judged itself, by its last round trip, so one prompt echo cleared it. Its late heartbeats made its followers more patient, and it won each election that it caused. With
+  crawling links its hand-over was stuck behind its own blocks (bug 251).
+- The late group gave up the timekeepers after 750 ms, though they answered. No page could then join it with another group, and most were refused as `overloaded`.
+
+## An ill node
+
+Only the last option was built.
+
+| Option | Why, or why not |
+|---|---|
+| The leader judges itself by its slowest trips, and abstains for longer each time | Its verdict and its hand-over must cross the links that are the trouble |
+| Each follower drops a slow leader by itself | One bad link would start elections. Followers decide at different moments, and each refuses the others' votes meanwhile |
+| Ping all the time | It would save the 130 to 300 ms until an alarm. But 840 separate nodes would send 120 messages a second each, for nothing |
+| **On an alarm all time their trips, and a node that a majority finds slow is treated as dead for 400 ms** | An ordinary election follows, which needs nothing from the ill node. One verdict serves all of a process's groups, its place as reproducer, and its place as timekeeper |
+
+It replaces `RoundTrips`, the leader's abstention, its ten minutes of reluctance for slow links, and the exception for starved shared nodes. To Raft a shunned leader is only lost messages, so
+no quorum depends on a verdict. `RandomFaultsTest` gives replicas random opinions, and the random and market runs have links that stall and crawl as TCP's do.
+
+Three kinds of slowness must not count, since they would follow the lead: a thread that stood still, which each ping reports; a link that is full; and mere silence, which the timeouts
+handle. Should trouble follow the lead all the same, demotions come after 1, 4, 16, 64 and 256 s.
+
+These are simulated: 2 groups of 3 on shared nodes, 200 updates a second, a fifth of the leader's packets lost, and 12 seeds.
+
+| Rule | It had lost the lead for good after, at worst |
+|---|--:|
+| An alarm only if a majority's echo is late, and two late pings to suspect (one seed) | Over 2 s |
+| An alarm for any late echo, which each late ping renews | 1.8 s |
+| And one echo that is 100 ms too late is enough | 0.9 s |
+
+Readers get no verdict. They already race their sources, and a far node that is ill to its peers may be a reader's nearest.
+
+## A late group
+
+| Change | What showed the need |
+|---|---|
+| It waits up to 1.5 s for timekeepers that it still hears of | Patience that follows the last rounds was tried earlier. The first late round has none before it, and 542 pages failed in a simulated 10 s at 1.2 s |
+| No two timekeepers share one set of nodes, and no era changes by choice while a group is late | A late group takes two trips to enter an era. At 1.2 s that failed 1,592 to 2,182 of about 4,700 simulated pages, and now none |
+| A copy of an answered update has no deadline worth going alone for | Senders repeat an update while its reply is on the way, each time with less time left. That cost 12 bad seconds on real processes, and now none. The simulator's short updates had not shown it |
+| A late leader does not hand the lead back | A new leader takes the same two trips |
+| Pages with a token wait for it in a room of their own, in order | They had 512 places, and then fetched from the late group. By estimate the peak needs 1,000 |
+
+The price: a leader that hears the others but is not heard cannot be told from a late one, so its updates wait 1.5 s in place of 0.75 s, unless their deadlines are shorter.
+
+## On real processes
+
+Each figure is one run of `bench`, with the faults of `workloads/bad-day.toml`, and gives bad seconds. No page was wrong.
+
+| Cluster and pages a second | Code | Lossy leader | Late group | Lost zone |
+|---|---|--:|--:|--:|
+| 12 groups of 7 at 60,000, on 28 quiet cores | `78191efe` | 19 | 21 | 11 |
+| The same, on a noisy virtual machine | `bd0476ab`, in which copies still hurried the late group | 1 | 17 | 1 |
+| 12 groups of 3 at 1,500, on four cores | With that mended | 0 | 0 | |
+
+The zone's 1 counts only its loss. The 11 also counted its return.
+
+## What is left
+
+- A cold successor. With four cores for five processes, the lead left the lossy node at once, and its successor then compiled for 20 s. Starved nodes also excuse each other, so the verdict took 14 s.
+- An election in a late group costs about 1.2 s of slow pages in the simulator. So does the forced loss of its timekeepers.
+- Two replicas cannot tell which is ill. Nor is a node demoted if the group has no majority without it.
+- The timeouts that follow lateness, `SlowLeaderTimeout` and the timing of followers before a hand-over were not measured with the new rule on and themselves off.
