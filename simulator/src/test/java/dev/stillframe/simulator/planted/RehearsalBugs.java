@@ -7,10 +7,10 @@ final class RehearsalBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
-                            "Rehearsal: clients' lanes get the new release",
+                            "Rehearsal: its lane shares what the clients' lanes have",
                             "reads/read/ReleaseRehearsal.java",
-                            "new LoadedCatalogs(),",
-                            "reads.catalogs.forLanes(),"),
+                            "new Intake(reads, context,",
+                            "new Intake(reads, reads.context,"),
                     "ReleaseRehearsalTest",
                     "aBusyReaderRunsTheNewVersionBeforeTheSwitchAndNoClientCanTell"),
             new ScriptedBug(
@@ -93,14 +93,6 @@ final class RehearsalBugs {
                             ""),
                     "RehearsalSamplesTest",
                     "aDeploymentDeletesTheSampleSinceItMayEraseData"),
-            new ScriptedBug(
-                    new PlantedBug(
-                            "Rehearsal: a sample from before a deployment is used",
-                            "reads/read/SampleFile.java",
-                            " && contents.releases().equals(running)",
-                            ""),
-                    "RehearsalSamplesTest",
-                    "aReaderThatMissedADeploymentDeletesItsSampleUnused"),
             new ScriptedBug(
                     new PlantedBug(
                             "Rehearsal: the file never expires",

@@ -78,9 +78,10 @@ class RehearsalSamplesTest {
     void aDeploymentDeletesTheSampleSinceItMayEraseData() {
         saveASample();
         stage.cluster.deploy(timesOf(3), 1);
-        stage.runFor(11_000);
-
+        stage.runFor(500);
         assertThat(reader.drive().disk().list()).doesNotContain(FILE);
+
+        assertOnlyLaterReadsAreKept();
     }
 
     @Test
@@ -102,6 +103,10 @@ class RehearsalSamplesTest {
         stage.runFor(310_000);
         assertThat(reader.drive().disk().list()).doesNotContain(FILE);
 
+        assertOnlyLaterReadsAreKept();
+    }
+
+    private void assertOnlyLaterReadsAreKept() {
         serve(reader, 7, 21_000);
         reader.kill();
         start();

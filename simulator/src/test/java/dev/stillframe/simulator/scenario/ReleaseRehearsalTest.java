@@ -57,7 +57,12 @@ class ReleaseRehearsalTest {
     @Test
     void aBusyReaderRunsTheNewVersionBeforeTheSwitchAndNoClientCanTell() {
         List<String> lines = logLines();
+        reader.kill();
+        reader.start();
+        stage.cluster.awaitReady();
         makeBusy();
+        stage.runFor(10);
+        long before = generalReads();
         List<Response> deployed = deploy(version(2, "cx.log(\"new\");"));
         serveUntil(() -> rehearsed() > 100);
         stage.runFor(5);
@@ -65,11 +70,13 @@ class ReleaseRehearsalTest {
         assertThat(deployed).isEmpty();
         assertThat(replies).allMatch(reply -> reply.outcome().equals("11"));
         assertThat(reader.replica().counters().get(Counter.READS)).isEqualTo(replies.size());
+        assertThat(generalReads()).isEqualTo(before);
         assertThat(lines).isEmpty();
 
         serveUntil(() -> !deployed.isEmpty());
         assertThat(deployed).singleElement().isInstanceOf(Answer.class);
         stage.awaitOutcome(READER, "front.page", 1, "22");
+        assertThat(lines).contains("new");
     }
 
     @Test

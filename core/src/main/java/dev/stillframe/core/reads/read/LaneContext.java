@@ -9,9 +9,21 @@ import dev.stillframe.core.runtime.metrics.Counters;
  * The code that some lanes run, and all that running it leaves behind. A node's lanes share one. The lane that rehearses a release has
  * another, so nothing that it computes, keeps or stalls can reach a client. Both are of the same classes, since the JVM would discard
  * the serving lanes' compiled code at the first sight of a new one.
+ *
+ * @param oddCode that of the groups with odd numbers. It differs only while a rehearsal plays the moment of the switch
  */
 record LaneContext(
-        LoadedCatalogs code, Reuse reuse, Watchdog watchdog, RecentReads recent, Counters counters, ServiceLog log) {
+        LoadedCatalogs code,
+        LoadedCatalogs oddCode,
+        Reuse reuse,
+        Watchdog watchdog,
+        RecentReads recent,
+        Counters counters,
+        ServiceLog log) {
+    LoadedCatalogs codeOf(int group) {
+        return group % 2 == 0 ? code : oddCode;
+    }
+
     StalledCalls stalls() {
         return watchdog.stalls;
     }

@@ -5,6 +5,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.LoadedCatalogs;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.state.Entry;
 import dev.stillframe.core.group.state.PageMiss;
@@ -92,7 +93,9 @@ final class LaneSource implements Source {
         Loan loan = loanOf(group, frame);
         long height = loan != null ? loan.height() : cursor.heightAt(group, frame);
         Decoder row = find(group, DEPLOYMENT_KEY, DEPLOYMENT_KEY.length, frame);
-        Catalog catalog = height < 0 || row == null ? null : catalog(row == NO_ROW ? null : row.raw(row.remaining()));
+        Catalog catalog = height < 0 || row == null
+                ? null
+                : catalogIn(context.codeOf(group), row == NO_ROW ? null : row.raw(row.remaining()));
         if (catalog == null) {
             return null;
         }
@@ -202,7 +205,11 @@ final class LaneSource implements Source {
 
     @Override
     public @Nullable Catalog catalog(byte @Nullable [] deployment) {
-        Catalog catalog = context.code().ifLoaded(deployment);
+        return catalogIn(context.code(), deployment);
+    }
+
+    private @Nullable Catalog catalogIn(LoadedCatalogs code, byte @Nullable [] deployment) {
+        Catalog catalog = code.ifLoaded(deployment);
         if (catalog != null) {
             lastCatalog = catalog;
             remember();

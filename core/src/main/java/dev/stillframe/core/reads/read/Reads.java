@@ -123,6 +123,7 @@ public final class Reads {
         this.assignments = new Assignments(node);
         this.context = new LaneContext(
                 catalogs.forLanes(),
+                catalogs.forLanes(),
                 new Reuse(store),
                 new Watchdog(node),
                 new RecentReads(node),

@@ -39,6 +39,7 @@ public final class ReleaseRehearsal {
     private static final long BACKLOG_MICROS = 15_000;
 
     private static final int FEW_QUEUED = 16;
+    private static final int MIXED_READS = 48;
 
     /** One release's rehearsal. */
     private static final class Run {
@@ -51,6 +52,10 @@ public final class ReleaseRehearsal {
         final Map<Homes, Placement> placements = new HashMap<>();
 
         List<Request> reads = List.of();
+        /** For half of the groups, in a pass that is {@link #mixed}. */
+        final Map<Homes, Placement> oddPlacements = new HashMap<>();
+
+        boolean mixed;
         int deployer;
         long lapsesAt;
         int next;
@@ -81,6 +86,7 @@ public final class ReleaseRehearsal {
         this.reads = reads;
         this.node = reads.node;
         this.context = new LaneContext(
+                new LoadedCatalogs(),
                 new LoadedCatalogs(),
                 new Reuse(reads.store, results),
                 new Watchdog(node),
@@ -164,7 +170,9 @@ public final class ReleaseRehearsal {
         if (unanswered == 0 && current.next >= current.reads.size() && node.now() >= current.pace.nextAt()) {
             beginPass(current, lane);
         }
-        context.code().copy(reads.context.code(), catalog -> with(catalog, loaded, current));
+        context.code().copy(reads.context.code(), catalog -> with(catalog, loaded, current.placements));
+        Map<Homes, Placement> odd = current.mixed ? current.oddPlacements : current.placements;
+        context.oddCode().copy(reads.context.code(), catalog -> with(catalog, loaded, odd));
         if (reads.queuedCount() > Math.max(FEW_QUEUED, current.perSecond * BACKLOG_MICROS / 1_000_000)) {
             current.pace.giveWay(node.now());
         }
@@ -179,10 +187,18 @@ public final class ReleaseRehearsal {
         }
     }
 
-    /** Each pass through the sample begins as the switch will: with new placements, for which nothing has been learnt or kept. */
+    /**
+     * Each pass through the sample begins as the switch will: with new placements, for which nothing has been learnt or kept. Every other
+     * pass is short, and has the groups disagree, as they will for a moment. Otherwise the first read that then leaves compiled code for the
+     * general engine would make the JVM discard all that it has compiled.
+     */
     private void beginPass(Run current, Intake lane) {
         reads.catalogs.expect(current.release);
-        current.reads = reads.context.recent().list();
+        List<Request> sample = reads.context.recent().list();
+        current.mixed = !current.mixed;
+        current.reads =
+                current.mixed ? sample.subList(Math.max(0, sample.size() - MIXED_READS), sample.size()) : sample;
+        current.oddPlacements.clear();
         current.next = 0;
         current.placements.clear();
         forgetCode(lane);
@@ -190,12 +206,13 @@ public final class ReleaseRehearsal {
 
     private void forgetCode(Intake lane) {
         context.code().clear();
+        context.oddCode().clear();
         lane.post(() -> lane.lane().forgetCode());
     }
 
     /** Its shards count their own calls. */
-    private Catalog with(Catalog live, Placement loaded, Run current) {
-        return live.with(current.placements.computeIfAbsent(
+    private Catalog with(Catalog live, Placement loaded, Map<Homes, Placement> placements) {
+        return live.with(placements.computeIfAbsent(
                 live.homes(),
                 homes -> new Placement(
                                 loaded.release(),

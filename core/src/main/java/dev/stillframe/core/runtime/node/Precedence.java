@@ -19,6 +19,8 @@ public final class Precedence {
     public static final long HOLD_MICROS = 2_000_000;
 
     private static final int REST_PER_WORK = 9;
+    private static final int REST_PER_JUDGING = 2;
+    private static final long LONGEST_JUDGING_MICROS = 50_000;
 
     /** A longer step has stalled, or its machine was paused. */
     private static final long LONGEST_STEP_MICROS = 400_000;
@@ -28,7 +30,20 @@ public final class Precedence {
 
     private final Map<Integer, Long> behindUntil = new ConcurrentHashMap<>();
     private final AtomicLong givingWayUntil = new AtomicLong(Long.MIN_VALUE);
+    private final AtomicLong judgesAgainAt = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong restingUntil = new AtomicLong(Long.MIN_VALUE);
+
+    /**
+     * Whether a leader may now take a step in judging a jar. That holds up the replicas' thread, and all the groups that the process leads
+     * are asked at once, so each step is followed by a longer pause.
+     */
+    public boolean admitsJudging(long now) {
+        return now >= judgesAgainAt.get();
+    }
+
+    public void judgingTook(long micros, long now) {
+        judgesAgainAt.set(now + REST_PER_JUDGING * Math.min(micros, LONGEST_JUDGING_MICROS));
+    }
 
     public void giveWay(int group, long now) {
         behindUntil.put(group, now + HOLD_MICROS);

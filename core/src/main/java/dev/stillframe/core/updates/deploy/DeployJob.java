@@ -28,11 +28,13 @@ import dev.stillframe.core.group.catalog.ReturnedRows;
 import dev.stillframe.core.group.catalog.RivalReleases;
 import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.group.catalog.TypeRecovery;
+import dev.stillframe.core.group.ledger.AppliedBlock;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Refusal;
+import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.updates.block.Item;
 import dev.stillframe.core.updates.lead.BlockBuilder;
 import dev.stillframe.core.updates.lead.Job;
@@ -48,6 +50,12 @@ import org.jspecify.annotations.Nullable;
 public final class DeployJob implements Job {
     /** A reply that says why must reach the deployer before it stops waiting. */
     private static final long REPLY_MICROS = 2_000_000;
+
+    /** A shorter step, as in a small application or while it only waits, needs no pause. */
+    private static final long LONG_STEP_MICROS = 5_000;
+
+    /** In a group whose blocks are further apart, no client would notice the stall. */
+    private static final long BUSY_BLOCK_MICROS = 50_000;
 
     private final LeaderContext leading;
     private final Rereads rereads;
@@ -104,7 +112,7 @@ public final class DeployJob implements Job {
                 builder.reply(ticket, new Answer(new byte[0]));
                 return true;
             }
-            return (activating || turn.isOver(builder)) && proceed(builder);
+            return activating ? proceed(builder) : turn.isOver(builder) && proceedInTurn(builder);
         } catch (Refusal e) {
             builder.refuse(ticket, e.failure());
             return true;
@@ -123,6 +131,28 @@ public final class DeployJob implements Job {
             throw new Refusal(
                     Code.UNAVAILABLE, Topology.groupName(leading.node().group()) + " has stopped waiting for it");
         }
+    }
+
+    /** Groups must activate together, but may judge one after another. */
+    private boolean proceedInTurn(BlockBuilder builder) {
+        Node node = leading.node();
+        long beganAt = node.host().monotonicMicros();
+        if (!node.precedence().admitsJudging(beganAt) && isBusy()) {
+            builder.want();
+            return false;
+        }
+        boolean done = proceed(builder);
+        long endedAt = node.host().monotonicMicros();
+        if (endedAt - beganAt >= LONG_STEP_MICROS) {
+            node.precedence().judgingTook(endedAt - beganAt, endedAt);
+        }
+        return done;
+    }
+
+    private boolean isBusy() {
+        AppliedBlock oldest = leading.ledger().oldest();
+        AppliedBlock tip = leading.ledger().tip();
+        return (tip.height() - oldest.height()) * BUSY_BLOCK_MICROS > tip.stamp() - oldest.stamp();
     }
 
     private boolean proceed(BlockBuilder builder) {
