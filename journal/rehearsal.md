@@ -42,3 +42,40 @@ What a rehearsal buys is that pages are refused or served elsewhere meanwhile, a
 | Six optimising threads in place of two | No quicker on two cores, where they take the lanes' time whenever code is compiled again. [They help on more cores](cold-starts.md) |
 | Less inlining | Full after 6 s in place of 9, but [a warm page costs a sixth more](engine.md) |
 | Fewer loop optimisations | Full after 7 s. Not kept, since its price for a warm page was lost in the noise |
+
+## Ready means warm
+
+A rolling restart still cost pages: a reader called itself ready after 10 s, warm or not, and the other was then stopped. These are single runs that restart only the
+two readers, each on one crowded core, under 3,000 pages a second.
+
+| Step | Bad seconds | Compiled methods discarded in the first second of real calls |
+|---|--:|--:|
+| Before, in `rolling-restart-fails-pages`, at the readers' turns | 13, until the run ended | |
+| It rehearses for up to 40 s, and then takes a rising share of real calls before it is ready | 10 | 81 |
+| The rehearsal also has updates' reads, fresh reads, traces and HTTP/2, and the compilers must rest for 1.5 s | 0 | 44 |
+
+The 81 included the generated code of nearly every method and table, since each inlines two branches that only an update's read or a late feed takes. The 44 were
+nearly all in HTTP and the chain's opening. Leaders send their updates' reads to one reader, so without the sample of those, the other would meet its first just as it got the whole load.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How does a restart wait for the ramp? | The port opens first, and `ready` follows | The next reader lingers after its signal: that needs a message between readers, and outlasts some supervisors' patience |
+| How long is a sample kept? | Five minutes in memory and five more on disk, and never across a deployment | Until an erasure names a field: a row that a user deletes has no such event |
+| With no other reader serving | It stops once it could carry the load, or after 10 s | To wait until warm: every second is then a bad one |
+| A voter | It is not ready while it uses 70% of its cores in a busy cluster, for at most 30 s | To wait for its compilers: on many cores they work for minutes, and harm nobody |
+
+Voters rehearse nothing. The follower that reproduces every block took over the leads with no bad second. The failures came when the next stop followed at once, and left
+the leads to a node that was still compiling on its only core. At the peak no voter's turn had cost a bad second, and to run blocks again on five more followers would add
+their compilers to a new cluster's worst minute.
+
+| At `e4b84be3` or just after, once each, beside other work | Bad seconds | Before | Target |
+|---|--:|--:|--:|
+| `rolling-restart-fails-pages`. Its 80 s now end during the first reader's turn | 1 | 30 | 0, and the script allows 2 |
+| A rolling restart at the peak, whose 135 s ended before the second reader's turn | 15 | 3, on idle cores | 0 |
+| `cold-restart-under-load` | 54 | 50 | 20 |
+
+At the peak, calls failed at a rollback's switch that met the first stop, at one voter's stop, in 20 s during which all pages were slow for no known reason, and when the first reader stopped. The other reader then
+lacked connections and lanes for twice its load. No call failed as the first returned.
+
+**A cold restart gained nothing.** On one crowded core a JVM takes 6 s to start, and the voters 8 s more to recover. Until a reader opens its port, the whole load then falls on those cold voters, which must
+also fill the readers' stores. So readers have their rows only after about 23 s, and still need 25 s of compiling. It was not run at the peak.
