@@ -2,8 +2,10 @@ package dev.stillframe.system;
 
 import static dev.stillframe.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.cluster.Backup;
+import dev.stillframe.cluster.BackupRun;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.FreePorts;
@@ -164,7 +166,7 @@ class BackupTest {
     }
 
     @Test
-    void noneIsTakenByAClusterFileThatLacksAGroup() throws IOException {
+    void aClusterFileThatLacksAGroupGivesAWholeBackupOrNone() throws IOException {
         var plan = TestCluster.plan(1, 1).withFirstPort(FreePorts.find(4));
         try (TestCluster cluster = TestCluster.start(plan, dir.resolve("growing"))) {
             Path folder = cluster.folder().path();
@@ -177,9 +179,17 @@ class BackupTest {
             Cli.run("group", "add", "--cluster", folder).output();
             Cli.run("move", "cell-0", "g1", "--cluster", folder).output();
 
-            assertThat(Cli.run("backup", dir.resolve("partial"), "--cluster", stale)
-                            .complaint())
-                    .contains("lacks a group");
+            // As when the command could not ask the nodes, or the group was added just after it had.
+            assertThatThrownBy(() -> BackupRun.take(ClusterFolder.open(stale), dir.resolve("partial")))
+                    .hasMessageContaining("lacks a group");
+            assertThat(dir.resolve("partial/backup.toml")).doesNotExist();
+
+            Cli.run("backup", dir.resolve("whole"), "--cluster", stale).output();
+            Backup whole = Backup.open(dir.resolve("whole"));
+            assertThat(whole.topology().groupNumbers()).containsExactly(0, 1);
+            assertThat(whole.finish())
+                    .as("every state is sound, with no message in flight")
+                    .isZero();
         }
     }
 
