@@ -56,11 +56,17 @@ Each figure is one run of `bench`, with the faults of `workloads/bad-day.toml`, 
 | 12 groups of 7 at 60,000, on 28 quiet cores | `78191efe` | 19 | 21 | 11 |
 | The same, on a noisy virtual machine | `bd0476ab`, in which copies still hurried the late group | 1 | 17 | 1 |
 | 12 groups of 3 at 1,500, on four cores | With that mended | 0 | 0 | |
+| 12 groups of 7 at 60,000, on 32 cores beside idle-priority work; late for 16 s, lossy for 12 s | With that mended | 1 | 10 | |
 
-The zone's 1 counts only its loss. The 11 also counted its return.
+The zone's 1 counts only its loss. The 11 also counted its return. In the last run the lossy node had lost its leads after about 1 s.
+
+**The late group misses its target of 2 at the peak.** It never went alone there, and its worst second had 79% good pages, where it had almost none before. Of about 52,000 failed calls, 40,410 got no
+connection in the generator, and 9,074 were `overloaded`. The likely cause is that each update holds a connection of its own, and thousands then wait for 2 s. That was not traced.
 
 ## What is left
 
+- Slow updates must not use up connections. And just after its lateness had ended, the late group named a new era, in a second that was bad. Why is not known.
+- Updates that find too many waiting for a late group are still refused as `overloaded`, with the reason `waiting_calls`.
 - A cold successor. With four cores for five processes, the lead left the lossy node at once, and its successor then compiled for 20 s. Starved nodes also excuse each other, so the verdict took 14 s.
 - An election in a late group costs about 1.2 s of slow pages in the simulator. So does the forced loss of its timekeepers.
 - Two replicas cannot tell which is ill. Nor is a node demoted if the group has no majority without it.
