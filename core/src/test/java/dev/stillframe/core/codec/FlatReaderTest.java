@@ -1,5 +1,7 @@
 package dev.stillframe.core.codec;
 
+import java.util.stream.LongStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.base.wire.Encoder;
@@ -58,8 +60,12 @@ class FlatReaderTest {
 
     private record Seen(Object value, boolean thrown, List<String> built, long heapBytes) {}
 
-    @Property(seed = "1", tries = 500)
-    void aValueIsReadAlikeByEitherVersionOfItsType(@ForAll long seed) {
+    @Example
+    void aValueIsReadAlikeByEitherVersionOfItsType() {
+        LongStream.range(0, 500).forEach(FlatReaderTest::compareVersions);
+    }
+
+    private static void compareVersions(long seed) {
         byte[] bytes = TOP.toBytes(top(new Random(seed), new Samples(seed)));
         assertThat(compare(TOP, bytes, seed).thrown()).isFalse();
         assertThat(compare(OTHER, bytes, seed).thrown()).isFalse();

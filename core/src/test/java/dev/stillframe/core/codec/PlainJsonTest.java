@@ -53,8 +53,12 @@ class PlainJsonTest {
                 .isEqualTo(new Visit(null, -5, 0, null, true, "a b", List.of()));
     }
 
-    @Property(seed = "1", tries = 2000)
-    void anyTextGivesWhatTheParserMakesOfIt(@ForAll long seed) {
+    @Example
+    void anyTextGivesWhatTheParserMakesOfIt() {
+        new Random(1).longs(3000).forEach(PlainJsonTest::compare);
+    }
+
+    private static void compare(long seed) {
         var random = new Random(seed);
         var samples = new Samples(seed);
         var text = new StringJoiner(",", "{", "}");

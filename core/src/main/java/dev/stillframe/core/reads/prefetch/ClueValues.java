@@ -1,5 +1,7 @@
 package dev.stillframe.core.reads.prefetch;
 
+import dev.stillframe.core.group.catalog.Invocation;
+
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.FieldPath;
@@ -33,9 +35,20 @@ final class ClueValues {
         bytes.truncate(0);
     }
 
-    void setFromArgument(int at, FieldPath path, @Nullable Object argument) {
-        if (!setNumber(at, path.numberIn(argument))) {
-            set(at, path.leaf(), path.follow(argument));
+    /** Sets one clue for all the calls. A text that the call before has too, such as their tenant, is not written again. */
+    void setFromArguments(int first, FieldPath path, Invocation[] calls) {
+        Object last = null;
+        for (int call = 0; call < calls.length; call++) {
+            if (setNumber(first + call, path.numberIn(calls[call].argument()))) {
+                continue;
+            }
+            Object value = path.follow(calls[call].argument());
+            if (value instanceof String text && Plan.fitsInKey(text) && text.equals(last)) {
+                repeat(first + call);
+            } else {
+                set(first + call, path.leaf(), value);
+            }
+            last = value;
         }
     }
 

@@ -98,10 +98,7 @@ public final class Guesser {
             shards = new int[words.length];
         }
         for (int clue : plan.fromArgument) {
-            FieldPath path = plan.clues[clue];
-            for (int call = 0; call < calls.length; call++) {
-                values.setFromArgument(clue * calls.length + call, path, calls[call].argument());
-            }
+            values.setFromArguments(clue * calls.length, plan.clues[clue], calls);
         }
     }
 

@@ -1,5 +1,9 @@
 package dev.stillframe.core.runtime.frame;
 
+import dev.stillframe.core.base.wire.Decoder;
+
+import java.util.Arrays;
+
 import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.JsonOutput;
@@ -20,10 +24,16 @@ public final class Tokens {
     private static final int VERSION = 1;
     private static final int SIGNED_BYTES = 9;
     private static final int TOKEN_BYTES = 24;
+private static final int SLOTS = 1 << 13;
 
     private final Supplier<Secrets> secrets;
     private Secrets keyed;
     private Mac mac;
+    
+/** Tokens without a mark, by their frames, since many sessions hold each. It is empty until as many have been signed as it has slots. */
+    private byte[] signed = {};
+
+    private int signatures;
     private long lastFrame = -1;
     private String lastToken = "";
 
@@ -75,8 +85,8 @@ public final class Tokens {
         if (bytes.length != TOKEN_BYTES) {
             throw new Refusal(Code.BAD_TOKEN, "this is not a token: send back the \"token\" of an answer, unchanged");
         }
-        long frame = TokenMark.frameOf(token);
-        long mark = TokenMark.of(token);
+        long frame = new Decoder(bytes, 1, Long.BYTES).i64();
+long mark = TokenMark.of(token);
         if (!MessageDigest.isEqual(bytes, sign(frame, mark)) && !isOfAnotherSecret(bytes, frame, mark)) {
             throw new Refusal(
                     Code.BAD_TOKEN,
@@ -116,8 +126,19 @@ public final class Tokens {
         if (secrets.get() != keyed) {
             keyed = secrets.get();
             mac = macOf(keyed.current());
+            Arrays.fill(signed, (byte) 0);
         }
-        return sign(mac, frame, mark);
+        if (mark != TokenMark.NONE || (signed.length == 0 && ++signatures < SLOTS)) {
+            return sign(mac, frame, mark);
+        }
+        if (signed.length == 0) {
+            signed = new byte[SLOTS * TOKEN_BYTES];
+        }
+        int at = TOKEN_BYTES * ((int) ((frame * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) & (SLOTS - 1));
+        if (signed[at] != VERSION || new Decoder(signed, at + 1, Long.BYTES).i64() != frame) {
+            System.arraycopy(sign(mac, frame, mark), 0, signed, at, TOKEN_BYTES);
+        }
+        return Arrays.copyOfRange(signed, at, at + TOKEN_BYTES);
     }
 
     private static byte[] sign(Mac mac, long frame, long mark) {

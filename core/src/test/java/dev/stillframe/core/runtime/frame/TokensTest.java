@@ -32,6 +32,21 @@ class TokensTest {
     }
 
     @Test
+    void oneThatRemembersItsTokensForgetsThemWithItsSecret() throws Refusal {
+        var secrets = new AtomicReference<>(Secrets.of("the secret".getBytes(UTF_8)));
+        var busy = new Tokens(secrets::get);
+        for (int i = 0; i < 40_000; i++) {
+            long frame = FRAME - i % 20_000;
+            assertThat(busy.frameOf(tokens.issue(frame))).isEqualTo(frame);
+        }
+        assertThat(busy.frameOf(token)).isEqualTo(FRAME);
+
+        secrets.set(Secrets.of(new byte[32]));
+
+        assertThatThrownBy(() -> busy.frameOf(token)).isInstanceOf(Refusal.class);
+    }
+
+    @Test
     void anyNodeOfTheClusterReadsItsFrameBack() throws Refusal {
         assertThat(new Tokens(() -> Secrets.of("the secret".getBytes(UTF_8))).frameOf(token))
                 .isEqualTo(FRAME);
