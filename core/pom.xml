@@ -60,7 +60,7 @@
               <goal>test</goal>
             </goals>
             <configuration>
-              <test>JsonOutputTest</test>
+              <test>JsonOutputTest#aStringIs*+recordsAre*</test>
               <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED</argLine>
               <reportNameSuffix>reader</reportNameSuffix>
             </configuration>

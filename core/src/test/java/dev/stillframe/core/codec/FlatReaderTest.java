@@ -1,7 +1,5 @@
 package dev.stillframe.core.codec;
 
-import java.util.stream.LongStream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.base.wire.Encoder;
@@ -15,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -51,10 +50,13 @@ class FlatReaderTest {
     /** Another version of {@link Top}. */
     record Other(int id, int added, Middle middle, List<String> tags) {}
 
+    record Fewer(int id, List<String> tags, Colour colour, Instant at) {}
+
     record Link(int number, List<Link> next) {}
 
     private static final Codec TOP = Samples.codec(Top.class);
     private static final Codec OTHER = Samples.codec(Other.class);
+    private static final Codec FEWER = Samples.codec(Fewer.class);
     private static final Codec EVERYTHING = Samples.codec(Everything.class);
     private static final Codec LINK = Samples.codec(Link.class);
 
@@ -69,6 +71,7 @@ class FlatReaderTest {
         byte[] bytes = TOP.toBytes(top(new Random(seed), new Samples(seed)));
         assertThat(compare(TOP, bytes, seed).thrown()).isFalse();
         assertThat(compare(OTHER, bytes, seed).thrown()).isFalse();
+        assertThat(compare(FEWER, bytes, seed).thrown()).isFalse();
         assertThat(compare(TOP, OTHER.toBytes(OTHER.fromBytes(bytes)), seed).thrown())
                 .isFalse();
     }

@@ -7,8 +7,6 @@ import java.util.Random;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import net.jqwik.api.Example;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
 
 /** The parser is the oracle. */
 class PlainJsonTest {

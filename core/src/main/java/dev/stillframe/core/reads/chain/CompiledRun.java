@@ -513,8 +513,8 @@ final class CompiledRun {
         Decoder row = require(shard.group(), written);
         if (lesson != null) {
             lesson.read(shard, table, written, row);
-}
-spending.addWork(written.size() > 2 * Long.BYTES ? Prices.LONG_KEY : 0);
+        }
+        spending.addWork(written.size() > 2 * Long.BYTES ? Prices.LONG_KEY : 0);
         int length = row.remaining();
         lookups++;
         spending.rows(Range.ROW_OVERHEAD_BYTES + length, HeapBytes.of(length) - length);

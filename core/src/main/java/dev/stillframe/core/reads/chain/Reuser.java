@@ -154,7 +154,7 @@ final class Reuser {
         if (!gains.wants((int) (key.hash() >>> Integer.SIZE), false)) {
             return false;
         }
-        if (seen.seeAgain(key.hash()) || gains.isOnTrial()) {
+        if (seen.seeAgain(key.hash()) || gains.keepsAtFirstSight()) {
             return true;
         }
         gains.missed(Prices.FIRST_SIGHT, 0);

@@ -1,12 +1,11 @@
 package dev.stillframe.core.reads.prefetch;
 
-import dev.stillframe.core.group.catalog.Invocation;
-
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.FieldPath;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.KeyWord;
+import dev.stillframe.core.group.catalog.Invocation;
 import org.jspecify.annotations.Nullable;
 
 /** What some calls' clues have come to, each as what it adds to a key. It is used over and over, and holds no objects. */

@@ -3,7 +3,6 @@ package dev.stillframe.core.reads.prefetch;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import dev.stillframe.core.codec.FieldPath;
 import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.catalog.Invocation;
 import dev.stillframe.core.group.ledger.StateKeys;

@@ -7,6 +7,9 @@ public final class Gains {
 
     private static final int SHARD_KEY_BITS = 3;
 
+    /** A result is cheap to keep if finding it once would gain so many times that. */
+    private static final int CHEAP_TO_KEEP = 8;
+
     private final Payoff payoff;
     private final int callsPerReport;
     private final Runnable changed;
@@ -24,6 +27,10 @@ public final class Gains {
     private int sought;
     private long gained;
     private long possible;
+
+    // Of the results that it has lately kept.
+    private long keepingCosts;
+    private long keptWorth;
 
     /** {@code changed} hears when {@link #keepsAll} has another answer. */
     Gains(Payoff payoff, int callsPerReport, Runnable changed) {
@@ -57,9 +64,9 @@ public final class Gains {
         return mode == Payoff.Mode.KEEPING;
     }
 
-    /** Whether all calls are being kept for a moment, to see what that brings. */
-    public boolean isOnTrial() {
-        return mode == Payoff.Mode.TRYING;
+    /** Whether a call is worth keeping before it has come again: during a trial, or where that costs little beside running it. */
+    public boolean keepsAtFirstSight() {
+        return mode == Payoff.Mode.TRYING || CHEAP_TO_KEEP * keepingCosts <= keptWorth;
     }
 
     public void found(long gain) {
@@ -74,6 +81,10 @@ public final class Gains {
         // One common argument can make a sample look better than the whole, so it must repay with a margin.
         gained -= mode == Payoff.Mode.SAMPLING ? 2 * loss : loss;
         possible += gainIfFound;
+        if (gainIfFound > 0) {
+            keepingCosts += loss;
+            keptWorth += gainIfFound;
+        }
     }
 
     private boolean isSampled(int hash, int mask) {
@@ -100,6 +111,8 @@ public final class Gains {
         sought = 0;
         gained = 0;
         possible = 0;
+        keepingCosts -= keepingCosts / 8;
+        keptWorth -= keptWorth / 8;
         if (kept != keepsAll()) {
             changed.run();
         }

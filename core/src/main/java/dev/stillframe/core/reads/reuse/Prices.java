@@ -8,8 +8,8 @@ public final class Prices {
     public static final int CALL = 100;
     public static final int LOOKUP = 150;
 
-/** Beyond that, to write and hash a key that has no word, and to search the leaf that the hash leads to. */
-public static final int LONG_KEY = 400;
+    /** Beyond that, to write and hash a key that has no word, and to search the leaf that the hash leads to. */
+    public static final int LONG_KEY = 400;
     /** Beyond its {@link #LOOKUP}, and its rows' bytes, which count 1 each. */
     public static final int SCAN = 800;
 

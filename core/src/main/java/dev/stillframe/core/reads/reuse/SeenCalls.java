@@ -1,7 +1,7 @@
 package dev.stillframe.core.reads.reuse;
 
 /**
- * Remembers roughly which calls a node's clients have lately made. Most come only once, and their answers are long, so an answer is
+ * Remembers roughly which calls a node's clients have lately made. Most come only once, so an answer that is costly to keep is
  * neither sought nor kept before its call comes again. Lanes share this with no care for each other, since a mistake costs only time.
  */
 public final class SeenCalls {

@@ -1,10 +1,7 @@
 package dev.stillframe.core.runtime.frame;
 
-import dev.stillframe.core.base.wire.Decoder;
-
-import java.util.Arrays;
-
 import dev.stillframe.core.base.cluster.Secrets;
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.runtime.call.Code;
@@ -13,6 +10,7 @@ import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.TokenMark;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.function.Supplier;
 import javax.crypto.Mac;
@@ -24,13 +22,13 @@ public final class Tokens {
     private static final int VERSION = 1;
     private static final int SIGNED_BYTES = 9;
     private static final int TOKEN_BYTES = 24;
-private static final int SLOTS = 1 << 13;
+    private static final int SLOTS = 1 << 13;
 
     private final Supplier<Secrets> secrets;
     private Secrets keyed;
     private Mac mac;
-    
-/** Tokens without a mark, by their frames, since many sessions hold each. It is empty until as many have been signed as it has slots. */
+
+    /** Tokens without a mark, by their frames, since many sessions hold each. It is empty until as many have been signed as it has slots. */
     private byte[] signed = {};
 
     private int signatures;
@@ -86,7 +84,7 @@ private static final int SLOTS = 1 << 13;
             throw new Refusal(Code.BAD_TOKEN, "this is not a token: send back the \"token\" of an answer, unchanged");
         }
         long frame = new Decoder(bytes, 1, Long.BYTES).i64();
-long mark = TokenMark.of(token);
+        long mark = TokenMark.of(token);
         if (!MessageDigest.isEqual(bytes, sign(frame, mark)) && !isOfAnotherSecret(bytes, frame, mark)) {
             throw new Refusal(
                     Code.BAD_TOKEN,

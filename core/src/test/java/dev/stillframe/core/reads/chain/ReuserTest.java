@@ -66,6 +66,7 @@ class ReuserTest {
                     for (int stop = 0; stop < 50; stop++) cx.get(STOPS, stop);
                     return pages.size();
                 }
+                @Exposed public static int count(Read cx, int n) { for (int i = 0; i < 200; i++) cx.get(STOPS, 1); return n; }
                 @Exposed public static boolean has(Read cx, int n) { return cx.get(STOPS, n).isPresent(); }
             }
             @Service(name = "back", shards = 2) class Back {
@@ -141,7 +142,7 @@ class ReuserTest {
     }
 
     @Test
-    void anAnswerIsKeptOnlyOnceItsCallHasComeAgain() throws Refusal {
+    void aLongAnswerIsKeptOnlyOnceItsCallHasComeAgain() throws Refusal {
         for (int n = 0; n < 3_000; n++) {
             read("text", 20_000 + n % 8);
         }
@@ -150,6 +151,16 @@ class ReuserTest {
             assertThat(read("text", 9_999)).hasSize(9_999 + "{\"result\":\"\"}".length());
             assertThat(counters.get(Counter.RESULTS_KEPT)).isEqualTo(kept + more);
         }
+    }
+
+    @Test
+    void aShortAnswerThatTookMuchWorkIsKeptAtOnce() throws Refusal {
+        for (int n = 0; n < 3_000; n++) {
+            read("count", n % 8);
+        }
+        long kept = counters.get(Counter.RESULTS_KEPT);
+        assertThat(read("count", 9)).isEqualTo("{\"result\":9}");
+        assertThat(counters.get(Counter.RESULTS_KEPT)).isEqualTo(kept + 1);
     }
 
     @Test
