@@ -30,10 +30,25 @@ A customer's secret is derived from the endpoint's, since a stored one would lie
 
 A group that has never had an endpoint pays one look-up of a resident row for each block, and a node starts no thread.
 
+## Measured
+
+The scripts are in `system-tests/src/test/scripts/p16-outside-calls`. Each ran with all its nodes, its client and its provider on two cores, of a machine
+whose load average was 60 to 170 on 32 cores.
+
+| Script | Result |
+|---|---|
+| `invoices-are-charged-once`: three killed leaders, a move, and 15% of requests never answered | 1,000 invoices, 1,235 requests, 1,000 charges and 1,000 callbacks |
+| `calls-a-second`: one group of three, updates of 200 calls, replies after 100 ms. Rounds of 10 s from a cold start | 839, 1,807, 2,307, 2,310, 2,768, 1,569 |
+| The same again | 596, 1,340, 2,404, 1,337, 2,088, 3,364 |
+
+The last four rounds average 2,240 and 2,300 calls a second, against a target of 2,000. Two of those eight fall short, and no quiet machine was tried.
+
+`standardwebhooks` from npm accepted a node's signatures over HTTPS, with two keys in rotation and a body beyond ASCII, and refused an altered body.
+
 ## What stays
 
 - A callback has no shard key, so a call that it makes blocks a split. Passing the first call's key on would need a new field in letters.
-- A group that loses updates also loses the doubt that they stored. Only a restore marks all older calls as doubtful.
+- A restore or a loss of updates makes a group doubt all its older calls. After a loss, that mark stays behind if a shard moves before its calls are tried again.
 - Each group has its own row of endpoints, and a command tells them one by one. `endpoint list` reports groups that differ.
 - Concurrency is limited for each group. There is no limit on a rate, nor one for the whole cluster.
 - Sixteen slow customers together can fill an endpoint. One can take half.

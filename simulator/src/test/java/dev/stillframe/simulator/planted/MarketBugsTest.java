@@ -50,8 +50,8 @@ class MarketBugsTest {
             new PlantedBug(
                     "outside-call-survives-restore-unpaused",
                     "across/outside/Endpoints.java",
-                    "saved.names(), micros",
-                    "saved.paused, micros"),
+                    "saved.names(),",
+                    "saved.paused,"),
             new PlantedBug(
                     "follower-forgets-borrower",
                     "reads/export/TableLog.java",

@@ -15,6 +15,12 @@ final class OutsideBugs {
 
     static final List<ScriptedBug> ALL = List.of(
             bug(
+                    "is not doubted after a loss",
+                    "across/rejoin/HistoryLoss.java",
+                    "Endpoints.doubtCallsUpTo(state, keptUntil, wallMicros);",
+                    "",
+                    "aGroupThatHasLostUpdatesDoubtsItsCalls"),
+            bug(
                     "is sent before it is certified",
                     "updates/outside/Dialer.java",
                     "<= ledger.certified().stamp()",
@@ -39,15 +45,10 @@ final class OutsideBugs {
             bug(
                     "is sent by a restored cluster",
                     "across/outside/Endpoints.java",
-                    "saved.names(), micros",
-                    "saved.paused, micros",
+                    "saved.names(),",
+                    "saved.paused,",
                     RESTORE),
-            bug(
-                    "is not doubted after a restore",
-                    JOB,
-                    "|| call.madeMicros() < endpoints.restoredMicros()",
-                    "",
-                    RESTORE),
+            bug("is not doubted after a restore", JOB, "|| call.madeMicros() < endpoints.doubtedMicros()", "", RESTORE),
             bug(
                     "forgets its owner",
                     "across/message/Timer.java",

@@ -164,6 +164,27 @@ class OutsideCallsTest {
     }
 
     @Test
+    void aGroupThatHasLostUpdatesDoubtsItsCalls() {
+        stage.consentingToLosses();
+        serve(600_000, _ -> DOWN);
+        ask(1);
+        stage.runFor(300);
+        List<Machine> group = stage.cluster.group(groupOf(1));
+        group.getLast().kill();
+        answer(_ -> OK);
+        stage.runFor(6_000);
+        int before = sent.size();
+        group.forEach(Machine::kill);
+
+        answer(_ -> new OutsideReply.Answered(401, ""));
+        stage.forceElectionOn(group.getLast().node());
+        stage.runFor(3_000);
+        assertThat(sent).hasSize(before + 1);
+        assertThat(keys()).hasSize(1);
+        assertThat(told(1)).isEqualTo("outcome_unknown;");
+    }
+
+    @Test
     void callsFollowASplitAndAMergeAndOutlastTheTimersCommand() {
         serve(60_000, _ -> DOWN);
         IntStream.range(0, 12).forEach(this::ask);

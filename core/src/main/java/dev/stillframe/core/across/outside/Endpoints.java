@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * A group's row of the operator's endpoints. It stays once it is written, so a group without it has no outside call.
  *
  * @param paused the names of those to which nothing is sent
- * @param restoredMicros a call that was made before this time may have been tried by the cluster that was backed up
+ * @param doubtedMicros a call that was made before this time may have been tried in a history that this group lacks
  */
-public record Endpoints(List<Endpoint> all, List<String> paused, long restoredMicros) {
+public record Endpoints(List<Endpoint> all, List<String> paused, long doubtedMicros) {
     public static final int MOST = 256;
 
     private static final Endpoints NONE = new Endpoints(List.of(), List.of(), 0);
@@ -45,14 +45,23 @@ public record Endpoints(List<Endpoint> all, List<String> paused, long restoredMi
     public static void pauseForRestore(WritableRows state, long frame) {
         if (wereEverSet(state)) {
             Endpoints saved = of(state);
-            long micros = Skew.of(state.get(Skew.key())).timeAt(frame) + MARGIN_MICROS;
-            new Endpoints(saved.all, saved.names(), micros).store(state);
+            new Endpoints(saved.all, saved.names(), saved.doubtedMicros).store(state);
+            doubtCallsUpTo(state, frame, 0);
+        }
+    }
+
+    /** For a group that lacks what came after a stamp. {@code wallMicros} is when it found that out, or 0. */
+    public static void doubtCallsUpTo(WritableRows state, long stamp, long wallMicros) {
+        if (wereEverSet(state)) {
+            Endpoints before = of(state);
+            long micros = Math.max(wallMicros, Skew.of(state.get(Skew.key())).timeAt(stamp)) + MARGIN_MICROS;
+            new Endpoints(before.all, before.paused, Math.max(before.doubtedMicros, micros)).store(state);
         }
     }
 
     public void store(WritableRows state) {
         Encoder row = new Encoder().list(all, Endpoint::write).list(paused, (name, out) -> out.string(name));
-        state.put(KEY, row.varint(restoredMicros).toBytes());
+        state.put(KEY, row.varint(doubtedMicros).toBytes());
     }
 
     public @Nullable Endpoint find(String name) {
@@ -70,14 +79,14 @@ public record Endpoints(List<Endpoint> all, List<String> paused, long restoredMi
                         .sorted(Comparator.comparing(Endpoint::name))
                         .toList(),
                 paused,
-                restoredMicros);
+                doubtedMicros);
     }
 
     public Endpoints without(String name) {
         return new Endpoints(
                 all.stream().filter(each -> !each.name().equals(name)).toList(),
                 paused.stream().filter(each -> !each.equals(name)).toList(),
-                restoredMicros);
+                doubtedMicros);
     }
 
     /** An empty name stands for all. */
@@ -85,7 +94,7 @@ public record Endpoints(List<Endpoint> all, List<String> paused, long restoredMi
         List<String> after = names().stream()
                 .filter(each -> (name.isEmpty() || name.equals(each)) ? pauses : paused.contains(each))
                 .toList();
-        return new Endpoints(all, after, restoredMicros);
+        return new Endpoints(all, after, doubtedMicros);
     }
 
     public Stream<String> lackedSecrets(OutsideWorld world) {

@@ -166,7 +166,7 @@ final class CallsJob implements Job {
         OutsideCall call = timer.call();
         CallRequest request = call.request();
         Endpoint endpoint = endpoints.find(request.endpoint());
-        boolean inDoubt = call.inDoubt() || call.madeMicros() < endpoints.restoredMicros();
+        boolean inDoubt = call.inDoubt() || call.madeMicros() < endpoints.doubtedMicros();
         if (call.failed()) {
             timer.remove(builder.writes());
         } else if (endpoint == null || !request.suits(endpoint)) {

@@ -82,11 +82,11 @@ public final class OutsideCommands {
     public static Answer retry(BlockBuilder builder, String text) throws Refusal {
         CallQuery query = understood(() -> CallQuery.parse(text));
         Page page = failedPage(builder, query);
-        long restoredMicros = Endpoints.of(builder.run().state()).restoredMicros();
-        // The cluster that was backed up may have retried it.
+        long doubtedMicros = Endpoints.of(builder.run().state()).doubtedMicros();
+        // It may have been retried in a history that this group lacks.
         List<Timer> allowed = page.calls().stream()
                 .filter(timer -> query.inDoubtToo()
-                        || !(timer.call().inDoubt() || timer.call().madeMicros() < restoredMicros))
+                        || !(timer.call().inDoubt() || timer.call().madeMicros() < doubtedMicros))
                 .toList();
         for (Timer timer : allowed) {
             long micros = Math.max(CallsJob.timeOf(builder), timer.call().madeMicros() + 1);
