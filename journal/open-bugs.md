@@ -35,7 +35,6 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 24 | **A loss.** Old copies on most of a group's disks go unnoticed if they lack only the last half second before the witnesses stopped, if the witnesses that answer were away ever since, if the machines were put back with their memory, or at the first start after an upgrade from 0.5.0 or earlier. Such a group also vouches for the keys in its old files | [Nothing can tell](no-fix.md) |
 | 2480 | **A loss, after consent.** If a set of shared nodes restarts on old volumes, its groups that had changed nothing since the copy serve on them. When the latest volumes return, those groups wait, and consent gives up what they took meanwhile | Their old copies were complete, so nothing could tell |
 | 1164 | **Wrong answers.** After the whole cluster went back, a lost token is taken and an id may repeat if the wall clocks went back too, or the machines came back with their memory | [Nothing can tell](forgotten-histories.md#what-is-left) |
-| 2406 | **A loss, behind a broken proxy.** A cache that keeps replies to `POST`, and ignores both `no-store` and the idempotency key, confirms a repeated update that never ran. By reading, a proxy that drops the token hides `bad_token`, and one that drops both the header and the query hides `fresh` | Replies would have to repeat the call's key and token. That was not built |
 | 2107 | **The wrong caller,** by reading. A call of a key that was deleted by hand can run at a leader that has restarted since. A revoked key's deployment may stay half done | It ends when the keys move into the cluster |
 | 1413 | A revoked admin key can read the status of a node that waits for `upgrade` with an old disk and an old file | That node has no peer to ask. The key can change nothing there |
 | 2441 | A raw page of a table, sent with a newer token that did not come from that table's changes, does not notice that the table was made again | No documented use sends that |

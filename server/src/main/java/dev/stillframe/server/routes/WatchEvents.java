@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Writes a stream's events as {@code docs/live.md} describes them. No answer's JSON has a line break. */
+/** Writes a stream's events as {@code clients/PROTOCOL.md} describes them. No answer's JSON has a line break. */
 final class WatchEvents {
     private static final String OPEN = "event: open\ndata: {\"heartbeat_ms\":" + WatchStream.HEARTBEAT_MICROS / 1000
             + ",\"silence_ms\":" + WatchStream.SILENCE_MICROS / 1000;
