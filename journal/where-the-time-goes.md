@@ -45,3 +45,8 @@ of 0.1 ms each, so no thread waited long for the disk. A sleeping voter waits fo
 
 **What follows.** Nothing is saturated, and little time goes to the network or the disk. The machines are busy with their own code, at 8 times the limit on readers and 4 on voters. So each gets less to do: a cheaper engine and
 fuller batches on readers, and less garbage and hashing on voters. The shorter tick that updates need must be paid for from that. The tail that matters is that of faults, which [a bad day](bad-day.md) measures.
+
+## The question for a borrowed machine
+
+The changes against trouble and cost were each measured on five cores or fewer, at a fraction of the peak. Do they hold together at the full peak, and through `bad-day.toml`, and where does the time go then?
+One machine of 32 cores is the smallest that runs the whole job, with its logs and profiles.
