@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class RunTest {
     private static final int SEEDS = 150;
-    private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+    private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
     private static final List<Outcome> OUTCOMES = new ArrayList<>();
 
     @BeforeAll
