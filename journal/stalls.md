@@ -44,6 +44,23 @@ which is near that core's limit. Both runs were checked, and had no wrong page. 
 The parts were not timed one by one. Each has a scenario in `LateFeedTest`, `LateReproducerTest` or `UpdatesFirstTest` that fails without it. So the gain of putting updates' reads before pages
 is shown only in the simulator, since the old build lost no update to five times the pages either.
 
+### At full size
+
+One run on eight cores of that Xeon, while the others were busy. It checked 8,786 pages, and none was wrong.
+
+```sh
+./stillframe bench ../shared/workloads/stall.toml --groups 12 --replicas 7 --readers 1 --readers-apart --tls --scale 0.02 --rate 100000
+```
+
+| Target | Result |
+|---|---|
+| The freeze fails no call, and is over in 3 s | No call failed in the 45 s at 10,000 updates a second. Updates resumed after 477 ms, and no second was bad |
+| No call fails in the warm-up | **Missed.** Calls failed for 45 of its 60 s, and the cluster then recovered by itself. Most were `no_connection`, up to 28,000 in 5 s |
+| 99% of updates within 100 ms | Missed, with 89.5% |
+
+Each update under way needs a TLS connection of its own, so slowness starts a storm of handshakes on cold JVMs. That is the next dearer path to remove. It is an inference from the failures, and sharing
+those connections has not been tried.
+
 ## Failures on the way
 
 - The leader first took a group for late if it had not sealed the frame. But no group has sealed a new frame, so a reader that was cut off from a healthy group was excused for 1.4 s. The seal must now be `hold_ms` overdue.
