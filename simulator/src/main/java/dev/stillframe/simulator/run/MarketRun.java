@@ -7,6 +7,7 @@ import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.replica.Status;
 import dev.stillframe.core.runtime.call.Answer;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.updates.archive.Moment;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.history.check.Rule;
@@ -103,6 +104,11 @@ public final class MarketRun {
     public static Outcome of(long seed, @Nullable Consumer<String> trace) {
         var run = new MarketRun(seed, trace);
         Run.guard(run::play, run.violations::add);
+        run.cluster.machines().stream()
+                .filter(Machine::isUp)
+                .forEach(machine -> run.coverage.add(
+                        Counter.READS_REHEARSED.label(),
+                        machine.replica().counters().get(Counter.READS_REHEARSED)));
         return new Outcome(seed, run.plan, run.cluster.trace().hash(), run.violations, List.of(), run.coverage);
     }
 

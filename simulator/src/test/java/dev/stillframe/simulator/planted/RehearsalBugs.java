@@ -7,6 +7,14 @@ final class RehearsalBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Rehearsal: a reader that has a sample waits to have asked for it",
+                            "reads/read/Rehearsal.java",
+                            "hasRows && hasHeard",
+                            "hasRows && hasHeard && asks > 0"),
+                    "RehearsalSamplesTest",
+                    "aSampleThatComesBeforeTheFirstQuestionIsRehearsed"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Rehearsal: its lane shares what the clients' lanes have",
                             "reads/read/ReleaseRehearsal.java",
                             "new Intake(reads, context,",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.reads.read.Samples;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.simulator.Machine;
 import java.util.ArrayList;
@@ -154,6 +155,19 @@ class RehearsalSamplesTest {
         serve(reader, 1, 200);
 
         assertThat(reader.replica().isReady()).isTrue();
+    }
+
+    @Test
+    void aSampleThatComesBeforeTheFirstQuestionIsRehearsed() {
+        stage = new Stage(JAR, new Topology(1, 3).withReadersApart(2), Limits.DEFAULTS, 1 << 30, 1);
+        reader = stage.cluster.machine(3);
+        reader.kill();
+        start();
+        Request read = Request.read("prices", "price", new byte[] {'1'}, null);
+        reader.replica().rehearsal().receive(4, new Samples(List.of(read), List.of(), 500));
+        stage.runFor(3_000);
+
+        assertThat(played).containsExactly(read);
     }
 
     private Machine rehearseBesideABusyReader() {

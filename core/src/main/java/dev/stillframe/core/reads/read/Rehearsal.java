@@ -130,7 +130,7 @@ public final class Rehearsal {
 
     /** Whether {@link #turn} has anything to do. */
     public boolean wantsTurns() {
-        return stage != Stage.OVER && node.settings().isReader();
+        return stage == Stage.ASKING ? node.settings().isReader() : stage != Stage.OVER;
     }
 
     /** In every turn: keeps the sample, in memory and on disk, no longer than it may be kept. */
@@ -166,7 +166,9 @@ public final class Rehearsal {
     /** The first question leaves with the node's first words, so an answer comes before its rows have. */
     private void prepare(boolean hasRows) {
         boolean askIsDue = stage == Stage.ASKING && node.timers().isDue(askAt);
-        if (hasRows && asks > 0 && (askIsDue || stage == Stage.WAITING) && (file == null || file.isLoaded())) {
+        // An answer to its last life's question may come before it has asked.
+        boolean hasHeard = stage == Stage.WAITING || (askIsDue && asks > 0);
+        if (hasRows && hasHeard && (file == null || file.isLoaded())) {
             consider(
                     file == null
                             ? Samples.NONE
