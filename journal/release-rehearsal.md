@@ -55,11 +55,20 @@ The deployment took 22 s and **cost 4 bad seconds**, where the target is none. T
 
 To let reads keep to the last frame before the switch would spare them the wait. It was not built, since a lane's copy of that frame would miss the news that the clock which dated it is no longer trusted.
 
+**Neither change showed a gain at the peak.** One more run, at `8a48ffad`, cost 5 bad seconds, and no page of 3.1 million was wrong. The rollback took 4.0 s in all, and failed no call.
+
+| Seconds | Good pages | What happened |
+|---|---|---|
+| The first three, before any rehearsal | 83, 80 and 48% | One of the two leading nodes lost three leads 0.8 s after the command, and readers discarded 130 methods on paths for late groups and refusals. Its stall was not traced |
+| The 19 of the rehearsal | Over 99.9% | |
+| Two at the switch | 76 and 96% | 41 methods were still discarded, some of them the old release's, and the lanes' queues overflowed |
+
 With both changes, `deployment-fails-pages` **still failed, with 0 and 3 bad seconds**, in one run on a crowded machine. Its second deployment cuts the first one's rehearsal short, so those three seconds held
 the first one's switch and the second one's loading. The second's switch came after the script's last second.
 
 ## What is left
 
-- Leaders still judge a jar on the replica's thread.
+- Leaders still judge a jar on the replica's thread, with code that has never run. That is now the larger cost.
+- Reads that wait out the switch come back in one burst, and updates' reads do not wait.
 - Voters only load the jar. Their updates run cold after the switch.
 - A cluster without readers rehearses nothing.
