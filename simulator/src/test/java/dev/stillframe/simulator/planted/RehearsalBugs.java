@@ -7,6 +7,14 @@ final class RehearsalBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Rehearsal: a former reader never ends its own",
+                            "reads/read/Rehearsal.java",
+                            ": stage != Stage.OVER;",
+                            ": stage != Stage.OVER && node.settings().isReader();"),
+                    "RehearsalSamplesTest",
+                    "aNodeThatStopsBeingAReaderWhileItHoldsASampleBecomesReady"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Rehearsal: a reader that has a sample waits to have asked for it",
                             "reads/read/Rehearsal.java",
                             "hasRows && hasHeard",

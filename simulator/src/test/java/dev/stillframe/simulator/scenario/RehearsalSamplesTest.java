@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.reads.read.Samples;
 import dev.stillframe.core.runtime.call.Request;
@@ -168,6 +169,23 @@ class RehearsalSamplesTest {
         stage.runFor(3_000);
 
         assertThat(played).containsExactly(read);
+    }
+
+    @Test
+    void aNodeThatStopsBeingAReaderWhileItHoldsASampleBecomesReady() {
+        stage = new Stage(JAR, new Topology(1, 3).withReaders(List.of(2)), Limits.DEFAULTS, 1 << 30, 1);
+        reader = stage.cluster.machine(2);
+        reader.kill();
+        reader.start();
+        Request read = Request.read("prices", "price", new byte[] {'1'}, null);
+        reader.replica().rehearsal().receive(0, new Samples(List.of(read), List.of(), 500));
+        Topology next = NextEpoch.setReader(stage.cluster.topology(), 2, false);
+        stage.cluster.begin(next);
+        reader.hear(next);
+        stage.runFor(5_000);
+
+        assertThat(reader.settings().isReader()).isFalse();
+        assertThat(reader.replica().isReady()).isTrue();
     }
 
     private Machine rehearseBesideABusyReader() {
