@@ -41,6 +41,15 @@ is merely old. A grant's id is a hash of the edit, so one edit on many hosts is 
   succeed the last. An old copy with a rival edit then gave rights back (32 of 3,000 seeds), and so did an old disk (22). Now only a text that is new to a vouched node does.
 - **Going back to an earlier text** was missed the second time, since its grant had the same id (1 of 3,000).
 
+## What testing found
+
+| Bug | Cause | Cure |
+|---|---|---|
+| 2670 | 0.5.0 put new keys last, so a copy that was cut short before one revoked it for good | `upgrade` and the key commands move all keys ahead of the nodes, without which no file parses. A mark at the end would have broken files that people append to |
+| 2671 | The end of an issuer that only an edit had named also ended the next one | The node adds the next one as knowing of that end |
+| 2700 | `upgrade` in an old copy adopted its keys. Later keys ended, and one that was deleted by hand came back | It is refused if over half of the nodes have other keys. Asking all would let one forgotten host hold up the pause |
+| 2701 | An edit that was undone by hand gave nothing back, in silence. It was also obeyed at its first reading | The node counts the last text's edits too |
+
 ## Stale files
 
 `StaleFile` asks every node at once, and waits 300 ms for the rest after the first answer. Only if one knows more does it run `Refresh`. It writes only if no other
@@ -53,7 +62,7 @@ A file whose nodes have all left has nobody to ask (bug 2505), so `config --from
 - A key command fails while any node is out of reach, though the change stands. That node may be running, and cut off.
 - A revoked key's deployment may stay half done. Each group is sound, and another key can repeat it.
 - A node that waits for `upgrade` with an old disk and an old file shows its status to a revoked admin key (bug 1413). It has nobody to ask.
-- A users' key whose issuer or audience is edited twice by hand, with no command between, ends. The node says so, and `key add` gives it back.
+- A users' key ends if an edit by hand goes back to an earlier issuer or audience, since that looks like an old copy. The node says so, and `key add` gives it back.
 - A node that hears of its first key for users from a peer loads the tokens' libraries on its consensus thread, once. That pause is not measured.
-- A file that is cut short exactly before a key's table revokes that key. So commands now put keys before the nodes, without which no file parses, and a running node reads an edit twice before it obeys. Keys that 0.5.0 added are still at the end.
+- A table that was added by hand at the very end of a node's file is revoked by a copy that stays cut just before it for two readings. That text is the same as its deletion.
 - The notes grow by about 60 bytes for each revocation, and are never pruned.

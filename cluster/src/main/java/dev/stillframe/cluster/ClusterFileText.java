@@ -127,10 +127,12 @@ final class ClusterFileText {
                 head(changed.with(changed.changes().with(signers))) + nodes(changed));
     }
 
+    /** No file parses without its nodes. So with the keys ahead of those, no copy that is cut short can seem to revoke one. */
     private static String withKeys(String text, ClusterConfig found, ClusterConfig changed) {
         return found.keyFile().equals(changed.keyFile())
                 ? text
-                : TomlEdit.apply(text, TomlEdit.tree(keys(found)), keys(changed));
+                : TomlEdit.putAhead(
+                        TomlEdit.apply(text, TomlEdit.tree(keys(found)), keys(changed)), "client_keys", "nodes");
     }
 
     private static String keys(ClusterConfig config) {

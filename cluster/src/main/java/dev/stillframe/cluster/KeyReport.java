@@ -35,7 +35,7 @@ public record KeyReport(
 
     public static KeyReport of(
             Member member, long epoch, boolean needsKeys, List<ClientKey> keys, List<String> problems) {
-        List<String> entries = keys.stream().map(KeyReport::entryOf).sorted().toList();
+        List<String> entries = entriesOf(keys);
         return new KeyReport(
                 HexFormat.of().formatHex(member.publicKey()),
                 epoch,
@@ -45,6 +45,11 @@ public record KeyReport(
                 false,
                 entries,
                 problems);
+    }
+
+    /** Each one's name and fingerprint, in order. */
+    public static List<String> entriesOf(List<ClientKey> keys) {
+        return keys.stream().map(KeyReport::entryOf).sorted().toList();
     }
 
     public KeyReport withoutDetails() {
@@ -72,8 +77,8 @@ public record KeyReport(
             return List.of("its client keys are not those of this cluster.toml, so it may still accept a revoked key");
         }
         var differences = new ArrayList<String>();
-        List<String> surplus = namesNotIn(wanted);
-        List<String> lacking = wanted.namesNotIn(this);
+        List<String> surplus = namesNotIn(keys, wanted.keys);
+        List<String> lacking = namesNotIn(wanted.keys, keys);
         if (!surplus.isEmpty()) {
             differences.add("it still accepts a key that this cluster.toml has revoked, changed or never had: "
                     + Watch.some(surplus));
@@ -84,9 +89,9 @@ public record KeyReport(
         return differences;
     }
 
-    private List<String> namesNotIn(KeyReport other) {
-        Set<String> known = Set.copyOf(other.keys);
-        return keys.stream()
+    static List<String> namesNotIn(List<String> entries, List<String> others) {
+        Set<String> known = Set.copyOf(others);
+        return entries.stream()
                 .filter(entry -> !known.contains(entry))
                 .map(entry -> entry.substring(0, entry.indexOf(' ')))
                 .distinct()

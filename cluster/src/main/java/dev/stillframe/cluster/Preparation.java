@@ -35,6 +35,7 @@ public record Preparation(
             + " Until then it serves nothing. This release cannot be taken node by node: restart all other nodes on it too,"
             + " and run its `stillframe upgrade`. Or go back, by starting this node on the earlier release";
 
+    private static final String KEYS = "client_keys";
     private static final String PREPARING = "preparing";
     private static final String PREPARED = "prepared";
 
@@ -43,8 +44,19 @@ public record Preparation(
         return new Preparation(empty, 0, 0, List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
-    /** A waiting node's answer to {@code GET /v1/admin/status}. {@code prepared} is null while it is at work. */
-    public static String status(String id, long epoch, long keyShare, @Nullable Preparation prepared) {
+    /** The client keys that a waiting node takes. */
+    static List<String> keysOf(NodeStatus node) {
+        return node.json().path(KEYS).valueStream().map(JsonNode::asText).toList();
+    }
+
+    /**
+     * A waiting node's answer to {@code GET /v1/admin/status}.
+     *
+     * @param keys as {@link KeyReport#entriesOf} gives them
+     * @param prepared null while it is at work
+     */
+    public static String status(
+            String id, long epoch, long keyShare, List<String> keys, @Nullable Preparation prepared) {
         ObjectNode json = JsonNodeFactory.instance
                 .objectNode()
                 .put("id", id)
@@ -54,6 +66,7 @@ public record Preparation(
                 .put("epoch", epoch)
                 .put(KeyAgreement.NAME, Long.toString(keyShare))
                 .put("ready", false);
+        keys.forEach(json.putArray(KEYS)::add);
         var warnings = json.putArray("warnings")
                 .add(prepared == null ? "it is preparing its new files for `stillframe upgrade`" : WAITING);
         if (prepared != null) {

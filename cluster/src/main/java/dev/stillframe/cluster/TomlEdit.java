@@ -49,14 +49,39 @@ final class TomlEdit {
             }
         }
         String result = ended ? edit.now.text : edit.now.text.replaceFirst("\r?\n\\z", "");
-        if (!differing(tree(result), edit.intended).isEmpty()) {
+        return edit.checked(result);
+    }
+
+    /** Moves the tables called {@code name} that follow the first one called {@code other} ahead of it, with the comments just above them. */
+    static String putAhead(String text, String name, String other) {
+        var edit = new TomlEdit(text, "");
+        for (int index = 0; index < edit.now.headed(name).size(); index++) {
+            Table table = edit.now.headed(name).get(index);
+            List<Table> others = edit.now.headed(other);
+            if (!others.isEmpty() && table.start() > others.getFirst().start()) {
+                edit.move(table, edit.now.startWithComments(others.getFirst()));
+            }
+        }
+        return edit.checked(edit.now.text);
+    }
+
+    static Map<String, Object> tree(String text) {
+        return valuesOf(ClusterFileText.fields(text).values());
+    }
+
+    private String checked(String result) {
+        if (!differing(tree(result), intended).isEmpty()) {
             throw new ClusterException("nothing was changed, since the edit would have changed more than it should");
         }
         return result;
     }
 
-    static Map<String, Object> tree(String text) {
-        return valuesOf(ClusterFileText.fields(text).values());
+    private void move(Table table, int earlier) {
+        int start = now.startWithComments(table);
+        String lines = now.text.substring(start, endOf(table)).replace(newline, "\n");
+        splice(start, endOf(table), "");
+        removeLineIfBlank(start - 1);
+        splice(earlier, earlier, lines + (lines.endsWith("\n") ? "\n" : "\n\n"));
     }
 
     private void changeTopEntry(String key, Map<String, Object> wanted) {
@@ -156,8 +181,6 @@ final class TomlEdit {
 
     private void add(Table model) {
         if (now.root.entries(model.name()).isEmpty()) {
-            // Beside its like. A new key then comes before the nodes, and no copy that is cut short can seem to revoke
-            // it.
             List<Table> like = now.headed(model.name());
             insert(model, like.isEmpty() ? now.text.length() : endOf(like.getLast()));
             return;

@@ -76,6 +76,15 @@ final class TomlLayout {
         return text.startsWith(",", skipBlank(at)) ? skipBlank(at) + 1 : at;
     }
 
+    /** Where the comment lines begin that lie just above a table's header. */
+    int startWithComments(Table table) {
+        int at = table.start();
+        while (at > 0 && text.substring(lineStart(at - 1), at).strip().startsWith("#")) {
+            at = lineStart(at - 1);
+        }
+        return at;
+    }
+
     int lineStart(int at) {
         return text.lastIndexOf('\n', at - 1) + 1;
     }

@@ -80,6 +80,7 @@ public final class Upgrade {
         long lastFrame = nodes.stream().mapToLong(NodeStatus::clockMicros).max().orElseThrow();
         if (nodes.stream().noneMatch(Upgrade::hasGoneOn)) {
             requireFit(config.topology(), nodes, consent);
+            requireKeysOfMost(config, nodes);
             if (mayHaveGrown(folder) && !consent.neverGrew()) {
                 throw refusal(
                         "this cluster.toml gives each group one replica, and its release let such groups grow. If they did, these"
@@ -184,6 +185,26 @@ public final class Upgrade {
         }
         if (!consent.declareLater()) {
             requireDeclared(topology, nodes, consent);
+        }
+    }
+
+    /** The cluster adopts this file's client keys. An old copy would end the later ones, and bring back those that were deleted by hand. */
+    static void requireKeysOfMost(ClusterConfig config, List<NodeStatus> nodes) {
+        List<String> own = KeyReport.entriesOf(config.clientKeys());
+        var names = new TreeSet<String>();
+        var differing = new ArrayList<String>();
+        for (NodeStatus node : nodes) {
+            List<String> its = Preparation.keysOf(node);
+            if (!its.equals(own)) {
+                differing.add(node.member().id());
+                names.addAll(KeyReport.namesNotIn(own, its));
+                names.addAll(KeyReport.namesNotIn(its, own));
+            }
+        }
+        if (2 * differing.size() > nodes.size()) {
+            throw refusal("the keys " + names + " of this cluster.toml are not as on " + Watch.some(differing)
+                    + ", and the cluster would adopt them. Use the newest cluster.toml, or edit this one. If it is"
+                    + " right, copy it there and restart their nodes");
         }
     }
 

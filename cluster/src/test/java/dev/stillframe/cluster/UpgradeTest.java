@@ -80,15 +80,31 @@ class UpgradeTest {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void theFileMustHaveTheKeysOfMostNodes() throws IOException {
+        ClusterFolder folder = ClusterPlan.loopback(1, 3, 7000).create(dir);
+        ClusterConfig old = folder.config();
+        ClientKeys.add(folder, "shop", false, false, false, List.of());
+        ClusterConfig present = ClusterFolder.open(dir).config();
+        var nodes = new ArrayList<>(statuses(present, lacking(1), lacking(1), lacking(1)));
+        nodes.set(0, statuses(old, lacking(1)).getFirst());
+
+        assertThatThrownBy(() -> Upgrade.requireKeysOfMost(old, nodes))
+                .hasMessageContainingAll("nothing was changed", "[shop]", "g0-r1, g0-r2");
+        assertThatCode(() -> Upgrade.requireKeysOfMost(present, nodes)).doesNotThrowAnyException();
+    }
+
     private static Preparation lacking(long height, String... undeclared) {
         return new Preparation(false, height, 1, List.of(), List.of(), List.of(), List.of(undeclared), List.of());
     }
 
     private static List<NodeStatus> statuses(ClusterConfig config, Preparation... prepared) throws IOException {
+        List<String> keys = KeyReport.entriesOf(config.clientKeys());
         var nodes = new ArrayList<NodeStatus>();
         for (Preparation each : prepared) {
             Member member = config.member(nodes.size());
-            nodes.add(new NodeStatus(member, new ObjectMapper().readTree(Preparation.status(member.id(), 0, 0, each))));
+            nodes.add(new NodeStatus(
+                    member, new ObjectMapper().readTree(Preparation.status(member.id(), 0, 0, keys, each))));
         }
         return nodes;
     }

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,9 @@ final class KeyWatcher implements Runnable {
     private volatile boolean recordDue;
     private Path file;
     private ClusterConfig config;
+
+    /** The keys that were edited by hand. An edit that was undone is one only until it counts, since the file is then merely old. */
+    private List<String> edited = List.of();
 
     /** By its text, not by its time, which a copy may keep or round, and which two writes may share. */
     private @Nullable String seen;
@@ -107,7 +111,7 @@ final class KeyWatcher implements Runnable {
             requireOwnCluster(read);
             if (!first
                     && !text.equals(unsettled)
-                    && !read.keyFile().editedNames().isEmpty()) {
+                    && !read.keyFile().editedSince(config.keyFile()).isEmpty()) {
                 unsettled = text; // A copy that is half written may lack a table, and a revocation is for good.
                 return;
             }
@@ -134,6 +138,7 @@ final class KeyWatcher implements Runnable {
     }
 
     private synchronized void take(ClusterConfig read) {
+        edited = read.keyFile().editedSince(config.keyFile());
         config = read;
         held = held.read(read.keyFile(), vouched.getAsBoolean());
         enforce();
@@ -146,7 +151,10 @@ final class KeyWatcher implements Runnable {
                 KeyText.keysOf(accepted, config.clientKeys()),
                 config.needsKeys() || held.keyring().revocations().keysRequired(),
                 held.keyring());
-        List<String> overruled = own.overruledIn(accepted);
+        List<String> overruled = own.overruledIn(accepted, edited);
+        edited = Stream.concat(own.editedNames().stream(), overruled.stream())
+                .distinct()
+                .toList();
         editProblem = warned(
                 editProblem,
                 overruled.isEmpty()

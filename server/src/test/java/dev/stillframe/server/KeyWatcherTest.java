@@ -181,6 +181,48 @@ class KeyWatcherTest {
     }
 
     @Test
+    void norDoesACopyEndATableThatWasAddedByHandAtItsEnd(@TempDir Path dir) throws IOException {
+        ClusterPlan.loopback(1, 1, 7000).create(dir);
+        Path file = dir.resolve(ClusterFile.NAME);
+        String cut = Files.readString(file);
+        String whole = cut + "\n[[client_keys]]\nname = \"shop\"\nsha256 = \"" + "ab".repeat(32)
+                + "\"\nreads_only = false\nservices = []\n";
+        KeyWatcher watcher = start(dir);
+
+        for (String text : List.of(whole, whole, cut, whole, whole)) {
+            Files.writeString(file, text);
+            watcher.run();
+        }
+
+        assertThat(keys).map(ClientKey::name).containsExactly("admin", "client", "shop");
+    }
+
+    @Test
+    void anEditThatIsUndoneByHandGivesNothingBackAndSaysSo(@TempDir Path dir) throws IOException {
+        ClusterPlan.loopback(1, 1, 7000).create(dir);
+        Path file = dir.resolve(ClusterFile.NAME);
+        String old = Files.readString(file);
+        String narrowed = old.replaceFirst("(?s)(name = \"client\".*?reads_only = )false", "$1true");
+        KeyWatcher watcher = start(dir);
+
+        for (String text : List.of(narrowed, narrowed, old, old)) {
+            Files.writeString(file, text);
+            watcher.run();
+        }
+        assertThat(keys.getLast().readsOnly()).isTrue();
+        assertThat(watcher.problem()).contains("[client]", "stillframe apply");
+
+        Files.writeString(file, narrowed);
+        Keyring mended = ClusterFolder.open(dir)
+                .config()
+                .keyFile()
+                .with(ClusterFile.parse(old).keyFile().tables())
+                .keyring();
+        watcher.hear(mended);
+        assertThat(watcher.problem()).isEmpty();
+    }
+
+    @Test
     void anEditOfAnOldFileOnlyTakesAwayAndSaysSo(@TempDir Path dir) throws IOException {
         ClusterPlan.loopback(1, 1, 7000).create(dir);
         Path file = dir.resolve(ClusterFile.NAME);

@@ -97,6 +97,10 @@ public final class Access {
         keys = changed;
     }
 
+    List<ClientKey> keys() {
+        return keys;
+    }
+
     /** Tells from now on whether the keys are still those of this moment. */
     @SuppressWarnings(
             "ReferenceEquality") // It is asked for each call, and a list that is merely equal costs only one more

@@ -3,6 +3,7 @@ package dev.stillframe.server.routes;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.KeyAgreement;
+import dev.stillframe.cluster.KeyReport;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.Preparation;
 import dev.stillframe.core.runtime.call.Code;
@@ -82,6 +83,7 @@ public final class WaitingRoutes implements Function<HttpRequest, Route> {
                 name,
                 config.topology().epoch(),
                 KeyAgreement.shareOf(self, key, foundingSecret),
+                KeyReport.entriesOf(access.keys()),
                 prepared == null ? null : prepared.getOrDefault(name, Preparation.EMPTY));
     }
 }

@@ -37,6 +37,42 @@ class EditedKeysTest {
         assertThat(started.accepted(edited(500))).isEqualTo(withRate(50));
     }
 
+    @Test
+    void eachNewIssuerCountsAlsoIfAHostMissesOneAndAnEarlierOneDoesNotReturn() {
+        HeldKeys one = HeldKeys.NONE.read(first, true);
+        HeldKeys other = one;
+        for (String issuer : List.of("b", "c", "d", "e")) {
+            KeyFile file = issuedBy(issuer);
+            one = one.read(file, true);
+            other = other.hear(one.keyring());
+            other = issuer.equals("c") ? other : other.read(file, true);
+            one = one.hear(other.keyring());
+            assertThat(one.accepted(file)).isEqualTo(file.tables());
+        }
+
+        assertThat(one.read(issuedBy("c"), true).accepted(issuedBy("c"))).isEmpty();
+    }
+
+    @Test
+    void aNewIssuerDoesNotReviveARevokedKeyNorChangeItsSuccessor() {
+        HeldKeys host = HeldKeys.NONE.read(issuedBy("b"), true);
+        KeyFile revoked = host.keyring().toFile().with(List.of());
+        for (KeyFile newest : List.of(revoked, revoked.with(issuedBy("b").tables()))) {
+            HeldKeys edited = host.hear(newest.keyring()).read(issuedBy("c"), true);
+
+            assertThat(edited.accepted(issuedBy("c"))).isSubsetOf(newest.tables());
+        }
+    }
+
+    private KeyFile issuedBy(String issuer) {
+        return new KeyFile(
+                List.of(new KeyTable(
+                        "web",
+                        List.of(issuer + "\naudience"),
+                        first.tables().getFirst().rights())),
+                first.notes());
+    }
+
     private KeyFile edited(int rate) {
         return new KeyFile(withRate(rate), first.notes());
     }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.base.keys;
 
+import dev.stillframe.core.base.keys.Keyring.Credential;
 import dev.stillframe.core.base.keys.Keyring.Grant;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -79,18 +80,24 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
         var ended = new ArrayList<String>();
         var replaced = new ArrayList<String>();
         var narrowing = new ArrayList<Grant>();
+        var issuers = new ArrayList<Credential>();
         for (Grant last : lastRead.grants()) {
             KeyTable table = file.table(last.name());
             List<String> left = table == null ? List.of() : table.marks();
-            lastRead.credentials().stream()
+            List<String> ends = lastRead.credentials().stream()
                     .filter(each -> each.name().equals(last.name()))
                     .map(each -> Marks.ofCredential(each.text()))
                     .filter(mark -> !left.contains(mark))
                     .filter(mark -> noted.stream()
                             .noneMatch(grant -> grant.name().equals(last.name())
                                     && grant.marks().contains(mark)))
-                    .forEach(mark -> ended.add(
-                            Revocations.entry(last.name(), mark, left.isEmpty() ? last.id() : left.getFirst())));
+                    .map(mark -> Revocations.entry(last.name(), mark, successorIn(file, last)))
+                    .toList();
+            ended.addAll(ends);
+            if (table != null && !ends.isEmpty() && hasNewIssuer(file, table, last)) {
+                List<String> known = Marks.union(keyring.revocations().of(last.name()), ends);
+                issuers.add(new Credential(last.name(), table.credentials().getFirst(), false, known));
+            }
             if (table == null || table.rights().equals(last.rights())) {
                 continue;
             }
@@ -108,7 +115,32 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
                 replaced.add(last.id());
             }
         }
-        return new Keyring(new Revocations(false, ended), List.of(), narrowing, replaced, List.of());
+        return new Keyring(new Revocations(false, ended), issuers, narrowing, replaced, List.of());
+    }
+
+    /** An issuer's end does not name the next one, so that it is the same on a host that has missed an edit. */
+    private static String successorIn(KeyFile file, Grant last) {
+        KeyTable table = file.table(last.name());
+        if (table == null) {
+            return last.id();
+        }
+        return table.rights().users() == null
+                ? table.marks().getFirst()
+                : Marks.of(out -> Marks.write(file.notes().revocations().of(last.name()), out));
+    }
+
+    /** Whether it is for users, the cluster has not changed its rights since the last edit, and no edit has ended its issuer. */
+    private boolean hasNewIssuer(KeyFile file, KeyTable table, Grant last) {
+        String end = Revocations.entry(table.name(), table.marks().getFirst(), "");
+        List<String> noted = file.notes().revocations().keys();
+        return table.rights().users() != null
+                && keyring.grants().contains(last)
+                && keyring.revocations().keys().stream()
+                        .noneMatch(entry -> entry.startsWith(end) && !noted.contains(entry))
+                && keyring.credentials().stream()
+                        .anyMatch(live -> live.name().equals(table.name())
+                                && lastRead.credentials().stream()
+                                        .anyMatch(read -> read.text().equals(live.text())));
     }
 
     public byte[] toBytes() {

@@ -58,9 +58,18 @@ public record KeyFile(List<KeyTable> tables, KeyNotes notes) {
                         .toList());
     }
 
+    /** The same, and those whose edits in the file's last text it has undone. */
+    public List<String> editedSince(KeyFile last) {
+        return Marks.union(editedNames(), notes.equals(last.notes) ? last.editedNames() : List.of());
+    }
+
     /** The names whose edits do not count as they are written, if these are the keys that do. An earlier release's file may be all edits. */
     public List<String> overruledIn(List<KeyTable> counting) {
-        List<String> edited = editedNames();
+        return overruledIn(counting, editedNames());
+    }
+
+    /** The same, of these edited names. */
+    public List<String> overruledIn(List<KeyTable> counting, List<String> edited) {
         return tables.stream()
                 .filter(table -> notes.isOfEarlierRelease() || edited.contains(table.name()))
                 .filter(table -> !counting.contains(table))
