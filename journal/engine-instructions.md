@@ -2,7 +2,7 @@
 
 ## The problem
 
-The engine was 62% of a reader's CPU, and its profile was flat. The aim was half of 0.5.0's time. **It was missed: a page takes about two thirds of it.**
+The engine was 62% of a reader's CPU, and its profile was flat. The aim was half of 0.5.0's time. **It was missed: a page takes about 0.7 of it.**
 
 The machine has no hardware counters, and two JVMs with the same code differ by 3% in time. So a small `ptrace` program stepped through the same 20 pages of
 `bench stages` (`peak`, scale 0.1) in a warm JVM, and a JVMTI agent named the method of each instruction. A page took **196,000 instructions, at about two
@@ -35,7 +35,21 @@ frame's pages on one core of a crowded machine. Each cell has the three periods 
 | One multiplication for a hash, shorter calls, and new `Prices` | The step before | 0.92, 1.03, 0.96 |
 | Keys with an open end, at scale 0.5 | The step before | 0.99, 0.97, 0.99 |
 
-With all but the last step, and the full data, a page took 0.69, 0.67 and 0.66 of 0.5.0's time.
+All together, against the build that the round began with:
+
+| Workload | Measured | Time |
+|---|---|---|
+| `peak`, scale 0.1 | In turns | 0.79, 0.72, 0.69 |
+| `peak`, scale 1, before the last steps | In turns | 0.69, 0.67, 0.66 |
+| `flat`, scale 0.1 | In turns | 0.66, 0.67, 0.70 |
+| Quillmarket, uniform pages | Real readers | 0.72, 0.73, 0.78 |
+| `feed`, timelines while posts are published | Real readers | 0.67, 0.69 |
+| The tracker | Real readers | 0.88, 0.89 |
+
+Real readers ran side by side in a closed loop, and their figure is the profile's CPU in `Lane.turn` for each call. A cold reader is no slower: its lanes spent 7.5 s on
+the first 54,000 pages, where they spent 8.6, and its compilers 15.9 s, where they spent 15.7.
+
+Two small changes were not timed alone. A token's signature is remembered, and each lane keeps its own counts. Each cost was 1 to 2% of a real reader's engine.
 
 ## Decisions
 
@@ -45,7 +59,12 @@ depend on it. Updates therefore keep the general readers. Flat printers have no 
 
 **An answer is kept at its second sight.** Seven in ten of the peak's pages are a signed-in user's, and never come again. Keeping every answer did not repay, so
 0.5.0 kept none, and ran the popular anonymous pages too. Now a table of one byte for each recent call picks out those that come again. The key is the argument's
-own text, which needs no encoding. With that, 42 of a page's 89 calls are reused, where 38 were. It gains nothing on `flat`.
+own text, which needs no encoding. With that, 42 of a page's 89 calls are reused, where 38 were. An answer that is cheap to keep is still kept at first sight, because waiting cost each
+of the tracker's searches another run. **No gain in time has been shown for Quillmarket.** With the final code, `peak` at scale 0.1 took 1.05, 1.01 and 1.05 of the time
+that it took with no answers reused, which is near the noise between two JVMs. The prices of JSON in `Prices` may be too hopeful for whole pages. Measure that next.
+
+**A long key has its own price.** The first new `Prices` made the tracker's index rows look too cheap to keep. Until that and the rule above were mended, the tracker
+gained nothing (0.97 to 1.03).
 
 **A kept result's key may have an open end.** A listing's discount is kept by seller and tier. Lessons never see the row that has the tier, because that call is a
 repeat. So a plan took whichever clue matched by chance, and had no guess at all if none matched half the time. At scale 1, those misses were 4.6% of a page. A plan
@@ -75,6 +94,6 @@ method and its meter, 190 to find the row, 250 to pay for it and decode it, and 
 bounds and loads of constants, which no flag above removed. A listing is six calls, four rows, one kept result and 700 bytes of JSON, or about 12,000.
 
 Code generated from the calls that a method is seen to make was **not built**. By these counts, it could remove a plan's interpretation (about 10,000 a page), the
-checks of each call (2,500) and those of sizes (3,300). That is 12%, which would give 0.6, and each lane's plans would need compiling again whenever they were learnt
+checks of each call (2,500) and those of sizes (3,300). That is 12%, which would give a little over 0.6, and each lane's plans would need compiling again whenever they were learnt
 again. Half needs the application's objects not to be built at all: decoding and printing are 47,500 of what is left, and most of those fields only pass through.
 That would take records whose fields are decoded at their first use, which the sandbox would have to write into the application's classes.
