@@ -48,5 +48,6 @@ The voters' tenth more was not traced. The witnesses' rows are the first suspect
 | Watches took all of a reader's connections, and pages and `/metrics` failed | Streams may take seven eighths of them | To close the oldest stream for a new connection: its client would return at once, and close the next |
 
 One run of each tester's script followed. At three times the readers' capacity, the Java client's median refusal took 7 ms. It got 515 good pages a second, where bare HTTP
-with retries got 722, and that gap was not traced. The TypeScript client has only a unit test. With 4,500 watchers on a reader of 4,096 connections, no page and no probe failed.
+with retries got 722. That gap came from the order: the client's flood is first, while the readers' compilers still take up to half of their one core. In four later runs, the client got 281 to 295 in the first flood and 628 to 644
+in the fourth, which had no updates. Bare HTTP got 19 to 117 in the second and 576 to 631 in the fifth. No read of the client's needed the general engine on a reader. The TypeScript client has only a unit test. With 4,500 watchers on a reader of 4,096 connections, no page and no probe failed.
 Neither change has had a tester of its own.

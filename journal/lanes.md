@@ -134,6 +134,8 @@ calls one at a time.
 
 The large value was furthest from its limit, and [measuring its text](codecs.md#long-text-and-what-did-not-help) has been mended since.
 
+Busy clients now [share connections](shared-connections.md).
+
 ## Known heads
 
 Once pages are compiled, the way in and out is half of a reader's work. These are µs a page in profiles of 0.3.0's lanes, with TLS, on two cores of a crowded machine.

@@ -46,6 +46,7 @@ public final class Fleet {
 
     private static final int MOST_OPENINGS_PER_NODE = 8;
     private static final int LEAST_CONNECTIONS_PER_NODE = 8;
+    private static final int USUAL_UNDER_WAY = 32;
     private static final long SWEEP_MILLIS = 50;
 
     /** As in the clients, only the first few other nodes stand in for the readers, and twice as many after each such time. */
@@ -148,10 +149,11 @@ public final class Fleet {
         return server;
     }
 
+    /** The clients take readers in turn, and send slow reads to a second. So only one that is far busier is passed over. */
     private int lessBusyOfTwo() {
         int one = line[random.nextInt(line.length)];
         int other = line[random.nextInt(line.length)];
-        return loadOf(other) < loadOf(one) ? other : one;
+        return loadOf(one) > 2L * loadOf(other) + USUAL_UNDER_WAY ? other : one;
     }
 
     /** A shunned node has nothing under way, and would otherwise win most draws. */

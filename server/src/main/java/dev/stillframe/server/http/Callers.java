@@ -3,7 +3,7 @@ package dev.stillframe.server.http;
 /** How many callers share a connection, as far as the most requests that it has lately had under way can tell. */
 final class Callers {
     /** So few may well wait for each reply before they call again, and any delay would lower their rate. */
-    private static final int FEW = 8;
+    private static final int FEW = 16;
 
     private static final int UPDATE_REMEMBERED_S = 2;
 

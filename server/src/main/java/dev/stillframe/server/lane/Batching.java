@@ -22,8 +22,8 @@ final class Batching {
     /** Shared connections pause for this long at most. No update waits for that, and their replies leave together too. */
     private static final long SHARED_NANOS = 4_000_000;
 
-    /** As for connections. Their callers are counted by the most calls at once, which is fewer than a pool has connections. */
-    private static final int SHARERS_PER_REQUEST = 4;
+    /** As for connections. These callers are counted by the most calls at once, which under a steady load is about two batches. */
+    private static final int SHARERS_PER_REQUEST = 2;
 
     private Batching() {}
 

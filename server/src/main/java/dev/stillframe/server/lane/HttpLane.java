@@ -53,6 +53,7 @@ public final class HttpLane implements Executor {
 
     private final HttpServer http;
     private final CompletableFuture<Intake> intake = new CompletableFuture<>();
+    private final Trials trials = new Trials();
     private final Parcels parcels = new Parcels();
     private final Backlog backlog = new Backlog();
     private List<HttpLane> neighbours = List.of();
@@ -236,7 +237,8 @@ public final class HttpLane implements Executor {
             inUse.report(spanNanos - (loop.waitedNanos() - reportedWaitNanos), spanNanos, nowNanos);
             HttpServer.Demand demand = http.takeDemand();
             periodNanos = Batching.periodNanos(demand.loneReads(), spanNanos, demand.connections(), inUse.count() > 1);
-            http.gathering().setPeriod(Batching.sharedPeriodNanos(demand.sharedReads(), spanNanos, demand.sharers()));
+            long sharedNanos = Batching.sharedPeriodNanos(demand.sharedReads(), spanNanos, demand.sharers());
+            http.gathering().setPeriod(trials.mayGather(demand.sharedReads(), spanNanos) ? sharedNanos : 0);
             reportedNanos = nowNanos;
             reportedWaitNanos = loop.waitedNanos();
         }

@@ -336,9 +336,9 @@ class Http2ServerTest {
     void onlyManyReadsGatherAndNoOtherConnectionWaitsForThem() {
         Gathering gathering = server.gathering();
         gathering.setPeriod(Long.MAX_VALUE / 4);
-        Http2Peer few = crowd(7, "/slow-read");
-        Http2Peer updating = crowd(8, "/hold");
-        Http2Peer many = crowd(8, "/slow-read");
+        Http2Peer few = crowd(15, "/slow-read");
+        Http2Peer updating = crowd(16, "/hold");
+        Http2Peer many = crowd(16, "/slow-read");
         until(() -> gathering.endIfDue(System.nanoTime()) < Long.MAX_VALUE);
 
         Stream gathered = many.post("/read", "{}");

@@ -25,12 +25,12 @@ class BatchingTest {
     @ParameterizedTest
     @CsvSource({
         "a light load, 800, 500, 0",
-        "a few callers that never pause, 20000, 12, 0",
-        "more of them, 40000, 64, 400",
+        "a few callers that never pause, 20000, 7, 0",
+        "more of them, 40000, 64, 800",
         "a thin load from many, 2000, 100, 4000",
         "a nearly full lane, 12500, 400, 4000"
     })
-    void sharedConnectionsHoldUpAQuarterOfTheirCallersAtMost(String load, long perSecond, int callers, long micros) {
+    void sharedConnectionsHoldUpHalfOfTheirCallersAtMost(String load, long perSecond, int callers, long micros) {
         assertThat(Batching.sharedPeriodNanos(perSecond, 1_000_000_000, callers))
                 .as(load)
                 .isEqualTo(micros * 1000);
