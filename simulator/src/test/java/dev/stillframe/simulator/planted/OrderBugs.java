@@ -333,6 +333,13 @@ final class OrderBugs {
                     "ErasTest",
                     "twoBusyGroupsWhoseRoundTripIs400MsAreReadTogetherAndSeldomDrawTheTimekeepers"),
             bug(
+                    "a reply in haste is not given the timekeepers' round trip",
+                    "OrderGate",
+                    "patience / 8 + tripMicros",
+                    "patience / 8",
+                    "ErasTest",
+                    "theyAreAlsoReadTogetherIfTheirUpdatesAllowOnlyASecond"),
+            bug(
                     "an era is named with no timekeepers",
                     "EraSearch",
                     "&& canvass.hasAnyAnswered()",

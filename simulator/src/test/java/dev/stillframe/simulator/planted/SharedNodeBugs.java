@@ -120,6 +120,13 @@ final class SharedNodeBugs {
                     SCENARIO,
                     "aSaturatedNodeShedsAllLeadsButOneAndTakesThemBackOnlyOnceTheyFit"),
             bug(
+                    "leads return to a node that has no room for them",
+                    "group/certify/Certifier",
+                    "return earlier != 0 &&",
+                    "return earlier < 0 &&",
+                    SCENARIO,
+                    "shedLeadsStayAwayWhileOneNodeCouldNotDoTheWorkOfBoth"),
+            bug(
                     "a thinned height skips the one before",
                     "group/ledger/Ledger",
                     "block.withoutState(blocks.get(i - 1))",

@@ -86,6 +86,23 @@ class ErasTest {
     }
 
     @Test
+    void theyAreAlsoReadTogetherIfTheirUpdatesAllowOnlyASecond() {
+        Stage stage = start(new Topology(2, 3));
+        stage.cluster.network().add(new LinkFault(Set.of(0, 1, 2), Set.of(3, 4, 5), true, 0, 0, 200_000, 0));
+        assertServedFor(3_000, stage);
+        List<Stage.Reply> calls = new ArrayList<>();
+
+        for (int passed = 0; passed < 3_000; passed += 50) {
+            calls.add(stage.startUpdateWithin(1_000, 0, "front.note", 0));
+            calls.add(stage.startUpdateWithin(1_000, 3, "back.note", 0));
+            calls.add(stage.startRead(0, "front.page", 0));
+            stage.runFor(50);
+        }
+
+        assertThat(calls).map(call -> stage.await(call).code()).containsOnly("ok");
+    }
+
+    @Test
     void p8NoUpdateThatAllowsASecondWaitsLongerForDistantTimekeepers() {
         Stage stage = start(new Topology(3, 1));
         assertServedFor(500, stage);

@@ -19,6 +19,8 @@ import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.host.MemoryDisk;
 import dev.stillframe.core.runtime.link.Bundles;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.core.runtime.time.Load;
+import dev.stillframe.core.runtime.time.Timers;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Observer;
@@ -277,13 +279,7 @@ class SharedNodesTest {
 
     @Test
     void aSaturatedNodeShedsAllLeadsButOneAndTakesThemBackOnlyOnceTheyFit() throws ReflectiveOperationException {
-        stage.runFor(5_000);
-
-        for (int step = 0; step < 140; step++) {
-            replicasOf(FIRST_NODE).ranJob(FIRST_NODE, 80_000);
-            stage.update(FIRST_NODE, "c.add", 0).result();
-            stage.runFor(40);
-        }
+        saturateTheFirstNode();
         for (int second = 0; second < 10; second++) {
             assertThat(leadingNodes()).containsExactly(FIRST_NODE, FIRST_NODE + 1, FIRST_NODE + 1);
             stage.runFor(1_000);
@@ -291,6 +287,32 @@ class SharedNodesTest {
 
         stage.runFor(20_000);
         assertThat(leadingNodes()).containsOnly(FIRST_NODE);
+    }
+
+    @Test
+    void shedLeadsStayAwayWhileOneNodeCouldNotDoTheWorkOfBoth() throws ReflectiveOperationException {
+        saturateTheFirstNode();
+        for (int step = 0; step < 800; step++) {
+            replicasOf(FIRST_NODE).ranJob(FIRST_NODE, 6_000);
+            replicasOf(FIRST_NODE + 1).ranJob(FIRST_NODE + 1, 6_000);
+            stage.runFor(50);
+            assertThat(leadingNodes()).containsExactly(FIRST_NODE, FIRST_NODE + 1, FIRST_NODE + 1);
+        }
+
+        for (int node : List.of(FIRST_NODE, FIRST_NODE + 1)) {
+            Load load = ((Timers) fieldOf(replicasOf(node), "timers")).load();
+            assertThat(load.busyPercent()).as("busy, but not saturated").isBetween(50, 84);
+        }
+    }
+
+    private void saturateTheFirstNode() throws ReflectiveOperationException {
+        stage.runFor(5_000);
+
+        for (int step = 0; step < 140; step++) {
+            replicasOf(FIRST_NODE).ranJob(FIRST_NODE, 80_000);
+            stage.update(FIRST_NODE, "c.add", 0).result();
+            stage.runFor(40);
+        }
     }
 
     private List<Integer> leadingNodes() {
