@@ -41,6 +41,24 @@ beyond [the records](promises-checked-0.6.0.md).
 | The market's model | It repeats a `drop` that a loss may have taken, and tries a calm backup twice, 12 s apart | Yes |
 | `NodeLifeTest` | The least heap is 96 MiB | No |
 
+## Checks that changed with the work on speed and everyday trouble
+
+A tester (a model that wrote none of that work) read the lines that tests and planted bugs lost between `6b308d71` and `82885733`. Two rules had been left with no test, and have one again.
+
+| Check | The change | Verdict |
+|---|---|---|
+| `PledgeTest.p8Words…` | Its work now has a deadline of 1 s, and must still start within 770 ms | It follows issue 69: a group gives up slow timekeepers only for a caller's deadline. A new test holds other work to between 1.4 and 1.52 s. P8 is that much weaker, and says so |
+| `ResentTriageTest` | It waits 1,700 ms for 700 before it cuts the leader off | As strict. That wait only stages the fault, which must follow the commit. Every assertion stays |
+| `RandomFaultsTest` | It has one more kind of fault, random opinions of who is ill | Stricter. Its seeds now give other runs |
+| The two planted bugs of `RoundTrips` | They went with that class | Right. Their scenarios in `LateGroupTest` are unchanged. One has a successor, a ping that is still out. The other needed surveys that rest |
+| The planted bug "a reply gives distant timekeepers up" | It became a far cruder edit | **Eased.** With the old edit its scenario passed, so nothing tested that a held reply is given a round trip. That still matters for short deadlines: without it 18 of 180 calls failed. The old edit is back, and `ErasTest.theyAreAlsoReadTogether…` catches it |
+| `SharedNodesTest.aSaturatedNodeSheds…` | Shed leads stayed away for 40 s, and now return to an idle node within 30 s | The return is intended. But it was **eased**: no test had the new condition, that the work must fit. `shedLeadsStayAway…` has the 40 s again, under load, with a planted bug |
+| `ReproducerMemoryTest` | It begins just after an empty block | As strict. Its limits stay, and the follower can run furthest ahead from there. Its lower bound on `call_bytes` still shows that it did |
+| `LateFeedTest` | A leader whose reader falters fetches no row, where it could fetch for a third of its updates | Stricter |
+| The planted bugs on a claimant's reads, on silent readers and on starved nodes | They moved with their rules | They keep their scenarios. They were not run again here |
+| `HeapTargetTest` | A large heap has less slack | It follows the new sizes, as exactly as before |
+| `BackupTest`, `OtherCopiesTest`, `StoredMembershipTest`, `KeyChangeTest`, `KeyWatcherTest`, and the tests of edits to `cluster.toml` | A stale file is brought up to date where it was refused, and keys spread by themselves | They follow issue 72. A backup that lacks a group is still refused, and a revoked key is still refused as soon as the command returns |
+
 ## Seeds
 
 | Code | Market seeds | Failed | Plain seeds | Failed |
