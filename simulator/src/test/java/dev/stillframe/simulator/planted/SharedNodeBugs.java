@@ -114,9 +114,9 @@ final class SharedNodeBugs {
                     "otherGroupsBytesStandInForHeartbeatsButNotForEver"),
             bug(
                     "scattered leads stay away",
-                    "group/consensus/Timing",
-                    "BRIEF_RELUCTANCE_MICROS = 15_000_000",
-                    "BRIEF_RELUCTANCE_MICROS = 600_000_000",
+                    "group/consensus/Raft",
+                    "Timing.BRIEF_RELUCTANCE_MICROS",
+                    "Timing.LEADERS_RELUCTANCE_MICROS",
                     SCENARIO,
                     "aSaturatedNodeShedsAllLeadsButOneAndTakesThemBackOnlyOnceTheyFit"),
             bug(

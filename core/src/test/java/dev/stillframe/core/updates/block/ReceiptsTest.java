@@ -28,6 +28,7 @@ class ReceiptsTest {
     private Snapshot state = Snapshot.EMPTY;
     private Object branch = new Object();
     private long salt = 1;
+    private long lifeMicros = LIFE;
     private long stepMicros = SECOND / 4;
     private long height;
     private long certifiedHeight;
@@ -110,6 +111,8 @@ class ReceiptsTest {
     @Test
     void keysThatComeOneInABlockAreMergedAndKeepAllOfTheirReceipts() {
         stepMicros = SECOND / 100;
+        // So that a sweep falls amid the times of a merged row.
+        lifeMicros = LIFE + SECOND / 2;
         for (int key = 0; key < 1_000; key++) {
             salt = 2L * key + 1;
             commit(key, 1);
@@ -125,8 +128,9 @@ class ReceiptsTest {
 
         for (int block = 0; block < 1_200; block++) {
             commit(0, 0);
-            int oldestAlive = (int) (height - LIFE / stepMicros);
-            assertThat(oldestAlive >= 1_000 || replyTo(oldestAlive) != null).isTrue();
+            int oldestAlive = (int) (height - lifeMicros / stepMicros);
+            assertThat(oldestAlive < 0 || oldestAlive >= 1_000 || replyTo(oldestAlive) != null)
+                    .isTrue();
         }
         assertThat(state.rootHash()).isEqualTo(Snapshot.EMPTY.rootHash());
         assertThat(keyBytes).isZero();
@@ -161,7 +165,7 @@ class ReceiptsTest {
         for (int key = firstKey; key < firstKey + keys; key++) {
             receipts.add(SHELF.shard(), identity(key), receipt(key, salt, height));
         }
-        receipts.sweep((height - 1) * stepMicros, 0, LIFE);
+        receipts.sweep((height - 1) * stepMicros, 0, lifeMicros);
         receipts.storeGathered();
         keyBytes = receipts.keyBytes();
         state = draft.commit();
