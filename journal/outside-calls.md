@@ -24,6 +24,12 @@ A leader keeps nothing that matters. After a crash at any point, the stored time
 | Only its end | Saves a block. But a new leader could not tell an untried call from a charged one, so every failure would be unknown |
 | Its beginning too | Chosen. It writes the request to the log once more for each try, and a failover delays the tries under way by their timeout |
 
+| How a call is doubted after a loss or a restore | Verdict |
+|---|---|
+| The group stores the time of day of its loss, and doubts older calls | Removed (`d6dadde4`). The mark stayed behind when a shard moved, so a charged call was told "no effect". It also trusted wall clocks |
+| Every call is rewritten at that moment | Unbounded work in one block |
+| A call stores the last loss or restore that its group knew of, and is doubted once that differs | Chosen. Every group hears of a loss before the loser serves again, so moves need nothing new |
+
 The JDK's HTTP client resolves names itself, so it cannot connect to the address that was checked. Netty's can, and serves all endpoints.
 
 A customer's secret is derived from the endpoint's, since a stored one would lie in rows and backups. So one customer's cannot be rotated alone, except by giving it another name.
@@ -48,7 +54,10 @@ The last four rounds average 2,240 and 2,300 calls a second, against a target of
 ## What stays
 
 - A callback has no shard key, so a call that it makes blocks a split. Passing the first call's key on would need a new field in letters.
-- A restore or a loss of updates makes a group doubt all its older calls. After a loss, that mark stays behind if a shard moves before its calls are tried again.
+- A restore, or any one group's loss of updates, makes every group doubt all its older calls.
+- Only a group that has the row of endpoints records a restore's frame. So a call can escape that doubt if its cluster was restored twice,
+  the second backup fell inside its first `endpoint set`, and the shard then moves to a group which that command had missed.
 - Each group has its own row of endpoints, and a command tells them one by one. `endpoint list` reports groups that differ.
+  A new group refuses a change until it has copied that row, and the command repeats itself if a group was added meanwhile.
 - Concurrency is limited for each group. There is no limit on a rate, nor one for the whole cluster.
 - Sixteen slow customers together can fill an endpoint. One can take half.

@@ -66,6 +66,11 @@ final class CallsCommand {
             }
         }
 
+        /** A customer's URL may hold anything, such as a line break or a command to a terminal. */
+        private static String printable(String text) {
+            return text.replaceAll("[\\p{C}\\s]", "?");
+        }
+
         private boolean show(JsonNode call) {
             if (shown == 100 && !all) {
                 System.err.println("There are more. List them with --all.");
@@ -76,7 +81,8 @@ final class CallsCommand {
                     json
                             ? call.toString()
                             : Stream.of("id", "state", "endpoint", "method", "target", "callback", "idempotency_key")
-                                            .map(field -> call.path(field).asText())
+                                            .map(field ->
+                                                    printable(call.path(field).asText()))
                                             .collect(Collectors.joining("  "))
                                     + "  tries: " + call.path("tries").asInt() + "  "
                                     + call.path("problem").asText());

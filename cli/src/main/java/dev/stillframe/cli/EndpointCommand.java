@@ -110,7 +110,7 @@ final class EndpointCommand {
             } catch (IllegalArgumentException e) {
                 throw new ClusterException(String.valueOf(e.getMessage()));
             }
-            OutsideAdmin.change(cluster.current(), new EndpointChange(EndpointChange.Verb.SET, endpoint));
+            OutsideAdmin.change(cluster::current, new EndpointChange(EndpointChange.Verb.SET, endpoint));
             System.out.println("set the endpoint " + name);
         }
     }
@@ -168,9 +168,8 @@ final class EndpointCommand {
 
         @Override
         public void run() {
-            ClusterFolder folder = cluster.current();
-            var _ = find(folder, name);
-            OutsideAdmin.change(folder, EndpointChange.of(EndpointChange.Verb.REMOVE, name));
+            var _ = find(cluster.current(), name);
+            OutsideAdmin.change(cluster::current, EndpointChange.of(EndpointChange.Verb.REMOVE, name));
             System.out.println("removed the endpoint " + name);
         }
     }
@@ -182,11 +181,11 @@ final class EndpointCommand {
         @Parameters(paramLabel = "NAME", description = "The endpoint.")
         String name = "";
 
-        void apply(ClusterFolder folder, EndpointChange.Verb verb, String done) {
+        void apply(ClusterOption cluster, EndpointChange.Verb verb, String done) {
             if (!all) {
-                var _ = find(folder, name);
+                var _ = find(cluster.current(), name);
             }
-            OutsideAdmin.change(folder, EndpointChange.of(verb, name));
+            OutsideAdmin.change(cluster::current, EndpointChange.of(verb, name));
             System.out.println(done + (all ? " every endpoint" : " the endpoint " + name));
         }
     }
@@ -201,7 +200,7 @@ final class EndpointCommand {
 
         @Override
         public void run() {
-            choice.apply(cluster.current(), EndpointChange.Verb.PAUSE, "paused");
+            choice.apply(cluster, EndpointChange.Verb.PAUSE, "paused");
         }
     }
 
@@ -215,7 +214,7 @@ final class EndpointCommand {
 
         @Override
         public void run() {
-            choice.apply(cluster.current(), EndpointChange.Verb.RESUME, "resumed");
+            choice.apply(cluster, EndpointChange.Verb.RESUME, "resumed");
         }
     }
 

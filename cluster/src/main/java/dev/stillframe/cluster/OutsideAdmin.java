@@ -8,6 +8,7 @@ import dev.stillframe.core.base.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Asks every group about its endpoints and outside calls. A group that is down does not keep the others from answering. */
 public final class OutsideAdmin {
@@ -18,7 +19,18 @@ public final class OutsideAdmin {
         return MessageAdmin.ask(folder, new Triage(Triage.Verb.LIST_ENDPOINTS, ""));
     }
 
-    public static void change(ClusterFolder folder, EndpointChange change) {
+    /** A group that is added meanwhile may have copied the endpoints too early, so all are then told again. */
+    public static void change(Supplier<ClusterFolder> current, EndpointChange change) {
+        List<Integer> told = List.of();
+        for (ClusterFolder folder = current.get();
+                !told.containsAll(folder.config().topology().groupNumbers());
+                folder = current.get()) {
+            tellEveryGroup(folder, change);
+            told = folder.config().topology().groupNumbers();
+        }
+    }
+
+    private static void tellEveryGroup(ClusterFolder folder, EndpointChange change) {
         List<String> problems = MessageAdmin.ask(folder, new Triage(Triage.Verb.CHANGE_ENDPOINT, change.toText()))
                 .problems();
         if (!problems.isEmpty()) {

@@ -39,7 +39,7 @@ final class Exchange {
     private final Consumer<OutsideReply> done;
     private final Future<?> timeout;
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
-    private String credential = "";
+    private SecretMask mask = SecretMask.NONE;
     private Connections.@Nullable Route route;
 
     /** Null until the request may have left. */
@@ -62,8 +62,8 @@ final class Exchange {
                         TimeUnit.NANOSECONDS);
     }
 
-    void start(Destination to, List<InetAddress> addresses, FullHttpRequest message, String sentCredential) {
-        credential = sentCredential;
+    void start(Destination to, List<InetAddress> addresses, FullHttpRequest message, String credential) {
+        mask = new SecretMask(credential);
         List<Connections.Route> routes = addresses.stream()
                 .map(address -> new Connections.Route(
                         endpoint.name(), to.secure(), to.host(), new InetSocketAddress(address, to.port())))
@@ -123,7 +123,7 @@ final class Exchange {
         }
         body.writeBytes(ByteBufUtil.getBytes(content.content()));
         // A credential that straddles the limit must be whole to be found.
-        if (content instanceof LastHttpContent || body.size() > endpoint.replyBytes() + credential.length()) {
+        if (content instanceof LastHttpContent || body.size() > endpoint.replyBytes() + mask.mostBytes()) {
             if (content instanceof LastHttpContent && written && HttpUtil.isKeepAlive(response)) {
                 release();
             }
@@ -132,11 +132,8 @@ final class Exchange {
         }
     }
 
-    /** A provider may repeat the credential in an error, and the text is stored. One such as "Basic abc" is secret in its last word. */
     private String text() {
-        String text = body.toString(UTF_8);
-        String secret = credential.substring(credential.lastIndexOf(' ') + 1);
-        String hidden = secret.isEmpty() ? text : text.replace(secret, "*".repeat(secret.length()));
+        String hidden = mask.hideIn(body.toString(UTF_8));
         if (body.size() <= endpoint.replyBytes()) {
             return hidden;
         }

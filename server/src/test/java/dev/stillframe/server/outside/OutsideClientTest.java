@@ -83,6 +83,19 @@ class OutsideClientTest {
     }
 
     @Test
+    void anEscapedSecretIsHiddenToo() throws IOException {
+        Files.writeString(secrets.resolve("token"), "ab/c+d=");
+        OutsideClient client = client(_ -> false);
+        // The mock repeats the path.
+        assertThat(send(client, provider("token", 20_000), "/ab%2Fc%2bd%3D", ""))
+                .isEqualTo(new OutsideReply.Answered(200, "/v1/************* Bearer *******"));
+        for (String spelling : List.of("ab\\/c+d=", "ab/c\\u002Bd\\u003d", "ab&#x2F;c&#43;d&equals;")) {
+            assertThat(new SecretMask("Basic ab/c+d=").hideIn("<" + spelling + ">"))
+                    .isEqualTo("<" + "*".repeat(spelling.length()) + ">");
+        }
+    }
+
+    @Test
     void repliesAreLimitedAndNoRedirectIsFollowed() {
         OutsideClient client = client(_ -> false);
         Endpoint provider = provider("", 20_000);

@@ -16,10 +16,34 @@ final class OutsideBugs {
     static final List<ScriptedBug> ALL = List.of(
             bug(
                     "is not doubted after a loss",
-                    "across/rejoin/HistoryLoss.java",
-                    "Endpoints.doubtCallsUpTo(state, keptUntil, wallMicros);",
-                    "",
+                    "across/outside/Endpoints.java",
+                    ".mapToLong(LostTime::until)",
+                    ".mapToLong(_ -> 0)",
                     "aGroupThatHasLostUpdatesDoubtsItsCalls"),
+            bug(
+                    "is doubted for ever after a loss",
+                    "updates/block/UpdateRun.java",
+                    "Endpoints.historyOf(transaction.base())",
+                    "0",
+                    "theDoubtAfterALossFollowsAShard"),
+            bug(
+                    "forgets its doubt at a refusal",
+                    JOB,
+                    "Verdict.of(end.reply(), attempt.wasInDoubt())",
+                    "Verdict.of(end.reply(), false)",
+                    NEW_LEADER),
+            bug(
+                    "waits in a group that never had an endpoint",
+                    "updates/outside/OutsideCommands.java",
+                    "after.store(builder.writes());",
+                    "if (!after.equals(before)) { after.store(builder.writes()); }",
+                    "removingAnEndpointEndsItsCallsInAGroupThatNeverHadIt"),
+            bug(
+                    "misses a change in a new group",
+                    "updates/outside/OutsideCommands.java",
+                    "Deployment.isUnconfirmed(builder.run().state())",
+                    "false",
+                    "aNewGroupTakesNoChangeThatItsEquipmentCouldUndo"),
             bug(
                     "is sent before it is certified",
                     "updates/outside/Dialer.java",
@@ -48,7 +72,7 @@ final class OutsideBugs {
                     "saved.names(),",
                     "saved.paused,",
                     RESTORE),
-            bug("is not doubted after a restore", JOB, "|| call.madeMicros() < endpoints.doubtedMicros()", "", RESTORE),
+            bug("is not doubted after a restore", CALL, "|| history != present", "", RESTORE),
             bug(
                     "forgets its owner",
                     "across/message/Timer.java",

@@ -1,5 +1,6 @@
 package dev.stillframe.simulator.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,12 +11,18 @@ import dev.stillframe.core.across.outside.CallQuery;
 import dev.stillframe.core.across.outside.EndpointChange;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Endpoint;
+import dev.stillframe.core.base.cluster.NextEpoch;
+import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Response;
 import dev.stillframe.core.runtime.host.OutsideReply;
 import dev.stillframe.core.runtime.host.OutsideRequest;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.SimulatedArchive;
 import dev.stillframe.simulator.SimulatedBackup;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +42,14 @@ class OutsideCallsTest {
                 }
                 @Exposed public static void hook(Update cx, Ask ask) {
                     for (int i = 0; i < ask.id(); i++) { cx.webhook("hooks", ask.path(), "https://a.invalid", "", Billing::%1$s, ask.id()); }
+                }
+                @Exposed @Atomic public static void both(Update cx, Ask ask) {
+                    cx.post("cards", "", "" + ask.id(), Billing::%1$s, ask.id());
+                    for (int id = 1000; id < 1008; id++) { cx.update(Billing::note, new Ask(id, "", ask.path())); }
+                }
+                public static void note(Update cx, Ask ask) {
+                    if (ask.id() == 1007 && ask.path().equals("refuse")) { throw new Rejected("refused"); }
+                    cx.put(TOLD, ask.id(), ask.path());
                 }
                 public static void %1$s(Update cx, int id, Outcome<String> outcome) {
                     String word = outcome instanceof Outcome.Failed<String> failed ? failed.code() : ((Outcome.Done<String>) outcome).value();
@@ -185,6 +200,225 @@ class OutsideCallsTest {
     }
 
     @Test
+    void theDoubtAfterALossFollowsAShard() {
+        stage.consentingToLosses();
+        serve(600_000, _ -> DOWN);
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.PAUSE, "cards"));
+        ask(1);
+        stage.runFor(300);
+        int home = groupOf(1);
+        List<Machine> group = stage.cluster.group(home);
+        group.getLast().kill();
+        answer(_ -> OK);
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.RESUME, "cards"));
+        stage.cluster.await("the charge", () -> !sent.isEmpty());
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.PAUSE, "cards"));
+        group.forEach(Machine::kill);
+
+        answer(_ -> new OutsideReply.Answered(401, ""));
+        stage.forceElectionOn(group.getLast().node());
+        stage.runFor(3_000);
+        moveAllTo(1 - home);
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.RESUME, "cards"));
+        ask(2);
+        stage.runFor(2_000);
+        assertThat(keys()).hasSize(2);
+        assertThat(List.of(told(1), told(2))).containsExactly("outcome_unknown;", "rejected:401;");
+    }
+
+    @Test
+    void theDoubtAfterARestoreFollowsAShardToAGroupThatHadNoEndpoint() {
+        int home = groupOf(1);
+        var cards = new EndpointChange(EndpointChange.Verb.SET, Endpoint.at("cards", "http://cards.invalid"));
+        tell(home, cards);
+        answer(_ -> DOWN);
+        ask(1);
+        stage.runFor(300);
+        var backup =
+                new SimulatedBackup(stage.cluster, List.of(stage.cluster.awaitLeader(0), stage.cluster.awaitLeader(1)));
+        stage.cluster.await("the backup", backup::isFinished);
+
+        stage = new Stage(backup.restore(1, 7));
+        answer(_ -> new OutsideReply.Answered(401, ""));
+        moveAllTo(1 - home);
+        stage.cluster.changeEndpoint(cards);
+        stage.runFor(3_000);
+        assertThat(told(1)).isEqualTo("outcome_unknown;");
+    }
+
+    @Test
+    void aRestoreFromAnArchiveIsPausedAndDoubtsOnlyItsOlderCalls() {
+        var archive = new SimulatedArchive(stage.cluster, 1, Duration.ofDays(1), Duration.ofDays(1));
+        archive.start();
+        stage.runFor(4_000);
+        serve(600_000, _ -> DOWN);
+        ask(1);
+        stage.runFor(4_000);
+        Instant then = archive.now();
+        stage.runFor(4_000);
+
+        stage = new Stage(archive.backupAt(archive.read().at(then)).restore(1, 7));
+        int before = sent.size();
+        answer(_ -> new OutsideReply.Answered(401, ""));
+        ask(2);
+        moveAllTo(1 - groupOf(1));
+        stage.runFor(16_000);
+        assertThat(sent).hasSize(before);
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.RESUME, ""));
+        stage.runFor(2_000);
+        assertThat(keys()).hasSize(2);
+        assertThat(List.of(told(1), told(2))).containsExactly("outcome_unknown;", "rejected:401;");
+    }
+
+    @Test
+    void removingAnEndpointEndsItsCallsInAGroupThatNeverHadIt() {
+        int home = groupOf(1);
+        tell(home, new EndpointChange(EndpointChange.Verb.SET, Endpoint.at("cards", "http://cards.invalid")));
+        answer(_ -> DOWN);
+        ask(1);
+        moveAllTo(1 - home);
+        stage.cluster.changeEndpoint(EndpointChange.of(EndpointChange.Verb.REMOVE, "cards"));
+        stage.runFor(5_000);
+        assertThat(told(1)).isEqualTo("not_found;");
+    }
+
+    @Test
+    void aNewGroupTakesNoChangeThatItsEquipmentCouldUndo() {
+        serve(60_000, _ -> OK);
+        stage.cluster.foundGroupsFrom(stage.cluster.awaitLeader(0));
+        List<Machine> added = stage.cluster.begin(NextEpoch.addGroups(stage.cluster.topology(), 1));
+        stage.cluster.isolate(node -> node < 3);
+        added.forEach(Machine::start);
+        stage.cluster.machines().forEach(machine -> machine.hear(stage.cluster.topology()));
+        stage.runFor(4_000);
+        var pause = EndpointChange.of(EndpointChange.Verb.PAUSE, "cards");
+        assertThat(tell(2, pause)).isInstanceOf(Failure.class);
+
+        stage.cluster.network().heal();
+        stage.runFor(5_000);
+        stage.cluster.changeEndpoint(pause);
+        moveAllTo(2);
+        ask(1);
+        stage.runFor(1_000);
+        assertThat(sent).isEmpty();
+    }
+
+    @Test
+    void anAtomicUpdateCallsOnlyIfItCommits() {
+        serve(60_000, _ -> OK);
+        List<Stage.Reply> replies = IntStream.range(0, 8)
+                .mapToObj(id ->
+                        stage.startUpdate(id % 6, "billing.both", argument(id, "", id < 4 ? "refuse" : "" + id), null))
+                .toList();
+        replies.forEach(stage::await);
+        stage.runFor(1_000);
+        assertThat(sent.stream().map(OutsideRequest::body)).containsExactlyInAnyOrder("4", "5", "6", "7");
+        assertThat(IntStream.range(4, 8).mapToObj(this::told)).containsOnly("ok;");
+        stage.assertUnharmed();
+    }
+
+    @Test
+    void callsUnderWayOutlastASplitAMoveAndAMerge() {
+        serve(600_000, _ -> sent.size() % 3 == 0 ? OK : SILENCE);
+        IntStream.range(0, 40).forEach(this::ask);
+        reshard(8);
+        IntStream.range(40, 60).forEach(this::ask);
+        stage.runFor(1_000);
+        stage.administer(
+                0, groupOfShard("billing-0"), new Command.MoveShard("billing-0", 1 - groupOfShard("billing-0")));
+        stage.runFor(500);
+        stage.administer(
+                0, groupOfShard("billing-0"), new Command.MoveShard("billing-0", 1 - groupOfShard("billing-0")));
+        stage.runFor(500);
+        reshard(4);
+        answer(_ -> OK);
+        stage.runFor(20_000);
+        assertThat(IntStream.range(0, 60).mapToObj(this::told)).containsOnly("ok;");
+        assertThat(keys()).hasSize(60);
+    }
+
+    @Test
+    void aRetryOfAllTakesEachCallOnceAcrossPages() {
+        stage.cluster.setEndpoint(new Endpoint("hooks", "", "", "", "key", 500, 100, 4096, 60_000));
+        answer(_ -> new OutsideReply.Answered(404, ""));
+        for (int i = 0; i < 11; i++) {
+            stage.update(0, "billing.hook", argument(100, "", "customer" + i));
+        }
+        stage.runFor(2_000);
+        int pages = 0;
+        for (long id = 1; id > 0; pages++) {
+            var query = new CallQuery("", true, false, id, Long.MAX_VALUE);
+            id = stage.administer(
+                            0, groupOf(100), new Command.Messages(new Triage(Triage.Verb.RETRY_CALLS, query.toText())))
+                    .body()
+                    .path("next_id")
+                    .asLong();
+            stage.runFor(500);
+        }
+        assertThat(pages).isGreaterThan(2);
+        assertThat(sent).hasSize(2_200);
+        assertThat(keys()).hasSize(2_200);
+        assertThat(told(100)).isEqualTo("rejected:404;".repeat(2_200));
+    }
+
+    @Test
+    void anErasureReachesAContextAndTheLongestReplyItsCallback() {
+        String source = """
+                @Application(name = "mail", services = {Post.class}) class Mail {}
+                record Note(int id%s) {}
+                @Service(name = "post") class Post {
+                    static final Table<Integer, Integer> TOLD = Table.of("told", Integer.class, Integer.class);
+                    @Exposed public static void ask(Update cx, Note note) { cx.post("cards", "", "", Post::heard, note); }
+                    public static void heard(Update cx, Note note, Outcome<String> outcome) {
+                        cx.put(TOLD, note.id(), ((Outcome.Done<String>) outcome).value().length());
+                    }
+                    @Exposed public static int told(Read cx, int id) { return cx.get(TOLD, id).orElse(0); }
+                }
+                """;
+        stage = new Stage(TestJars.compile(source.formatted(", String address")), 1);
+        stage.cluster.setEndpoint(new Endpoint("cards", "http://cards.invalid", "", "", "", 500, 1 << 20, 8, 60_000));
+        answer(_ -> DOWN);
+        stage.update(0, "post.ask", "{\"id\":1,\"address\":\"Elm Street\"}");
+        stage.cluster.deploy(TestJars.compile(source.formatted("")), 1, "Note.address");
+        stage.runFor(2_000);
+        var state = stage.cluster.awaitLeader(0).replica().tip().state();
+        assertThat(Timer.all(state, "post").map(call -> new String(call.letter().argument(), UTF_8)))
+                .singleElement()
+                .asString()
+                .doesNotContain("Elm");
+        answer(_ -> new OutsideReply.Answered(200, "x".repeat(1 << 20)));
+        stage.runFor(8_000);
+        assertThat(stage.read(0, "post.told", 1).outcome()).isEqualTo("" + (1 << 20));
+    }
+
+    @Test
+    void aDroppedServiceLeavesNoCall() {
+        String desk = """
+                @Service(name = "desk") class Desk { @Exposed public static int one(Read cx, int id) { return 1; } }
+                """;
+        byte[] without =
+                TestJars.compile("@Application(name = \"shop\", services = {Desk.class}) class Shop {}" + desk);
+        byte[] with = TestJars.compile(
+                SOURCE.formatted("heard").replace("{Billing.class}", "{Desk.class, Billing.class}") + desk);
+        stage = new Stage(without, 2);
+        stage.cluster.deploy(with, 1);
+        serve(60_000, request -> request.body().equals("1") ? new OutsideReply.Answered(404, "") : SILENCE);
+        IntStream.range(0, 6).forEach(this::ask);
+        stage.cluster.deploy(without, 1);
+        stage.runFor(1_000);
+        stage.await(stage.startDrop("billing")).body();
+        stage.runFor(1_000);
+        assertThat(calls(Triage.Verb.LIST_CALLS, false))
+                .allMatch(page -> page.path("calls").isEmpty());
+        int before = sent.size();
+        stage.cluster.deploy(with, 1);
+        stage.runFor(10_000);
+        assertThat(sent).hasSize(before);
+        assertThat(IntStream.range(0, 6).mapToObj(this::told)).containsOnly("");
+        stage.assertUnharmed();
+    }
+
+    @Test
     void callsFollowASplitAndAMergeAndOutlastTheTimersCommand() {
         serve(60_000, _ -> DOWN);
         IntStream.range(0, 12).forEach(this::ask);
@@ -262,6 +496,25 @@ class OutsideCallsTest {
         assertThat(told(1)).isEqualTo("not_found;");
     }
 
+    private Response tell(int group, EndpointChange change) {
+        return stage.cluster.triage(group, new Triage(Triage.Verb.CHANGE_ENDPOINT, change.toText()));
+    }
+
+    private void moveAllTo(int group) {
+        for (String shard : List.of("billing-0", "billing-1")) {
+            if (groupOfShard(shard) != group) {
+                stage.administer(anyNode(), groupOfShard(shard), new Command.MoveShard(shard, group))
+                        .body();
+                stage.runFor(1_500);
+            }
+            assertThat(groupOfShard(shard)).isEqualTo(group);
+        }
+    }
+
+    private int anyNode() {
+        return stage.cluster.awaitLeader(0).node();
+    }
+
     private void reshard(int shards) {
         var command = new Command.ReshardService("billing", shards);
         stage.cluster.await(
@@ -307,7 +560,7 @@ class OutsideCallsTest {
     }
 
     private int groupOfShard(String shard) {
-        return stage.cluster.machine(0).replica().status().services().get(shard);
+        return stage.cluster.machine(anyNode()).replica().status().services().get(shard);
     }
 
     private void ask(int id) {

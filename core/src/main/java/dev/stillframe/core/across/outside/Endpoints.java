@@ -3,8 +3,9 @@ package dev.stillframe.core.across.outside;
 import dev.stillframe.core.base.cluster.Endpoint;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.group.catalog.Deployment;
+import dev.stillframe.core.group.catalog.LostTime;
 import dev.stillframe.core.group.ledger.PlatformRow;
-import dev.stillframe.core.group.ledger.Skew;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
 import dev.stillframe.core.runtime.host.OutsideWorld;
@@ -14,19 +15,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A group's row of the operator's endpoints. It stays once it is written, so a group without it has no outside call.
+ * A group's row of the operator's endpoints. It stays once it is written, and a group without it does no work on outside calls.
  *
  * @param paused the names of those to which nothing is sent
- * @param doubtedMicros a call that was made before this time may have been tried in a history that this group lacks
+ * @param restoredFrame that of the last restore, or 0
  */
-public record Endpoints(List<Endpoint> all, List<String> paused, long doubtedMicros) {
+public record Endpoints(List<Endpoint> all, List<String> paused, long restoredFrame) {
     public static final int MOST = 256;
 
     private static final Endpoints NONE = new Endpoints(List.of(), List.of(), 0);
     private static final byte[] KEY = PlatformRow.ENDPOINTS.key().toBytes();
-
-    /** Groups differ a little on the time of day, and a call may have come from another. */
-    private static final long MARGIN_MICROS = 5_000_000;
 
     public static boolean wereEverSet(Rows state) {
         return state.get(KEY) != null;
@@ -45,23 +43,23 @@ public record Endpoints(List<Endpoint> all, List<String> paused, long doubtedMic
     public static void pauseForRestore(WritableRows state, long frame) {
         if (wereEverSet(state)) {
             Endpoints saved = of(state);
-            new Endpoints(saved.all, saved.names(), saved.doubtedMicros).store(state);
-            doubtCallsUpTo(state, frame, 0);
+            new Endpoints(saved.all, saved.names(), frame).store(state);
         }
     }
 
-    /** For a group that lacks what came after a stamp. {@code wallMicros} is when it found that out, or 0. */
-    public static void doubtCallsUpTo(WritableRows state, long stamp, long wallMicros) {
-        if (wereEverSet(state)) {
-            Endpoints before = of(state);
-            long micros = Math.max(wallMicros, Skew.of(state.get(Skew.key())).timeAt(stamp)) + MARGIN_MICROS;
-            new Endpoints(before.all, before.paused, Math.max(before.doubtedMicros, micros)).store(state);
-        }
+    /**
+     * Names the history that a state is of. It is the same in all groups, and changes with each restore and with any group's loss of
+     * updates. So a call that was made in another may have been tried in blocks that are gone, wherever its shard has moved since.
+     */
+    public static long historyOf(Rows state) {
+        return Deployment.of(state.get(Deployment.key())).lost().stream()
+                .mapToLong(LostTime::until)
+                .reduce(of(state).restoredFrame, Math::max);
     }
 
     public void store(WritableRows state) {
         Encoder row = new Encoder().list(all, Endpoint::write).list(paused, (name, out) -> out.string(name));
-        state.put(KEY, row.varint(doubtedMicros).toBytes());
+        state.put(KEY, row.varint(restoredFrame).toBytes());
     }
 
     public @Nullable Endpoint find(String name) {
@@ -79,14 +77,14 @@ public record Endpoints(List<Endpoint> all, List<String> paused, long doubtedMic
                         .sorted(Comparator.comparing(Endpoint::name))
                         .toList(),
                 paused,
-                doubtedMicros);
+                restoredFrame);
     }
 
     public Endpoints without(String name) {
         return new Endpoints(
                 all.stream().filter(each -> !each.name().equals(name)).toList(),
                 paused.stream().filter(each -> !each.equals(name)).toList(),
-                doubtedMicros);
+                restoredFrame);
     }
 
     /** An empty name stands for all. */
@@ -94,7 +92,7 @@ public record Endpoints(List<Endpoint> all, List<String> paused, long doubtedMic
         List<String> after = names().stream()
                 .filter(each -> (name.isEmpty() || name.equals(each)) ? pauses : paused.contains(each))
                 .toList();
-        return new Endpoints(all, after, doubtedMicros);
+        return new Endpoints(all, after, restoredFrame);
     }
 
     public Stream<String> lackedSecrets(OutsideWorld world) {

@@ -8,6 +8,7 @@ import dev.stillframe.core.base.wire.Encoder;
  * goes wherever its shard's timers go.
  *
  * @param madeMicros when it was asked for
+ * @param history the {@link Endpoints#historyOf history} in which that was
  * @param nextMicros when it is next tried, or forgotten if it has failed
  * @param tries how many have begun
  * @param inDoubt whether one of them may have taken effect. It is stored before a try is sent
@@ -17,6 +18,7 @@ import dev.stillframe.core.base.wire.Encoder;
 public record OutsideCall(
         CallRequest request,
         long madeMicros,
+        long history,
         long nextMicros,
         int tries,
         boolean inDoubt,
@@ -27,25 +29,38 @@ public record OutsideCall(
 
     private static final long KEPT_MICROS = 7 * 86_400_000_000L;
 
-    public static OutsideCall madeAt(long micros, CallRequest request) {
-        return new OutsideCall(request, micros, micros, 0, false, false, "");
+    public static OutsideCall madeAt(long micros, long history, CallRequest request) {
+        return new OutsideCall(request, micros, history, micros, 0, false, false, "");
     }
 
     public static OutsideCall read(byte[] bytes) {
         Decoder in = new Decoder(bytes);
         return new OutsideCall(
-                CallRequest.read(in), in.varint(), in.varint(), (int) in.varint(), in.bool(), in.bool(), in.string());
+                CallRequest.read(in),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                (int) in.varint(),
+                in.bool(),
+                in.bool(),
+                in.string());
     }
 
     public byte[] toBytes() {
         return request.write(new Encoder())
                 .varint(madeMicros)
+                .varint(history)
                 .varint(nextMicros)
                 .varint(tries)
                 .bool(inDoubt)
                 .bool(failed)
                 .string(problem)
                 .toBytes();
+    }
+
+    /** Whether it may have taken effect, also by a try or an operator's retry that the present history lacks. */
+    public boolean isDoubtedIn(long present) {
+        return inDoubt || history != present;
     }
 
     public String queue() {
@@ -59,14 +74,14 @@ public record OutsideCall(
 
     /** If nothing is stored of this try's end, the next begins at that time. */
     public OutsideCall tryingUntil(long micros) {
-        return new OutsideCall(request, madeMicros, micros, tries + 1, true, false, problem);
+        return new OutsideCall(request, madeMicros, history, micros, tries + 1, true, false, problem);
     }
 
     public OutsideCall waitingUntil(long micros, boolean doubt, String why) {
-        return new OutsideCall(request, madeMicros, micros, tries, doubt, false, why);
+        return new OutsideCall(request, madeMicros, history, micros, tries, doubt, false, why);
     }
 
     public OutsideCall failedAt(long micros, boolean doubt, String why) {
-        return new OutsideCall(request, madeMicros, micros + KEPT_MICROS, tries, doubt, true, why);
+        return new OutsideCall(request, madeMicros, history, micros + KEPT_MICROS, tries, doubt, true, why);
     }
 }

@@ -1,6 +1,5 @@
 package dev.stillframe.core.across.rejoin;
 
-import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -64,7 +63,6 @@ public record HistoryLoss(long era, long noticedAt, boolean awaitsConsent, long 
         store(state);
         var time = new LostTime(keptUntil, noticedAt + LossNotice.FIRST_LEAD_MICROS);
         OwnLosses.add(state, time);
-        Endpoints.doubtCallsUpTo(state, keptUntil, wallMicros);
         List<LostTime> lost = LostTime.union(before.lost(), List.of(time));
         state.put(Deployment.key(), before.quarantined(true).lost(lost).toBytes());
     }

@@ -475,7 +475,7 @@ final class UpdateRun extends Run implements Update, IndexType.Filler {
                 newTimerId(),
                 letter,
                 task.shardKeyHash(),
-                OutsideCall.madeAt(time, request));
+                OutsideCall.madeAt(time, Endpoints.historyOf(transaction.base()), request));
         var _ = withinLimit(call.letter().context());
         call.store(transaction);
         transaction.noteTimer(new Transaction.Posting(call.channel(), shard.group(), letter));

@@ -146,6 +146,7 @@ final class CallsJob implements Job {
             return;
         }
         Endpoints endpoints = Endpoints.of(state);
+        long history = Endpoints.historyOf(state);
         long now = timeOf(builder);
         Collections.rotate(all, turns++);
         Deque<CallQueue> queues = new ArrayDeque<>(all);
@@ -153,7 +154,7 @@ final class CallsJob implements Job {
         for (int left = MOST_PER_BLOCK; left > 0 && !queues.isEmpty() && !builder.isFull(); ) {
             CallQueue queue = queues.remove();
             Timer timer = queue.firstDue(state, now);
-            if (timer != null && advance(builder, endpoints, timer, now)) {
+            if (timer != null && advance(builder, endpoints, history, timer, now)) {
                 builder.want();
                 queues.add(queue);
                 left--;
@@ -162,11 +163,11 @@ final class CallsJob implements Job {
     }
 
     /** Takes a call that is due from the head of its queue, or returns false. */
-    private boolean advance(BlockBuilder builder, Endpoints endpoints, Timer timer, long now) {
+    private boolean advance(BlockBuilder builder, Endpoints endpoints, long history, Timer timer, long now) {
         OutsideCall call = timer.call();
         CallRequest request = call.request();
         Endpoint endpoint = endpoints.find(request.endpoint());
-        boolean inDoubt = call.inDoubt() || call.madeMicros() < endpoints.doubtedMicros();
+        boolean inDoubt = call.isDoubtedIn(history);
         if (call.failed()) {
             timer.remove(builder.writes());
         } else if (endpoint == null || !request.suits(endpoint)) {

@@ -9,6 +9,7 @@ import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.across.outside.OutsideCall;
 import dev.stillframe.core.base.cluster.Endpoint;
 import dev.stillframe.core.base.wire.MalformedException;
+import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
@@ -37,11 +38,14 @@ public final class OutsideCommands {
     private OutsideCommands() {}
 
     public static Answer changeEndpoint(BlockBuilder builder, String text) throws Refusal {
+        if (Deployment.isUnconfirmed(builder.run().state())) {
+            // The copy that it is about to get may have been taken before this change.
+            throw new Refusal(Code.UNAVAILABLE, "the group is being added, and has yet to copy the endpoints");
+        }
         Endpoints before = Endpoints.of(builder.run().state());
         Endpoints after = understood(() -> EndpointChange.parse(text).applyTo(before));
-        if (!after.equals(before)) {
-            after.store(builder.writes());
-        }
+        // Even an empty row lets the group end the calls that a shard has brought.
+        after.store(builder.writes());
         return new Answer(Json.object(out -> out.writeNumberField("result", after.equals(before) ? 0 : 1)));
     }
 
@@ -69,10 +73,11 @@ public final class OutsideCommands {
 
     public static Answer list(BlockBuilder builder, String text) throws Refusal {
         Page page = pageOf(builder.run().state(), understood(() -> CallQuery.parse(text)));
+        long history = Endpoints.historyOf(builder.run().state());
         return page.toAnswer(page.calls().size(), out -> {
             out.writeArrayFieldStart("calls");
             for (Timer timer : page.calls()) {
-                describe(timer, out);
+                describe(timer, history, out);
             }
             out.writeEndArray();
         });
@@ -82,16 +87,15 @@ public final class OutsideCommands {
     public static Answer retry(BlockBuilder builder, String text) throws Refusal {
         CallQuery query = understood(() -> CallQuery.parse(text));
         Page page = failedPage(builder, query);
-        long doubtedMicros = Endpoints.of(builder.run().state()).doubtedMicros();
-        // It may have been retried in a history that this group lacks.
+        long history = Endpoints.historyOf(builder.run().state());
         List<Timer> allowed = page.calls().stream()
-                .filter(timer -> query.inDoubtToo()
-                        || !(timer.call().inDoubt() || timer.call().madeMicros() < doubtedMicros))
+                .filter(timer -> query.inDoubtToo() || !timer.call().isDoubtedIn(history))
                 .toList();
         for (Timer timer : allowed) {
             long micros = Math.max(CallsJob.timeOf(builder), timer.call().madeMicros() + 1);
             timer.change(
-                    builder.writes(), OutsideCall.madeAt(micros, timer.call().request()));
+                    builder.writes(),
+                    OutsideCall.madeAt(micros, history, timer.call().request()));
         }
         return page.toAnswer(
                 allowed.size(),
@@ -131,11 +135,11 @@ public final class OutsideCommands {
                         : seen.getLast().id() + 1);
     }
 
-    private static void describe(Timer timer, JsonGenerator out) throws IOException {
+    private static void describe(Timer timer, long history, JsonGenerator out) throws IOException {
         OutsideCall call = timer.call();
         out.writeStartObject();
         out.writeNumberField("id", timer.id());
-        out.writeStringField("state", call.failed() ? (call.inDoubt() ? "unknown" : "failed") : "waiting");
+        out.writeStringField("state", call.failed() ? (call.isDoubtedIn(history) ? "unknown" : "failed") : "waiting");
         out.writeStringField("endpoint", call.request().endpoint());
         out.writeStringField("method", call.request().method());
         out.writeStringField("target", call.request().target());
