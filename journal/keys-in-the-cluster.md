@@ -35,7 +35,7 @@ is merely old. A grant's id is a hash of the edit, so one edit on many hosts is 
 
 ## What the seeds found
 
-`KeyRun` is part of every seed, and 30,000 seeds of it pass. It catches 11 of the 12 planted bugs, and `EditedKeysTest` the other (`-Dplanted='Keyring.*'`). It runs the rules without links, so the notice and the vouching are tested on real processes.
+`KeyRun` is part of every seed, and 30,000 seeds of it pass. It catches 11 of the 15 planted bugs, and `EditedKeysTest` the others (`-Dplanted='Keyring.*'`). It runs the rules without links, so the notice and the vouching are tested on real processes.
 
 - **A second edit of one file** has the same notes as the first, so a node remembers what it last read. My first rule let any text that had not been replaced
   succeed the last. An old copy with a rival edit then gave rights back (32 of 3,000 seeds), and so did an old disk (22). Now only a text that is new to a vouched node does.
@@ -49,6 +49,7 @@ is merely old. A grant's id is a hash of the edit, so one edit on many hosts is 
 | 2671 | The end of an issuer that only an edit had named also ended the next one | The node adds the next one as knowing of that end |
 | 2700 | `upgrade` in an old copy adopted its keys. Later keys ended, and one that was deleted by hand came back | It is refused if over half of the nodes have other keys. Asking all would let one forgotten host hold up the pause |
 | 2701 | An edit that was undone by hand gave nothing back, in silence. It was also obeyed at its first reading | The node counts the last text's edits too |
+| 2702 | A change of issuer left the same note as a revocation, and as the last such change. So the new issuer outlived a revocation from another copy, and one that was granted twice did not end | The note hashes the name's earlier notes. `KeyRun` now changes issuers too: 135 of 5,000 seeds failed before, and none of 4,000 after |
 
 ## Stale files
 

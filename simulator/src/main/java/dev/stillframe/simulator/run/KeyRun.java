@@ -29,6 +29,9 @@ final class KeyRun {
     private static final List<String> SERVICES = List.of("x", "y", "z");
     private static final int STEPS = 40;
 
+    /** It is granted again and again. Any other issuer is used once, so it must stay ended as a secret does. */
+    private static final String USUAL_ISSUER = "issuer\naudience";
+
     private static final class Node {
         HeldKeys held = HeldKeys.NONE;
         KeyFile file;
@@ -260,6 +263,8 @@ final class KeyRun {
                     name,
                     credentials.size() == 1 ? List.of(newSecret(), credentials.getFirst()) : credentials.subList(0, 1),
                     old.rights()));
+        } else if (choice == 1) {
+            tables.add(new KeyTable(name, List.of(newSecret() + "\naudience"), old.rights()));
         } else if (choice > 0) {
             tables.add(new KeyTable(name, credentials, newRights(name)));
         }
@@ -267,7 +272,7 @@ final class KeyRun {
     }
 
     private KeyTable newTable(String name) {
-        return new KeyTable(name, List.of(name.equals("web") ? "issuer\naudience" : newSecret()), newRights(name));
+        return new KeyTable(name, List.of(name.equals("web") ? USUAL_ISSUER : newSecret()), newRights(name));
     }
 
     private String newSecret() {
@@ -289,8 +294,8 @@ final class KeyRun {
 
     private static List<String> secretsEnded(KeyFile before, KeyFile after) {
         return before.tables().stream()
-                .filter(table -> table.rights().users() == null)
                 .flatMap(table -> table.credentials().stream())
+                .filter(secret -> !secret.equals(USUAL_ISSUER))
                 .filter(secret -> after.tables().stream()
                         .noneMatch(table -> table.credentials().contains(secret)))
                 .toList();

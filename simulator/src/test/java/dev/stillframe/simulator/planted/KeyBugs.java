@@ -42,6 +42,16 @@ final class KeyBugs {
                             "("),
                     "EditedKeysTest",
                     "anOldDiskDoesNotTakeAnOldEditForANewOne"),
+            newIssuerLikeADeletion("spares a rival issuer", "aRevocationEndsAnIssuerThatItsFileDidNotKnow"),
+            newIssuerLikeADeletion("works only once", "anIssuerThatWasGrantedAgainEndsAgain"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Keyring: an earlier issuer returns",
+                            "base/keys/HeldKeys.java",
+                            "entry.startsWith(end) && !noted.contains(entry)",
+                            "false"),
+                    "EditedKeysTest",
+                    "eachNewIssuerCountsAlsoIfAHostMissesOneAndAnEarlierOneDoesNotReturn"),
             bug(
                     "an earlier release's file spreads its keys",
                     "HeldKeys",
@@ -58,6 +68,17 @@ final class KeyBugs {
                 new PlantedBug("Keyring: " + name, "base/keys/" + file + ".java", right, wrong),
                 "dev.stillframe.simulator.run.KeyRunTest",
                 "noOldFileOrDiskGivesRightsBackAndEveryChangeCounts");
+    }
+
+    private static ScriptedBug newIssuerLikeADeletion(String effect, String scenario) {
+        return new ScriptedBug(
+                new PlantedBug(
+                        "Keyring: an issuer's end " + effect,
+                        "base/keys/KeyFile.java",
+                        "table == null ? noted.id() :",
+                        "table == null || table.rights().users() != null ? noted.id() :"),
+                "EditedKeysTest",
+                scenario);
     }
 
     private KeyBugs() {}

@@ -64,6 +64,27 @@ class EditedKeysTest {
         }
     }
 
+    @Test
+    void aRevocationEndsAnIssuerThatItsFileDidNotKnow() {
+        var rival = new KeyTable(
+                "web", List.of("b\naudience"), withRate(50).getFirst().rights());
+        KeyFile changed = first.with(List.of(rival));
+
+        assertThat(changed.keyring().and(first.with(List.of()).keyring()).tables())
+                .isEmpty();
+    }
+
+    @Test
+    void anIssuerThatWasGrantedAgainEndsAgain() {
+        KeyFile file = first;
+        for (String issuer : List.of("x", "issuer", "y")) {
+            KeyFile changed = file.with(issuedBy(issuer).tables());
+            assertThat(file.keyring().and(changed.keyring()).tables())
+                    .isEqualTo(issuedBy(issuer).tables());
+            file = changed;
+        }
+    }
+
     private KeyFile issuedBy(String issuer) {
         return new KeyFile(
                 List.of(new KeyTable(

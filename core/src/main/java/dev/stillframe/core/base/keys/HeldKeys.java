@@ -91,7 +91,8 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
                     .filter(mark -> noted.stream()
                             .noneMatch(grant -> grant.name().equals(last.name())
                                     && grant.marks().contains(mark)))
-                    .map(mark -> Revocations.entry(last.name(), mark, successorIn(file, last)))
+                    .map(mark ->
+                            Revocations.entry(last.name(), mark, table == null ? last.id() : file.successorIn(table)))
                     .toList();
             ended.addAll(ends);
             if (table != null && !ends.isEmpty() && hasNewIssuer(file, table, last)) {
@@ -116,17 +117,6 @@ public record HeldKeys(Keyring keyring, String lastNotes, Keyring lastRead) {
             }
         }
         return new Keyring(new Revocations(false, ended), issuers, narrowing, replaced, List.of());
-    }
-
-    /** An issuer's end does not name the next one, so that it is the same on a host that has missed an edit. */
-    private static String successorIn(KeyFile file, Grant last) {
-        KeyTable table = file.table(last.name());
-        if (table == null) {
-            return last.id();
-        }
-        return table.rights().users() == null
-                ? table.marks().getFirst()
-                : Marks.of(out -> Marks.write(file.notes().revocations().of(last.name()), out));
     }
 
     /** Whether it is for users, the cluster has not changed its rights since the last edit, and no edit has ended its issuer. */

@@ -100,7 +100,7 @@ public record KeyFile(List<KeyTable> tables, KeyNotes notes) {
         for (Granted noted : notes.grants()) {
             KeyTable table = table(noted.name());
             List<String> left = table == null ? List.of() : table.marks();
-            String successor = table == null || table.rights().users() != null ? noted.id() : left.getFirst();
+            String successor = table == null ? noted.id() : successorIn(table);
             noted.marks().stream()
                     .filter(mark -> !left.contains(mark))
                     .forEach(mark -> ended.add(Revocations.entry(noted.name(), mark, successor)));
@@ -121,6 +121,16 @@ public record KeyFile(List<KeyTable> tables, KeyNotes notes) {
                     .forEach(id -> grants.add(new Grant(table.name(), id, table.rights())));
         }
         return new Keyring(revocations, credentials, grants, replaced, inherited);
+    }
+
+    /**
+     * What the end of a credential names as its successor in this table. For users that is not the next issuer, which may be granted again
+     * later. It differs from a deletion's and from every earlier one, and is the same on a host that has missed an edit.
+     */
+    String successorIn(KeyTable table) {
+        return table.rights().users() == null
+                ? table.marks().getFirst()
+                : Marks.of(out -> Marks.write(notes.revocations().of(table.name()), out));
     }
 
     /** An edited table is a new grant, whose id depends on all that came before it. */
