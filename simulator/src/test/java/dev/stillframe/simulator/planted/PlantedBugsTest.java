@@ -306,8 +306,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "The notary works out a state on its worker",
                     "reads/proof/Notary.java",
-                    "() -> extract(request.attest(), height, state, mostKept)",
-                    "() -> extract(request.attest(), height, ledger.atHeight(height).state(), mostKept)"),
+                    "job.height(), job.state(), mostKept)",
+                    "job.height(), ledger.atHeight(job.height()).state(), mostKept)"),
             new PlantedBug(
                     "Time: any one wall clock pulls it ahead",
                     "replica/ClockPoll.java",

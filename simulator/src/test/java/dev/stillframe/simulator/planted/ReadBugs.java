@@ -7,6 +7,14 @@ final class ReadBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
                     new PlantedBug(
+                            "Proofs: each request takes its own trip to the worker",
+                            "reads/proof/Notary.java",
+                            "batch.size() < MOST_IN_BATCH",
+                            "false"),
+                    "LateProofTest",
+                    "aBurstOfSmallProofsIsServedBySignersWhoseTurnsAreSlow"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Proofs: a reader keeps a peer's slow proof",
                             "reads/read/ReadTask.java",
                             "(proving != null && isDueBack())",

@@ -6,6 +6,7 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Request;
@@ -75,6 +76,23 @@ class LateProofTest {
         stage.runFor(20);
         assertThat(stage.read(reader, "near.one", 0, Consistency.FRAME, true).outcome())
                 .isEqualTo("1");
+    }
+
+    @Test
+    void aBurstOfSmallProofsIsServedBySignersWhoseTurnsAreSlow() {
+        Stage stage = new Stage(JAR, new Topology(1, 3).withReadersApart(1), Limits.DEFAULTS, 256 << 20, 1);
+        int reader = 3;
+        stage.update(0, "till.put", 0);
+        stage.cluster.group(0).forEach(voter -> voter.processor().slowTo(2_250, 0));
+        Request hurried = new Request(
+                false, "till", "get", new byte[] {'0'}, null, 100, Consistency.FRAME, null, true, false, Request.ANONYMOUS, true);
+        List<Response> replies = new ArrayList<>();
+        for (int i = 0; i < 24; i++) {
+            stage.cluster.submit(reader, hurried, replies::add);
+        }
+        stage.runFor(200);
+
+        assertThat(replies).hasSize(24).hasOnlyElementsOfType(Answer.class);
     }
 
     @Test

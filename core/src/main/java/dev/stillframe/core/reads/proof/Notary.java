@@ -18,10 +18,14 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Attests this replica's certified heights and rows. If it cannot, the asker goes elsewhere, or to a later frame. It gives
- * the worker one request at a time, so that those that wait pin no state, and can still be refused.
+ * the worker one small batch at a time, so that those that wait pin no state, and can still be refused.
  */
 final class Notary {
     private static final int MOST_TAKEN = 256;
+
+    /** A trip to the worker takes two turns, which on a busy node is far longer than a small request's work. */
+    private static final int MOST_IN_BATCH = 32;
+
     private static final long LONGEST_WAIT_MICROS = 100_000;
     private static final int RANGE_HEAP_BYTES = 96;
 
@@ -33,8 +37,10 @@ final class Notary {
 
     private record Taken(Key key, Attest attest, long atMicros, int width, long heapBytes) {}
 
-    /** @param unkeptBytes the size of rows that were wanted, if they were too many to keep at this try */
-    private record Done(Attested attested, int unkeptBytes) {}
+    private record Job(Taken request, long height, Snapshot state) {}
+
+    /** @param unkept whether the rows were wanted, and too many to keep at this try */
+    private record Done(Attested attested, int bytes, boolean unkept) {}
 
     private final Node node;
     private final Ledger ledger;
@@ -77,27 +83,41 @@ final class Notary {
     }
 
     void turn() {
+        List<Job> batch = new ArrayList<>();
         for (Iterator<Taken> each = waiting.iterator(); each.hasNext(); ) {
             Taken request = each.next();
-            Attest attest = request.attest();
-            if (!ledger.hasSealed(attest.frame())) {
+            if (!ledger.hasSealed(request.attest().frame())) {
                 if (node.timers().isDue(request.atMicros() + LONGEST_WAIT_MICROS)) {
                     each.remove();
                     forget(request);
                 }
-            } else if (!working) {
+            } else if (!working && (batch.isEmpty() || fits(request, batch))) {
                 each.remove();
-                serve(request);
-            } else if (node.timers().isDue(request.atMicros() + attest.leftMicros() / 2)) {
-                // A queue as long as the deadline would have the worker serve only proofs that have ended.
+                add(request, batch);
+            } else if (refuseIfLate(request)) {
                 each.remove();
-                forget(request);
-                sayBusy(request.key());
             }
+        }
+        if (!batch.isEmpty()) {
+            submit(batch, 0);
         }
     }
 
-    private void serve(Taken request) {
+    private static boolean fits(Taken request, List<Job> batch) {
+        return request.width() <= Attest.NARROW_RANGES && batch.size() < MOST_IN_BATCH;
+    }
+
+    /** A queue as long as the deadline would have the worker serve only proofs that have ended. */
+    private boolean refuseIfLate(Taken request) {
+        boolean late = node.timers().isDue(request.atMicros() + request.attest().leftMicros() / 2);
+        if (late) {
+            forget(request);
+            sayBusy(request.key());
+        }
+        return late;
+    }
+
+    private void add(Taken request, List<Job> batch) {
         Attest attest = request.attest();
         AppliedBlock block = serving.getAsBoolean() ? ledger.atFrame(attest.frame()) : null;
         if (block == null) {
@@ -107,33 +127,41 @@ final class Notary {
             }
             return;
         }
-        working = true;
-        extract(request, block.height(), block.state(), 0);
+        batch.add(new Job(request, block.height(), block.state()));
     }
 
-    /** {@code knownBytes} is the size of the rows once they have been measured, and room for them is reserved. */
-    private void extract(Taken request, long height, Snapshot state, int knownBytes) {
+    /** {@code knownBytes} is the size of a lone job's rows once they have been measured, and room for them is reserved. */
+    private void submit(List<Job> batch, int knownBytes) {
+        working = true;
         int mostKept = Math.max(knownBytes, SMALL_EXTRACT_BYTES);
-        node.host().proofWorker().submit(() -> extract(request.attest(), height, state, mostKept), done -> {
+        node.host().proofWorker().submit(() -> extractSome(batch, mostKept), results -> {
+            working = false;
             if (knownBytes > 0) {
                 hold(-HeapBytes.of(knownBytes));
             }
-            if (done.unkeptBytes() == 0) {
-                end(request, done.attested());
-            } else if (reserve(HeapBytes.of(done.unkeptBytes()))) {
-                extract(request, height, state, done.unkeptBytes());
-            } else {
-                node.send(request.key().from(), done.attested());
-                end(request, Attested.hindered(request.attest().id(), Hindrance.BUSY));
+            for (int i = 0; i < results.size(); i++) {
+                finish(batch.get(i), results.get(i));
             }
+            for (Job left : batch.subList(results.size(), batch.size()).reversed()) {
+                if (!refuseIfLate(left.request())) {
+                    waiting.addFirst(left.request());
+                }
+            }
+            node.timers().wakeIn(0);
         });
     }
 
-    private void end(Taken request, Attested attested) {
-        working = false;
-        forget(request);
-        node.send(request.key().from(), attested);
-        node.timers().wakeIn(0);
+    private void finish(Job job, Done done) {
+        if (done.unkept() && reserve(HeapBytes.of(done.bytes()))) {
+            submit(List.of(job), done.bytes());
+            return;
+        }
+        Key key = job.request().key();
+        forget(job.request());
+        node.send(key.from(), done.attested());
+        if (done.unkept()) {
+            node.send(key.from(), Attested.hindered(key.id(), Hindrance.BUSY));
+        }
     }
 
     /** It says nothing while it is at work on the same proof. */
@@ -156,15 +184,30 @@ final class Notary {
         node.memory().add(Memory.Holder.ATTESTATIONS, moreBytes);
     }
 
+    /** Narrow requests can have large rows, so it stops once it has seen many. Only the last result can be unkept. */
+    private List<Done> extractSome(List<Job> batch, int mostKept) {
+        List<Done> results = new ArrayList<>();
+        long bytes = 0;
+        for (Job job : batch) {
+            Done done = extract(job.request().attest(), job.height(), job.state(), mostKept);
+            results.add(done);
+            bytes += done.bytes();
+            if (done.unkept() || bytes >= SMALL_EXTRACT_BYTES) {
+                break;
+            }
+        }
+        return results;
+    }
+
     private Done extract(Attest attest, long height, Snapshot state, int mostKept) {
         Topology under = node.topology();
         if (!under.votersOf(node.group()).contains(node.self())) {
             // Its signature would name an epoch in which it has no vote.
-            return new Done(Attested.hindered(attest.id(), Hindrance.NO_VOTE), 0);
+            return new Done(Attested.hindered(attest.id(), Hindrance.NO_VOTE), 0, false);
         }
         Written written = ExtractWriter.write(state, attest.ranges(), mostKept);
         if (written == null) {
-            return new Done(Attested.hindered(attest.id(), Hindrance.TOO_LARGE), 0);
+            return new Done(Attested.hindered(attest.id(), Hindrance.TOO_LARGE), Proof.MOST_BYTES, false);
         }
         byte[] digest = Extract.digest(attest.frame(), height, written.hash());
         byte[] rows = attest.withRows() ? written.rows() : null;
@@ -172,6 +215,6 @@ final class Notary {
         byte[] signature = signer.certify(under.epoch(), digest);
         return new Done(
                 new Attested(attest.id(), under.epoch(), under.majority(), digest, signature, extract, Hindrance.NONE),
-                attest.withRows() && rows == null ? written.size() : 0);
+                written.size(), attest.withRows() && rows == null);
     }
 }
