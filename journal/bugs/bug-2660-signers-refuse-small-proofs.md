@@ -9,11 +9,12 @@ A burst of 17 queued for over 40 ms, so those with a deadline of 100 ms were ref
 
 ## Fix
 
-The worker gets up to 32 narrow requests at once. It stops after 256 KiB of rows, and the rest wait again, or are refused if they are late.
+The worker gets up to 32 narrow requests at once: as many as its last pace would do in 20 ms. It stops after 256 KiB of rows, and the rest wait again, or are refused if they are late.
 
 | Other option | Why not |
 |---|---|
 | Serve the earliest deadline first | The signer would still make only 220 signatures a second |
+| A batch of a fixed size | A slow worker would hold requests past their deadlines, which `WideProofsTest` showed |
 | Queue several jobs at the worker | A narrow request can have 8 MiB of rows, and a queued job cannot be refused |
 
 ## Test

@@ -9,7 +9,7 @@ final class ReadBugs {
                     new PlantedBug(
                             "Proofs: each request takes its own trip to the worker",
                             "reads/proof/Notary.java",
-                            "batch.size() < MOST_IN_BATCH",
+                            "batch.size() < batchRoom",
                             "false"),
                     "LateProofTest",
                     "aBurstOfSmallProofsIsServedBySignersWhoseTurnsAreSlow"),

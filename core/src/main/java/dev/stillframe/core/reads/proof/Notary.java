@@ -26,6 +26,9 @@ final class Notary {
     /** A trip to the worker takes two turns, which on a busy node is far longer than a small request's work. */
     private static final int MOST_IN_BATCH = 32;
 
+    /** A batch cannot be refused, so it holds what the last one's pace would do in this time. */
+    private static final long BATCH_MICROS = 20_000;
+
     private static final long LONGEST_WAIT_MICROS = 100_000;
     private static final int RANGE_HEAP_BYTES = 96;
 
@@ -52,6 +55,7 @@ final class Notary {
     private final List<Taken> waiting = new ArrayList<>();
 
     private boolean working;
+    private long batchRoom = 1;
 
     Notary(Node node, Ledger ledger, Signer signer, BooleanSupplier serving) {
         this.node = node;
@@ -103,8 +107,8 @@ final class Notary {
         }
     }
 
-    private static boolean fits(Taken request, List<Job> batch) {
-        return request.width() <= Attest.NARROW_RANGES && batch.size() < MOST_IN_BATCH;
+    private boolean fits(Taken request, List<Job> batch) {
+        return request.width() <= Attest.NARROW_RANGES && batch.size() < batchRoom;
     }
 
     /** A queue as long as the deadline would have the worker serve only proofs that have ended. */
@@ -133,9 +137,11 @@ final class Notary {
     /** {@code knownBytes} is the size of a lone job's rows once they have been measured, and room for them is reserved. */
     private void submit(List<Job> batch, int knownBytes) {
         working = true;
+        long beganAt = node.now();
         int mostKept = Math.max(knownBytes, SMALL_EXTRACT_BYTES);
         node.host().proofWorker().submit(() -> extractSome(batch, mostKept), results -> {
             working = false;
+            batchRoom = Math.min(MOST_IN_BATCH, results.size() * BATCH_MICROS / Math.max(1, node.now() - beganAt));
             if (knownBytes > 0) {
                 hold(-HeapBytes.of(knownBytes));
             }
