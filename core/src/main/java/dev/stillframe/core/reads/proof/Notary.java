@@ -141,7 +141,7 @@ final class Notary {
         int mostKept = Math.max(knownBytes, SMALL_EXTRACT_BYTES);
         node.host().proofWorker().submit(() -> extractSome(batch, mostKept), results -> {
             working = false;
-            batchRoom = Math.min(MOST_IN_BATCH, results.size() * BATCH_MICROS / Math.max(1, node.now() - beganAt));
+            batchRoom = Math.min(MOST_IN_BATCH, results.size() * BATCH_MICROS / Math.max(1, node.host().monotonicMicros() - beganAt));
             if (knownBytes > 0) {
                 hold(-HeapBytes.of(knownBytes));
             }
