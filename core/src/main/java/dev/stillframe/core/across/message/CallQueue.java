@@ -1,5 +1,6 @@
 package dev.stillframe.core.across.message;
 
+import dev.stillframe.core.across.move.Move;
 import dev.stillframe.core.across.outside.Endpoints;
 import dev.stillframe.core.across.outside.OutsideCall;
 import dev.stillframe.core.base.wire.Decoder;
@@ -35,7 +36,7 @@ public record CallQueue(String shard, String name) {
     public static long firstDueMicros(Rows state) {
         List<String> paused = Endpoints.of(state).paused();
         return all(state).stream()
-                .filter(queue -> !paused.contains(queue.name))
+                .filter(queue -> !paused.contains(queue.name) && !Move.isPaused(state, queue.shard))
                 .map(queue -> Objects.requireNonNull(queue.firstDue(state, Long.MAX_VALUE)))
                 .mapToLong(timer -> timer.call().nextMicros())
                 .min()
