@@ -6,11 +6,19 @@ import java.util.List;
 final class MessageBugs {
     static final List<ScriptedBug> ALL = List.of(
             new ScriptedBug(
-                    new PlantedBug("Timers: one is sought among half-deleted rows", "across/message/Timer.java", "|| Move.isPartial(state, shard)", ""),
+                    new PlantedBug(
+                            "Timers: one is sought among half-deleted rows",
+                            "across/message/Timer.java",
+                            "|| Move.isPartial(state, shard)",
+                            ""),
                     "HalfMovedCallsTest",
                     "theGroupThatTheyHaveLeftFindsNone"),
             new ScriptedBug(
-                    new PlantedBug("Timers: half-deleted outside calls fall due", "across/message/CallQueue.java", "&& !Move.isPaused(state, queue.shard)", ""),
+                    new PlantedBug(
+                            "Timers: half-deleted outside calls fall due",
+                            "across/message/CallQueue.java",
+                            "&& !Move.isPaused(state, queue.shard)",
+                            ""),
                     "HalfMovedCallsTest",
                     "theGroupThatTheyHaveLeftFindsNone"),
             new ScriptedBug(

@@ -97,10 +97,18 @@ final class UpdateBugs {
                     new PlantedBug(
                             "Keys stay in a shard that has no use for them",
                             "updates/lead/StepJob.java",
-                            "KeyInheritance.thin(row, owned, shardExists).ifPresent(builder::add);",
+                            "item.ifPresent(builder::add);",
                             ""),
                     "IdempotencyKeysTest",
                     "eachKeyGoesToOneShardThroughSplitsAndMergesAndKeepsItsTime"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Keys come faster than a resharding passes them",
+                            "across/reshard/KeyThinning.java",
+                            "Math.max(mostBytes, LEAST_READ_BYTES)",
+                            "mostBytes"),
+                    "IdempotencyKeysTest",
+                    "aReshardingEndsWhileNewKeysKeepComing"),
             new ScriptedBug(
                     new PlantedBug(
                             "Keys last their whole time again after a split",

@@ -38,12 +38,17 @@ class HalfMovedCallsTest {
         }
         int home = stage.cluster.machine(0).replica().status().services().get("billing");
         Machine source = stage.cluster.awaitLeader(home);
-        List<Long> ids = Timer.all(source.replica().tip().state(), "billing").map(Timer::id).toList();
+        List<Long> ids = Timer.all(source.replica().tip().state(), "billing")
+                .map(Timer::id)
+                .toList();
         assertThat(ids).hasSize(20);
 
         stage.administer(0, home, new Command.MoveShard("billing", 1 - home));
-        stage.cluster.await("the purge", () -> Move.isPartial(source.replica().tip().state(), "billing"));
-        for (Rows state = source.replica().tip().state(); Move.isPartial(state, "billing"); state = source.replica().tip().state()) {
+        stage.cluster.await(
+                "the purge", () -> Move.isPartial(source.replica().tip().state(), "billing"));
+        for (Rows state = source.replica().tip().state();
+                Move.isPartial(state, "billing");
+                state = source.replica().tip().state()) {
             for (long id : ids) {
                 assertThat(Timer.find(state, "billing", id)).isNull();
             }

@@ -178,6 +178,34 @@ class IdempotencyKeysTest {
     }
 
     @Test
+    void aReshardingEndsWhileNewKeysKeepComing() {
+        stage = new Stage(SHARDED_JAR, 1, Limits.DEFAULTS.with(Limit.CHECKPOINT_BYTES, 1024));
+        for (int n = 0; n < 20; n++) {
+            stage.update(0, "accounts.add", "'user " + n + "'");
+            stage.startUpdate(0, "accounts.add", "'user " + n + "'", "old " + n);
+        }
+        stage.administer(0, 0, new Command.ReshardService("accounts", 4)).body();
+        stage.cluster.await(
+                "the switch",
+                () -> stage.cluster
+                                .machine(0)
+                                .replica()
+                                .catalog()
+                                .service("accounts")
+                                .size()
+                        == 4);
+        assertThat(stage.warnings()).isNotEmpty();
+        for (int millis = 0; millis < 1_000; millis++) {
+            for (int n = 0; n < 8; n++) {
+                stage.startUpdate(0, "accounts.add", "'user " + ++sent % 64 + "'", "key " + sent);
+            }
+            stage.runFor(1);
+        }
+
+        assertThat(stage.warnings()).isEmpty();
+    }
+
+    @Test
     void aKeyThatTwoMergedShardsKnewAnswersBothItsCalls() {
         stage = new Stage(SHARDED_JAR, 1);
         List<String> names = IntStream.range(0, 8)

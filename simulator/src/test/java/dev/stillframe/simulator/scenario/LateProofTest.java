@@ -85,7 +85,18 @@ class LateProofTest {
         stage.update(0, "till.put", 0);
         stage.cluster.group(0).forEach(voter -> voter.processor().slowTo(2_250, 0));
         Request hurried = new Request(
-                false, "till", "get", new byte[] {'0'}, null, 100, Consistency.FRAME, null, true, false, Request.ANONYMOUS, true);
+                false,
+                "till",
+                "get",
+                new byte[] {'0'},
+                null,
+                100,
+                Consistency.FRAME,
+                null,
+                true,
+                false,
+                Request.ANONYMOUS,
+                true);
         List<Response> replies = new ArrayList<>();
         for (int i = 0; i < 24; i++) {
             stage.cluster.submit(reader, hurried, replies::add);

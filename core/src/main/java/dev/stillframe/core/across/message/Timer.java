@@ -231,7 +231,9 @@ public record Timer(
     /** A shard that has left, or is yet to arrive, has none here, since a move copies and deletes a timer's rows in different blocks. */
     public static @Nullable Timer find(Rows state, String shard, long id) {
         byte[] due = state.get(idKey(shard, id));
-        return due == null || Move.isPartial(state, shard) ? null : at(state, shard, new Place(new Decoder(due).varint(), id));
+        return due == null || Move.isPartial(state, shard)
+                ? null
+                : at(state, shard, new Place(new Decoder(due).varint(), id));
     }
 
     /** There must be one. */

@@ -33,8 +33,8 @@ public final class Steps {
         /** Copies each of a row's idempotency keys to the one of some heirs that is named for its shard key's hash. */
         void bequeathReceipts(Entry row, List<String> heirs, LongFunction<String> ownerOf);
 
-        /** Takes the idempotency keys out of a row whose shard keys' hashes its shard does not own. */
-        void thinReceipts(Entry row, LongPredicate owned, boolean shardExists);
+        /** Takes the idempotency keys out of a row whose shard keys' hashes its shard does not own, and says whether it had any. */
+        boolean thinReceipts(Entry row, LongPredicate owned, boolean shardExists);
     }
 
     /** Runs a step in a block that is stamped after a stamp, and calls back once that block is in the log. */

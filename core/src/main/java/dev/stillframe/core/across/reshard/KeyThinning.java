@@ -17,12 +17,16 @@ import org.jspecify.annotations.Nullable;
 final class KeyThinning {
     private static final int PAGE_ROWS = 256;
 
+    /** Updates add rows ahead of it in every block. Those need no change, and it must pass them faster than they come. */
+    private static final long LEAST_READ_BYTES = 32 << 10;
+
     private KeyThinning() {}
 
-    /** Goes through about {@code mostBytes} of rows from a key on. Returns the key to go on from, or null at the end. */
+    /** Changes about {@code mostBytes} of rows from a key on. Returns the key to go on from, or null at the end. */
     static byte @Nullable [] step(Steps.Edit edit, Plan plan, ServiceType service, byte[] from, long mostBytes) {
         int count = Homes.of(edit.state()).countOf(service).shards();
-        long leftBytes = mostBytes;
+        long leftToChange = mostBytes;
+        long leftBytes = Math.max(mostBytes, LEAST_READ_BYTES);
         for (String shard : StateKeys.firstNames(edit.state(), PlatformRow.KEYED_BUNDLES)) {
             byte[] prefix = PlatformRow.KEYED_BUNDLES.key().string(shard).toBytes();
             byte[] next = Arrays.compareUnsigned(from, prefix) > 0 ? from : prefix;
@@ -34,11 +38,18 @@ final class KeyThinning {
                     return next;
                 }
                 List<Entry> rows = edit.state().scan(next, end, PAGE_ROWS, leftBytes, false);
-                rows.forEach(row -> edit.thinReceipts(
-                        row,
-                        hash -> Shard.nameOf(service.name(), service.shardOf(hash, count))
-                                .equals(shard),
-                        exists));
+                for (Entry row : rows) {
+                    if (leftToChange <= 0) {
+                        return row.key();
+                    }
+                    if (edit.thinReceipts(
+                            row,
+                            hash -> Shard.nameOf(service.name(), service.shardOf(hash, count))
+                                    .equals(shard),
+                            exists)) {
+                        leftToChange -= Range.bytesOf(List.of(row));
+                    }
+                }
                 leftBytes -= Range.bytesOf(rows);
                 next = rows.isEmpty() ? end : Range.of(rows.getLast().key()).to();
             }

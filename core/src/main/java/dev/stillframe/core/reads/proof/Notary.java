@@ -141,7 +141,9 @@ final class Notary {
         int mostKept = Math.max(knownBytes, SMALL_EXTRACT_BYTES);
         node.host().proofWorker().submit(() -> extractSome(batch, mostKept), results -> {
             working = false;
-            batchRoom = Math.min(MOST_IN_BATCH, results.size() * BATCH_MICROS / Math.max(1, node.host().monotonicMicros() - beganAt));
+            batchRoom = Math.min(
+                    MOST_IN_BATCH,
+                    results.size() * BATCH_MICROS / Math.max(1, node.host().monotonicMicros() - beganAt));
             if (knownBytes > 0) {
                 hold(-HeapBytes.of(knownBytes));
             }
@@ -221,6 +223,7 @@ final class Notary {
         byte[] signature = signer.certify(under.epoch(), digest);
         return new Done(
                 new Attested(attest.id(), under.epoch(), under.majority(), digest, signature, extract, Hindrance.NONE),
-                written.size(), attest.withRows() && rows == null);
+                written.size(),
+                attest.withRows() && rows == null);
     }
 }

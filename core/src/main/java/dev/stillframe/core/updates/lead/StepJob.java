@@ -51,8 +51,10 @@ public record StepJob(long after, Consumer<Steps.Edit> step, Runnable logged) im
         }
 
         @Override
-        public void thinReceipts(Entry row, LongPredicate owned, boolean shardExists) {
-            KeyInheritance.thin(row, owned, shardExists).ifPresent(builder::add);
+        public boolean thinReceipts(Entry row, LongPredicate owned, boolean shardExists) {
+            var item = KeyInheritance.thin(row, owned, shardExists);
+            item.ifPresent(builder::add);
+            return item.isPresent();
         }
 
         @Override
