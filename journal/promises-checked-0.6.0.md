@@ -51,6 +51,35 @@ The numbers are those of [the manual](../docs/promises.md). The brief asks for P
 `layout`, `config` and `apply`, `--changes-since`, an archive's `--keep` and its damaged files, and an archive across a real loss. Nor were revoked keys, end users, TLS, foreign cursors,
 the conversion of values, old proofs, upgrades, power cuts, the clients' libraries or the optimizing compiler.
 
+## After the work on speed and everyday trouble
+
+Another tester (a model that wrote none of the changes since `6b308d71`) read those changes, and made these runs, each once. **None showed a loss or a wrong answer.** They had the options
+above and four saturated cores, so they too say almost nothing about time. Every `known` breach is of P8. The 59 came just after `deaf_group`, when another group's updates were late or failed for
+about 3 s. The checker put that down to saturation, and it was not traced.
+
+| Code | Command | Faults | Replies | Result |
+|---|---|---|--:|---|
+| `631cc4fc` | `run.py --seed 670101 --groups 2 --nodes 3 --heap 512m --seconds 120 --grow reader,group` | `kill_leader` twice, `pause_leader`, `cut_off`, `kill_all` | 68,039 | PASS, 2 `known` |
+| `82885733` | `run.py --seed 670102 --groups 3 --heap 320m --seconds 110 --grow ""` | `deaf_group`, `late_leader`, `kill_readers`, `lossy`, `lag`, `kill_timekeepers`, `lag_readers`, `pause_group`, `deaf_leader` with `pause_leader` | 39,260 | PASS, 59 `known` |
+| `82885733` | `simulate --market --from 670000 --seeds 120` | Simulated | | None failed |
+
+**The Java client over HTTP/2.** The recorder has no TLS, so a separate program, which was not kept, drove three Java clients with a key each. The cluster had TLS, two groups on three shared nodes, and two readers.
+Nodes were killed singly and all at once, stopped, paused and cut off. Both readers were dead for 12 s, a key was revoked, and shards moved and were resharded throughout.
+
+| Checked, with no breach | `631cc4fc`, 12 faults | `b24d6069`, 8 faults |
+|---|--:|--:|
+| An answer has its own call's method, argument and padding, and its own caller if it asks. It never shows the second of two updates without the first | 442,653 | 507,013 |
+| It has all of its user's updates | 366,176 | 456,504 |
+| A fresh one has all that was acknowledged to another client | 19,129 | 12,742 |
+| An update runs once | 30,518 | 38,042 |
+| A retry with a random earlier key gives the first reply | 15,259 | 19,021 |
+| A read that begins after its key's revocation fails | 24,370 | 29,650 |
+
+The clients opened 463,899 and 530,022 streams, on 49 and 44 shared connections. Apart from those of the revoked key, 363 and 268 reads failed, most as `deadline`. No update did.
+With curl over HTTP/2, a watch ended when its key was revoked, and a used ticket, a doubled key and an oversized body were refused. But curl often lost such a refusal ([bug 2720](bugs/bug-2720-curl-loses-early-refusals.md)).
+
+**Only read, or not reached:** the TypeScript client's shared connections, proxies that alter the echo of key and token, and rehearsals on real processes, of which none was confirmed. No voter was seen to act as a reader.
+
 ## Weaker than in 0.5.0
 
 This comes from reading the changes of `docs/`. The first paragraphs of P1 to P13 are unchanged. Most rows trade an answer that might be wrong for a wait or a refusal.

@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,11 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
     /** Those that have something to write, and that no window holds up. */
     private final ArrayDeque<Http2Stream> line = new ArrayDeque<>();
 
+    /** Streams that were refused before their bodies had come. Some versions of curl lose a reply that a reset follows at once. */
+    private final SequencedSet<Integer> unwanted = new TreeSet<>();
+
     private int lastId;
+    private int lastIdAtSweep;
     private int uploads;
 
     /** How many streams are over, and are kept only because their handlers have yet to reply. */
@@ -152,6 +158,9 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
         }
         Http2Stream stream = upload(id);
         if (stream == null) {
+            if (last) {
+                unwanted.remove(id);
+            }
             return;
         }
         stream.arrival.heard(count);
@@ -201,6 +210,7 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
     }
 
     void onCancel(int id) throws Http2Exception {
+        unwanted.remove(id);
         Http2Stream stream = find(id);
         if (stream != null) {
             drop(stream);
@@ -403,9 +413,20 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
         }
         output.count(stream.uncount());
         if (!stream.arrived) {
-            output.reset(stream.id, Http2Error.NO_ERROR); // The rest of its body is not wanted.
+            if (unwanted.size() == MOST_STREAMS) {
+                output.reset(unwanted.removeFirst(), Http2Error.NO_ERROR);
+            }
+            unwanted.add(stream.id);
         }
         end(stream);
+    }
+
+    /** Tells the client to stop those uploads that had begun a second ago already. */
+    private void stopUnwanted() {
+        while (!unwanted.isEmpty() && unwanted.getFirst() <= lastIdAtSweep && takesFrames()) {
+            reset(unwanted.removeFirst(), Http2Error.NO_ERROR);
+        }
+        lastIdAtSweep = lastId;
     }
 
     @Override
@@ -455,6 +476,7 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
     void countSecond() {
         seat.setBusy(callers.areBusy());
         callers.age();
+        stopUnwanted();
         boolean heard = channel.isWritable();
         if (heard && takesFrames() && input.waitedTooLong()) {
             fail(Http2Error.ENHANCE_YOUR_CALM);

@@ -183,8 +183,14 @@ class Http2ServerTest {
 
         for (Stream stream : List.of(declared, undeclared)) {
             assertThat(reply(stream)).contains("413", "one MiB");
-            until(() -> stream.reset == Http2Error.NO_ERROR);
+            settle(peer);
+            assertThat(stream.reset)
+                    .as("a reset so soon makes curl lose the reply")
+                    .isNull();
         }
+        server.sweep();
+        server.sweep();
+        until(() -> declared.reset == Http2Error.NO_ERROR && undeclared.reset == Http2Error.NO_ERROR);
         declared.send("on its way", true);
         assertThat(reply(peer.post("/echo", "<next>"))).isEqualTo("200 <next>");
     }
