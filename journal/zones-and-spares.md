@@ -75,4 +75,5 @@ four has spares. So do the market seeds that lose no majority. Each of three pla
 3. **A spare that restarts during a false alarm keeps its files** until it next copies those seats.
 4. **A replica that fails inside a node that answers** is not repaired.
 5. **If the old node returns after the agreement and the spare is then lost,** the change waits for the spare, or for its `replace`.
-6. **A spare that becomes a reader** restarts once, and has the JVM options of a shared node.
+6. **A spare whose disk fills while it copies** stops, and another spare takes over. It cannot start again until its copies are deleted by hand (bug 2704).
+7. **A spare that becomes a reader** restarts once, and has the JVM options of a shared node.

@@ -5,6 +5,7 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.cluster.Member;
+import dev.stillframe.cluster.StaleFile;
 import dev.stillframe.core.base.cluster.Version;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -33,7 +34,7 @@ final class DevCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         ClusterFolder folder = ClusterFolder.exists(shape.dir)
-                ? ClusterFolder.open(shape.dir)
+                ? StaleFile.mendFromDisks(ClusterFolder.open(shape.dir))
                 : shape.plan(List.of("127.0.0.1"), List.of(), List.of(), ShapeOptions.USUAL)
                         .create(shape.dir);
         ClusterConfig config = folder.config();

@@ -2,8 +2,11 @@ package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.keys.Keyring;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -29,6 +32,25 @@ public final class StaleFile {
     /** The same, and its file is brought up to date if this user may write it. */
     public static ClusterFolder mend(ClusterFolder folder) {
         return current(folder, true);
+    }
+
+    /** For a stopped cluster whose nodes are in this folder: it takes a later epoch from their disks, as after a repair. */
+    public static ClusterFolder mendFromDisks(ClusterFolder folder) {
+        ClusterConfig file = folder.config();
+        if (folder.recordedVersion() < Version.CURRENT) {
+            return folder;
+        }
+        var later = new ArrayList<Roster>();
+        for (Member node : file.processes()) {
+            try {
+                Path stored = folder.node(node.node()).data().resolve(Roster.FILE);
+                later.add(Roster.parse(Files.readAllBytes(stored), file));
+            } catch (IOException | ClusterException _) {
+                // It has never run, or will say what is wrong when it starts.
+            }
+        }
+        later.removeIf(roster -> roster.topology().epoch() <= file.topology().epoch());
+        return later.isEmpty() ? folder : Refresh.write(folder, new Refresh(later)::appliedTo);
     }
 
     /** For a file whose nodes have all left: it takes the nodes from the one at this {@code HOST:PORT}. */

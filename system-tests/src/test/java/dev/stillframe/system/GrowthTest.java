@@ -10,6 +10,7 @@ import dev.stillframe.cluster.ClusterFolder;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.LocalCluster;
 import dev.stillframe.cluster.Member;
+import dev.stillframe.cluster.StaleFile;
 import dev.stillframe.core.base.cluster.Limit;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -163,6 +164,13 @@ class GrowthTest {
                 awaitStatus(
                         folder, "the repair of g0-r1 by the spare node-0 is done", "g0: healthy", "readers: 2 of 2");
                 assertThat(Cli.run("node", folder.resolve("g0-r1")).status()).isEqualTo(78);
+                assertThat(config(folder).processes()).map(Member::id).contains("g0-r1");
+                assertThat(StaleFile.mendFromDisks(ClusterFolder.open(folder))
+                                .config()
+                                .processes())
+                        .as("what `dev` would start")
+                        .map(Member::id)
+                        .containsExactlyInAnyOrder("g0-r0", "g0-r2", "node-0");
 
                 cluster.nodes.kill(2);
                 counting.awaitProgress();
