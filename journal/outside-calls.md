@@ -55,8 +55,7 @@ The last four rounds average 2,240 and 2,300 calls a second, against a target of
 
 - A callback has no shard key, so a call that it makes blocks a split. Passing the first call's key on would need a new field in letters.
 - A restore, or any one group's loss of updates, makes every group doubt all its older calls.
-- Only a group that has the row of endpoints records a restore's frame. So a call can escape that doubt if its cluster was restored twice,
-  the second backup fell inside its first `endpoint set`, and the shard then moves to a group which that command had missed.
+  Every group records a restore's frame, also one with no endpoint. Otherwise a call could escape that doubt by a move, after a second restore.
 - Each group has its own row of endpoints, and a command tells them one by one. `endpoint list` reports groups that differ.
   A new group refuses a change until it has copied that row, and the command repeats itself if a group was added meanwhile.
 - Concurrency is limited for each group. There is no limit on a rate, nor one for the whole cluster.

@@ -247,6 +247,16 @@ class OutsideCallsTest {
     }
 
     @Test
+    void soItDoesAfterASecondRestore() {
+        var backup =
+                new SimulatedBackup(stage.cluster, List.of(stage.cluster.awaitLeader(0), stage.cluster.awaitLeader(1)));
+        stage.cluster.await("the backup", backup::isFinished);
+        stage = new Stage(backup.restore(1, 5));
+
+        theDoubtAfterARestoreFollowsAShardToAGroupThatHadNoEndpoint();
+    }
+
+    @Test
     void aRestoreFromAnArchiveIsPausedAndDoubtsOnlyItsOlderCalls() {
         var archive = new SimulatedArchive(stage.cluster, 1, Duration.ofDays(1), Duration.ofDays(1));
         archive.start();

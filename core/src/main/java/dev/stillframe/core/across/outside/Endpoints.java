@@ -41,10 +41,9 @@ public record Endpoints(List<Endpoint> all, List<String> paused, long restoredFr
 
     /** The cluster that was backed up may still run, and may have finished the calls that its backup holds. */
     public static void pauseForRestore(WritableRows state, long frame) {
-        if (wereEverSet(state)) {
-            Endpoints saved = of(state);
-            new Endpoints(saved.all, saved.names(), frame).store(state);
-        }
+        // Even a group with no endpoint needs the frame, since a shard may bring it calls.
+        Endpoints saved = of(state);
+        new Endpoints(saved.all, saved.names(), frame).store(state);
     }
 
     /**
