@@ -32,6 +32,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [One engine for reads](engine.md)
 - [Compiled reads](compiled-reads.md)
 - [Reusing results](result-reuse.md)
+- [Fewer instructions for a page](engine-instructions.md)
 - [Moving rows, not calls](moving-rows.md)
 - [Fewer round trips for a page](round-trips.md)
 - [How a read waits](waiting-reads.md)
@@ -40,9 +41,12 @@ Each entry records one decision: the problem, the options with their figures, an
 - [The feed, the fill, and serving rows](feed.md)
 - [Rows on a reader's disk](rows-on-a-readers-disk.md)
 - [Lanes, and code that cannot be stopped](lanes.md)
+- [Shared connections, and reads that gather](shared-connections.md)
 - [Pools: fewer nodes run the pages](pools.md)
 - [A reader's first seconds](rehearsal.md)
+- [Rehearsing a jar before the switch](release-rehearsal.md)
 - [The collapse at the peak: who stands in for the readers](stand-ins.md)
+- [When no reader is left](acting-readers.md)
 - [Proving a computed answer](proofs.md)
 - [A signature names its epoch](signed-epochs.md)
 - [Following a table](following.md)
@@ -70,12 +74,14 @@ Each entry records one decision: the problem, the options with their figures, an
 - [A message's name](message-names.md)
 - [Failed messages, full groups and timers](failed-messages.md)
 - [Ending a jam of queues](overdraft.md)
+- [Outside calls](outside-calls.md)
 - [Why a value of 2 MB costs more than ten of 200 KB](large-values.md)
 
 ## Consensus and storage
 
 - [Consensus: a Raft core of our own](consensus.md)
 - [Quick failovers that starved machines can afford](failover.md)
+- [Judging health by comparison](health.md)
 - [A group that may have forgotten waits](witnesses.md)
 - [Tokens and ids after the whole cluster went back](forgotten-histories.md)
 - [Pacing, and the slowest replica](pacing.md)
@@ -83,6 +89,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Shared or separate nodes, and the way between them](layouts.md)
 - [One sync for all of a node's logs](one-sync.md)
 - [Cheap voters](cheap-voters.md)
+- [The voters at the peak](voters-at-the-peak.md)
 - [The state tree](state-tree.md)
 - [The state in page files](paged-state.md)
 - [Using rows that may lie on disk, and counting room there](rows-on-disk.md)
@@ -112,6 +119,8 @@ Each entry records one decision: the problem, the options with their figures, an
 ## Operating a cluster
 
 - [The controller](controller.md)
+- [Zones and spares](zones-and-spares.md)
+- [The client keys live in the cluster](keys-in-the-cluster.md)
 - [Changing who is in a running cluster](membership.md), in part replaced by the controller
 - [Moving and splitting shards](placement.md)
 - [Backups, and replacing a machine](backup-and-replace.md)
@@ -127,6 +136,7 @@ Each entry records one decision: the problem, the options with their figures, an
 ## Load, memory and the JVM
 
 - [Overload: refusing in time](overload.md)
+- [A short stall must stay short](stalls.md)
 - [One ledger of memory](memory-ledger.md)
 - [Keeping one update from exhausting a group](memory-limits.md)
 - [The collector, and what these machines make expensive](collector.md)

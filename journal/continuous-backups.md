@@ -75,13 +75,24 @@ the export took 53 s, the export of changes 39 s, and the restore 48 s.
 `rclone` 1.73 mirrored an archive each second to SeaweedFS 4.18, while a cluster with TLS and shared nodes lost a group and then a majority.
 The folder was deleted and copied back. Three exports and a restore from it were right.
 
+### At the full peak
+
+These are of `peak.toml` at 60,000 with scale 0.1, on 12 groups of 7 with TLS, on a quiet AMD EPYC machine of 32 cores. Each row has three runs.
+
+| | | Goal |
+|---|--:|--:|
+| All nodes' CPU for a page with no archive, in turn with the next row, at `7a906448` | 179, 172, 159 µs | |
+| With an archive | 169, 164, 174 µs, so its cost is lost in the noise | 5% more |
+| The archive's own cores | 0.10, 0.09, 0.09 | |
+| The age of the newest moment just before the next, over 40 moments, at `82885733` | Medians of 1.09 to 1.14 s, and at most 1.17 s | 2 s |
+| What 40 s more of blocks add to an export, on 8 cores with a heap of 8 GiB | 0.3, 0.7, 0.4 s, or over 50 times as fast | 20 times |
+| The same with a heap of 400 MiB, whose cache holds about a third of the 278 MB | 3.4, 3.4, 3.9 s, or 10 to 12 times | 20 times |
+
 ## What remains
 
-- The full peak has not been measured, nor the nodes' cost on a quiet machine.
-- A replay whose state exceeds its cache misses its goal. It has not been profiled.
+- A replay whose state exceeds its cache misses its goal. It has not been profiled. Its writes cannot be sorted, since the tree's shape depends on their order.
 - Changes cannot be exported across a new series, even if only a group was added or removed.
-- A base copies a group with one pin, so heavy overwriting can make it fail, as for any backup. If an earlier base exists, only the command's
-  output says so, and the folder grows.
+- A base copies a group with one pin, so heavy overwriting can make it fail, as for any backup. An alert says so.
 - A restore copies the state twice more than it must: into a backup's file, and from there to each replica.
 - An export replays every table of every group, since only a whole state can be checked against its digest.
 - The simulator kills the archive in random seeds, but cuts its power only in one scenario.

@@ -1,7 +1,7 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 2600.
+A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 2800.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
@@ -9,9 +9,8 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
 | 890 | **A loss, after consent.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
-| 251 | A leader whose links crawl stops its group's updates for some seconds, where the manual says 300 ms | No fix was tried | `crawling-leader-stops-updates` |
+| 251 | A leader whose links crawl stops its group's updates for some seconds, where the manual says 300 ms | [Judging health](health.md) ends it in the simulator. The script has not yet passed its set-up on quiet cores | `crawling-leader-stops-updates` |
 | 2152 | Jars that different nodes take at once do not count each other's constants, and can end nodes with smaller heaps | Only one node's deployments are added up. No fix was tried | `constants-add-up-at-two-nodes` |
-| 2105 | On shared nodes, a flood of updates in one group has half of another's long reads refused as `overloaded` | The fix of bug 1840 causes it, since all seats share one `Precedence`. Without that, one group's scans would starve another's updates. Telling the two cases apart needs to know why a read is long, and was not built | `busy-group-refuses-others-reads` |
 | 870 | A full group under heavy overwrites has every backup given up | A backup's pin outgrows its share of the heap. No fix was tried | `overwrites-outrun-every-backup` |
 | 320 | A queue that must grow before it shrinks stops at a sixteenth of the disk | No fix was tried | `swelling-queue-stops-on-small-disk` |
 | 73 | A blank replica's copy begins again if it is interrupted | No fix was tried | `interrupted-copy-begins-again` |
@@ -35,7 +34,8 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 24 | **A loss.** Old copies on most of a group's disks go unnoticed if they lack only the last half second before the witnesses stopped, if the witnesses that answer were away ever since, if the machines were put back with their memory, or at the first start after an upgrade from 0.5.0 or earlier. Such a group also vouches for the keys in its old files | [Nothing can tell](no-fix.md) |
 | 2480 | **A loss, after consent.** If a set of shared nodes restarts on old volumes, its groups that had changed nothing since the copy serve on them. When the latest volumes return, those groups wait, and consent gives up what they took meanwhile | Their old copies were complete, so nothing could tell |
 | 1164 | **Wrong answers.** After the whole cluster went back, a lost token is taken and an id may repeat if the wall clocks went back too, or the machines came back with their memory | [Nothing can tell](forgotten-histories.md#what-is-left) |
-| 2107 | **The wrong caller,** by reading. A call of a key that was deleted by hand can run at a leader that has restarted since. A revoked key's deployment may stay half done | It ends when the keys move into the cluster |
+| 2406 | **A loss, behind a broken proxy.** A cache that keeps replies to `POST` against `no-store`, and also strips `Stillframe-Obeyed`, confirms a repeated update that never ran | The clients take a reply without that header, since the nodes of 0.5.0 send none |
+| 2107 | A revoked key's deployment may stay half done | Another `deploy` finishes it |
 | 1413 | A revoked admin key can read the status of a node that waits for `upgrade` with an old disk and an old file | That node has no peer to ask. The key can change nothing there |
 | 2441 | A raw page of a table, sent with a newer token that did not come from that table's changes, does not notice that the table was made again | No documented use sends that |
 | 2221 | Service code could catch a bug of the core outside the state tree and the store, unless that shows as an assertion | No such bug is known |
@@ -47,12 +47,10 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 1413 | While a node takes no key yet, its `/metrics` gives 503. `status` and `force-election` then need some node's `cluster.key`, and say so |
 | 2200 | A whole restart with one machine lost for good stops every group of a cluster with two or three groups, or two sets of shared nodes, until `force-election`. A witness answers only with all its replicas |
 | 2300 | If the first group loses its majority between agreeing on an epoch and announcing it, two epochs can get one number. The nodes then refuse each other |
-| 2502 | With TLS, a node checks its certificate by the host in its own file, and not by the one that `apply` gave it. So a change of host still needs `cluster.toml` copied |
-| 2503 | A node that is added from an old copy of the folder runs with that copy's limits and client keys. `status` names the difference, and nothing refuses it |
-| 2504 | If a forced election makes the first group forget an agreed `group add`, another change can take its epoch. The first one's nodes then run apart, and `group add` in its folder says only "two accounts of the cluster disagree". The rest serves |
-| 2505 | After `layout` has moved every node, an older copy of the folder reaches none, and cannot bring itself up to date. The manual says "any copy" |
-| 2506 | A `layout` that is killed may leave old nodes stopped without having named them. If a sibling then restarts, the group waits for them, and the repeated command names only the unready siblings |
-| 2507 | A resumed `layout shared` also prints held replicas, such as `g0-r1`, as new nodes whose folders are to be copied |
+| 2503 | A node that `replace` makes from an old copy of the folder runs with that copy's limits. `status` names the difference |
+| 2620 | From 32 to 64 Java threads that loop on trivial reads are a third to a half slower than before they shared connections. It was not traced |
+| 2641 | After a rehearsal, a reader's optimising compiler keeps its low priority, which slows a reader that is later both cold and saturated |
+| 2642 | A `drop`, or `--erase` with an unchanged jar, reaches a reader's sample of arguments only when that expires, after ten minutes of running |
 | 2420 | A true token gets `bad_token` if it is older than 1,024 outages of every group, or if only a removed group without shards ran at its frame |
 | 2401 | Paging from a stored nil or largest UUID is refused, with advice |
 | 2402 | The TypeScript client omits properties that are not enumerable or have symbols as keys, as JSON does |

@@ -50,3 +50,6 @@ fuller batches on readers, and less garbage and hashing on voters. The shorter t
 
 The changes against trouble and cost were each measured on five cores or fewer, at a fraction of the peak. Do they hold together at the full peak, and through `bad-day.toml`, and where does the time go then?
 One machine of 32 cores is the smallest that runs the whole job, with its logs and profiles.
+
+It could not answer. Its host took 30 to 45% of its cores' time, as `/proc/stat` showed, and no run of the old code was made there for comparison. It was given back after 14 minutes. Three runs at `bd0476ab` gave no wrong page,
+and all collapsed in their warm-up, which a quiet machine then did not do. So a starved cold cluster still collapses. Next time, read the stolen time before the first run.
