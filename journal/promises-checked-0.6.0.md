@@ -54,13 +54,15 @@ the conversion of values, old proofs, upgrades, power cuts, the clients' librari
 ## After the work on speed and everyday trouble
 
 Another tester (a model that wrote none of the changes since `6b308d71`) read those changes, and made these runs, each once. **None showed a loss or a wrong answer.** They had the options
-above and four saturated cores, so they too say almost nothing about time. Every `known` breach is of P8. The 59 came just after `deaf_group`, when another group's updates were late or failed for
+above and four saturated cores, so they too say almost nothing about time. Every `known` breach is of P8. The 59 came during or just after `deaf_group`, when another group's updates were late or failed for
 about 3 s. The checker put that down to saturation, and it was not traced.
 
 | Code | Command | Faults | Replies | Result |
 |---|---|---|--:|---|
 | `631cc4fc` | `run.py --seed 670101 --groups 2 --nodes 3 --heap 512m --seconds 120 --grow reader,group` | `kill_leader` twice, `pause_leader`, `cut_off`, `kill_all` | 68,039 | PASS, 2 `known` |
 | `82885733` | `run.py --seed 670102 --groups 3 --heap 320m --seconds 110 --grow ""` | `deaf_group`, `late_leader`, `kill_readers`, `lossy`, `lag`, `kill_timekeepers`, `lag_readers`, `pause_group`, `deaf_leader` with `pause_leader` | 39,260 | PASS, 59 `known` |
+| `1fed2986` | `run.py --seed 670103 --groups 2 --nodes 3 --heap 512m --seconds 100 --grow ""` | `kill_leaders`, `pause_group`, `cut_off`, `kill_readers`, `planned_stop`, `lossy`, `kill_all` | 33,149 | PASS, 2 `known` |
+| `5dbbd00a` | `run.py --seed 670104 --groups 2 --nodes 3 --heap 512m --seconds 60 --reshards 60 --grow ""` | `kill_leader`, `pause_leader`, `cut_off`, `late_leader`, `kill_readers` | 23,653 | PASS |
 | `82885733` | `simulate --market --from 670000 --seeds 120` | Simulated | | None failed |
 
 **The Java client over HTTP/2.** The recorder has no TLS, so a separate program, which was not kept, drove three Java clients with a key each. The cluster had TLS, two groups on three shared nodes, and two readers.
