@@ -175,6 +175,7 @@ final class LostMajorities {
                         JsonCalls.resultOf(answer, Deed.class).seen().getFirst().found();
                 scene.note(() -> "the operator finds " + items.size() + " items at " + JsonCalls.frameOf(answer));
                 scene.truth.survived(items, JsonCalls.frameOf(answer));
+                scene.counted(answer);
                 MarketOnlookers.sharingCodes(items).forEach(item -> traders.clearCode(item.place()));
                 scene.after(dice.duration(100, 2_000), then);
             } else {

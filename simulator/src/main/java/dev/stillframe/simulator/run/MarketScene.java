@@ -48,6 +48,7 @@ final class MarketScene implements Observer {
     private Consumer<JsonNode> blockWatcher = _ -> {};
     private List<Machine> absent = List.of();
     private JsonNode deployment = MissingNode.getInstance();
+    private JsonNode census = MissingNode.getInstance();
     private int elections;
     private long latestMicros;
 
@@ -141,10 +142,17 @@ final class MarketScene implements Observer {
         return truth.mayBeLost(deployment.path("frame").asLong());
     }
 
-    /** With the token of the last deployment, so that no node denies the methods which that has added. */
+    /** The census that ends the doubt after a forced election. */
+    void counted(Answer answer) {
+        census = Json.parse(answer.json());
+    }
+
+    /** With the token of the last deployment, or of the census that followed it, so that no node denies the methods which it has added. */
     Request afterDeployment(Request call) {
-        String token =
-                mayHaveLostADeployment() ? null : deployment.path("token").textValue();
+        JsonNode latest = mayHaveLostADeployment() ? census : deployment;
+        boolean inDoubt =
+                mayHaveLostADeployment() && truth.mayBeLost(census.path("frame").asLong() + 1);
+        String token = inDoubt ? null : latest.path("token").textValue();
         return new Request(
                 call.update(),
                 call.service(),
