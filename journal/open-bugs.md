@@ -51,6 +51,11 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 2620 | From 32 to 64 Java threads that loop on trivial reads are a third to a half slower than before they shared connections. It was not traced |
 | 2641 | After a rehearsal, a reader's optimising compiler keeps its low priority, which slows a reader that is later both cold and saturated |
 | 2642 | A `drop`, or `--erase` with an unchanged jar, reaches a reader's sample of arguments only when that expires, after ten minutes of running |
+| 2670 | A key's table that was added by hand at the very end of `cluster.toml` is revoked if a node's copy is cut just before it, since that text equals its deletion |
+| 2704 | A spare whose disk fills exits, and cannot start again. Another spare takes over |
+| 2721 | On saturated cores, the recorder saw another group's updates late or failed for about 3 s just after the fault `deaf_group`, which may break P8. It was not traced |
+| 2741 | Market seed 1160 times out in a resharding's last step. It was not traced |
+| 2742 | While groups shrink, each new controller repeats the wait of 10 s for old reads |
 | 2420 | A true token gets `bad_token` if it is older than 1,024 outages of every group, or if only a removed group without shards ran at its frame |
 | 2401 | Paging from a stored nil or largest UUID is refused, with advice |
 | 2402 | The TypeScript client omits properties that are not enumerable or have symbols as keys, as JSON does |

@@ -53,3 +53,36 @@ One machine of 32 cores is the smallest that runs the whole job, with its logs a
 
 It could not answer. Its host took 30 to 45% of its cores' time, as `/proc/stat` showed, and no run of the old code was made there for comparison. It was given back after 14 minutes. Three runs at `bd0476ab` gave no wrong page,
 and all collapsed in their warm-up, which a quiet machine then did not do. So a starved cold cluster still collapses. Next time, read the stolen time before the first run.
+
+## After the first speed work
+
+These are three runs each of 0.5.0 and `0e0c35ae`, in turn, on a quiet AMD EPYC machine of 32 cores. They had the full rate and cluster, but **a tenth of the data**, and 17 s after a warm-up of 50.
+No page was wrong. One run of 0.5.0 missed its rule for the worst second.
+
+| | 0.5.0 | `0e0c35ae` | Target | Limit |
+|---|--:|--:|--:|--:|
+| CPU for a page, all nodes, µs | 170, 163, 174 | 163, 163, 161, or **0.96** | 0.6 | 37 |
+| Readers' cores | 6.8, 6.3, 6.5 | 4.8, 4.7, 4.7 | | 0.8 |
+| Voters' cores | 3.9, 4.0, 4.5 | 5.4, 5.5, 5.4 | | 1.4 |
+| A page, typical; slowest 1%, ms | 2.0 to 2.3; 9 to 21 | 4.1; 10 to 11 | 15 for the slowest | 0.04 |
+| A login | 18 to 28; 39 to 63 | **12.0**; 28 to 30 | 10 for the typical | 2.6 |
+| A checkout | 37 to 51; 62 to 97 | 24; 47 to 49 | | 5.2 |
+| Memory, GiB | 23 | 19 | | |
+
+| At `0e0c35ae` | Cores | The node's thread | Updates' workers | Log | Collector | Wake-ups a second |
+|---|--:|--:|--:|--:|--:|--:|
+| The leading node | 1.4 to 1.6 | 0.71 | 0.41 | 0.17 | 0.14 | 6,100 |
+| The node that reproduces | 1.6 to 1.7 | 0.68 | 0.55 | 0.17 | 0.14 | 7,700 |
+| The two that complete the quorum, each | 0.5 to 0.9 | 0.32 | 0.15 | 0.08 | 0.07 | 4,000 |
+| The three outside it, each | 0.3 to 0.4 | 0.11 | 0.07 | 0.02 | 0.06 | 900 |
+| The readers, each | 2.3 to 2.4 | 0.26 | Lanes: 2.05 | | 0.03 | 5,000 |
+
+**What stands in the way.**
+
+- **The shorter tick spent the readers' gain.** At `f63c80cb`, which mostly kept the longer tick, the same comparison gave 142, 148 and 165 µs against 181, 178 and 161, or 0.83, with logins of 17, 18 and 12 ms.
+  Neither choice meets either target. The shorter tick stays, since both must hold at once, and it shows the cost that has to go.
+- **A tick costs too much.** Halving it adds about 1.3 cores on four nodes, mostly in the node's thread and the log, for the same updates. That is work for each group's block, and hand-overs between threads.
+  Trimming it gained nothing that these runs can show. Twelve groups on the same nodes would have to share one round, in place of twelve.
+- **The engine is at about 0.7,** with a flat profile. [Its entry](engine-instructions.md) says what is left.
+- **A rush still collapses the cluster.** One run of `surge.toml` at `82885733` served 17% of its pages during the rush, mostly for lack of connections, and its generator was late. Each slow update holds a TLS connection of its own, which is the
+  first suspect here, in a [late group](health.md), and in a [cold start](stalls.md). In one run of `writes.toml`, 98% of pages were good where 99% must be. The host took some of the cores' time in both. `flat.toml` passed.
