@@ -6,8 +6,8 @@ import type http from "node:http";
 import http2 from "node:http2";
 import net from "node:net";
 import { type TestContext, test } from "node:test";
-import { StillframeClient } from "../src/index.js";
-import { answer, mockNode } from "./mock.js";
+import { type CallError, StillframeClient } from "../src/index.js";
+import { answer, mockNode, refuse } from "./mock.js";
 
 const { NGHTTP2_NO_ERROR, NGHTTP2_REFUSED_STREAM } = http2.constants;
 
@@ -22,18 +22,33 @@ function reply(stream: http2.ServerHttp2Stream, result: string): void {
   stream.end(JSON.stringify({ result, frame: "1", token: "t1" }));
 }
 
+function turnDown(stream: http2.ServerHttp2Stream, status: number, code: string, ticket?: string): void {
+  stream.respond({ ":status": status, "stillframe-verdict": "true", ...(ticket && { "stillframe-ticket": ticket }) });
+  stream.end(JSON.stringify({ error: { code, message: "no" } }));
+}
+
+type Arrival = [http2.ServerHttp2Stream, http2.IncomingHttpHeaders];
+
 async function setUp(t: TestContext, speaksHttp2 = true) {
   let together = 0;
+  const alone = { step: answer(1, '"alone"') };
   const held: http.ServerResponse[] = [];
   const node = await mockNode(t, [
     (response) => {
       if (held.push(response) >= together) {
         together = 0;
-        held.splice(0).forEach(answer(1, '"alone"'));
+        held.splice(0).forEach(alone.step);
       }
     },
   ]);
-  const shared = http2.createServer().on("stream", (stream) => stream.on("error", () => {}).resume());
+  const shared = http2.createServer().on("stream", (stream, head) => {
+    stream.on("error", () => {}).resume();
+    if (head["stillframe-ticket"] === "new") {
+      stream.respond({ ":status": 200, "stillframe-ticket": "line.1" }, { endStream: true });
+    } else {
+      shared.emit("call", stream, head);
+    }
+  });
   const plainPort = Number(new URL(node.url).port);
   const sharedPort = speaksHttp2 ? await listen(t, shared) : plainPort;
   const lines: net.Socket[] = [];
@@ -53,15 +68,22 @@ async function setUp(t: TestContext, speaksHttp2 = true) {
   t.after(() => client.close());
 
   const read = async (argument?: unknown) => (await client.read("shop", "get", argument)).result;
-  const readTogether = (count: number) => {
+  /** Gives the result, or else the code. */
+  const update = () =>
+    client.update("shop", "put").then(
+      ({ result }) => result,
+      (error: CallError) => error.code,
+    );
+  const readTogether = (count: number, call = read) => {
     together = count;
-    return Promise.all(Array.from({ length: count }, () => read()));
+    return Promise.all(Array.from({ length: count }, () => call()));
   };
-  /** Reads until one comes by a shared connection. */
-  async function ask() {
-    const arrived = once(shared, "stream") as Promise<[http2.ServerHttp2Stream, http2.IncomingHttpHeaders]>;
+  const next = () => once(shared, "call") as Promise<Arrival>;
+  /** Calls until one comes by a shared connection. */
+  async function ask(call = read) {
+    const arrived = next();
     for (let tries = 0; tries < 1_000; tries++) {
-      const result = read();
+      const result = call();
       const first = await Promise.race([arrived, result.then(() => undefined)]);
       if (first) {
         return { stream: first[0], head: first[1], result };
@@ -69,7 +91,7 @@ async function setUp(t: TestContext, speaksHttp2 = true) {
     }
     throw new Error("no read came by a shared connection");
   }
-  return { node, client, lines, read, readTogether, ask };
+  return { node, client, lines, alone, read, update, readTogether, next, ask };
 }
 
 test("a few reads at once share nothing", async (t) => {
@@ -93,13 +115,55 @@ test("many reads share a connection, and get their own replies in any order", as
   assert.deepEqual([second.head.authorization, second.head["stillframe-token"]], ["Bearer k", "t1"]);
 });
 
-test("updates and long reads keep to connections of their own", async (t) => {
+test("updates and long reads keep off the connections of reads", async (t) => {
   const { client, read, readTogether, ask } = await setUp(t);
   await readTogether(32);
   reply((await ask()).stream, "shared");
 
   assert.equal((await client.update("shop", "put")).result, "alone");
   assert.equal(await read("x".repeat(9_000)), "alone");
+});
+
+test("many updates share a connection, and a refusal with its receipt needs no settling", async (t) => {
+  const { node, update, readTogether, ask } = await setUp(t);
+  await readTogether(8, update);
+  const first = await ask(update);
+  const second = await ask(update);
+
+  assert.deepEqual([first.head["stillframe-ticket"], second.head["stillframe-ticket"]], ["line.1", "line.2"]);
+  turnDown(second.stream, 400, "bad_request", "line.3");
+  assert.equal(await second.result, "bad_request");
+  assert.ok(node.seen.every(({ path }) => !path?.includes("/settle/")));
+
+  turnDown(first.stream, 400, "bad_request", "line.3");
+  assert.equal(await first.result, "alone");
+  assert.match(`${node.seen.at(-1)?.path}`, /\/settle\//);
+});
+
+test("an update whose shared connection breaks is in doubt", async (t) => {
+  const { node, lines, alone, update, readTogether, ask } = await setUp(t);
+  await readTogether(8, update);
+  const lost = await ask(update);
+  alone.step = refuse("bad_request");
+
+  lines[0]?.end();
+
+  assert.equal(await lost.result, "outcome_unknown");
+  assert.equal(node.header("idempotency-key").at(-1), lost.head["idempotency-key"]);
+});
+
+test("an address that refuses a ticket gets no more", async (t) => {
+  const { update, readTogether, next, ask } = await setUp(t);
+  await readTogether(8, update);
+  const refused = await ask(update);
+  const retried = next();
+
+  turnDown(refused.stream, 421, "unavailable");
+
+  const [stream, head] = await retried;
+  assert.equal(head["stillframe-ticket"], undefined);
+  reply(stream, "shared");
+  assert.equal(await refused.result, "shared");
 });
 
 test("the reads of a broken connection go again with their tokens", async (t) => {

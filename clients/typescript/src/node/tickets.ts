@@ -1,7 +1,7 @@
 import type http from "node:http";
 import type { Socket } from "node:net";
 
-const HEADER = "Stillframe-Ticket";
+export const TICKET = "stillframe-ticket";
 /** For this long, an address that gave no ticket is asked for none. */
 const PROXY_MS = 600_000;
 const MISDIRECTED = 421;
@@ -18,6 +18,13 @@ export class Tickets {
     return (this.#proxyUntil.get(origin) ?? 0) <= performance.now();
   }
 
+  /** Hears of a reply that should have brought one. A node gives none either for a head that it cannot read, such as one that is too long. */
+  gaveNone(origin: string, status: number | undefined, isVerdict: boolean): void {
+    if (!isVerdict || status === MISDIRECTED) {
+      this.#proxyUntil.set(origin, performance.now() + PROXY_MS);
+    }
+  }
+
   /** Whether the connection that the agent would use next has one. */
   isAtHand(origin: string, agent: http.Agent): boolean {
     return Object.values(agent.freeSockets).some((sockets) => {
@@ -30,18 +37,37 @@ export class Tickets {
   spend(origin: string, request: http.ClientRequest, socket: Socket) {
     const spent = this.#held.get(socket)?.ticket;
     this.#held.delete(socket);
-    request.setHeader(HEADER, spent ?? "new");
+    request.setHeader(TICKET, spent ?? "new");
     return ({ headers, statusCode }: http.IncomingMessage, isVerdict: boolean): boolean => {
       const ticket = /^ticket=(.+)$/.exec(`${headers["keep-alive"]}`)?.[1];
       if (ticket === undefined) {
-        // A node gives none either for a head that it cannot read, such as one that is too long.
-        if (spent === undefined || !isVerdict || statusCode === MISDIRECTED) {
-          this.#proxyUntil.set(origin, performance.now() + PROXY_MS);
-        }
+        this.gaveNone(origin, statusCode, spent !== undefined && isVerdict);
         return false;
       }
       this.#held.set(socket, { origin, ticket });
       return spent !== undefined;
     };
+  }
+}
+
+/** The tickets of one shared connection. The node gives the first, and takes any of its name whose count is higher than the last. */
+export class StreamTickets {
+  readonly #name: string;
+  #count: number;
+
+  private constructor(name: string, count: number) {
+    this.#name = name;
+    this.#count = count;
+  }
+
+  /** Undefined unless a node has given `first`. */
+  static from(first: unknown): StreamTickets | undefined {
+    const [, name, count] = /^([\w-]{1,64}\.)(\d{1,14})$/.exec(`${first}`) ?? [];
+    return name === undefined ? undefined : new StreamTickets(name, Number(count));
+  }
+
+  /** Their requests must leave in this order. A node's reply has the receipt if it has taken the ticket. */
+  take(): { text: string; receipt: string } {
+    return { text: this.#name + this.#count++, receipt: this.#name + this.#count };
   }
 }

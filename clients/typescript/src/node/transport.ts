@@ -17,7 +17,7 @@ import {
   withDeadline,
 } from "../transport.js";
 import { Authority } from "./authority.js";
-import { mayShare, SharedConnections } from "./shared.js";
+import { callsLike, SharedConnections } from "./shared.js";
 import { Tickets } from "./tickets.js";
 import { afterReading } from "./timer.js";
 
@@ -59,20 +59,29 @@ export class NodeTransport implements Transport {
     mostMs: number,
     abandon: AbortSignal,
   ): Promise<Attempt> {
-    if (body === undefined || !mayShare(url, headers, body)) {
+    const calls = body === undefined ? undefined : callsLike(url, headers, body);
+    if (body === undefined || calls === undefined) {
       return this.#alone(url, headers, body, waitMs, mostMs, abandon);
     }
     const began = now();
     const target = new URL(url);
-    const shared = this.#shared.get(target.origin) ?? new SharedConnections(target.origin);
-    this.#shared.set(target.origin, shared);
+    const line = `${calls} ${target.origin}`;
+    const shared = this.#shared.get(line) ?? new SharedConnections(target, calls);
+    this.#shared.set(line, shared);
     const authority = this.#authority?.text();
     return shared.during(authority, async () => {
-      const read = { url: target, headers: withDeadline(headers, waitMs), body, waitMs, mostMs, abandon };
-      const sharing = shared.send(read, authority);
+      const wantsTicket = this.#tickets.areGivenBy(target.origin);
+      const call = { url: target, headers: withDeadline(headers, waitMs), body, wantsTicket, waitMs, mostMs, abandon };
+      const sharing = shared.send(call, authority);
       const reply = sharing && (await sharing);
       if (reply?.kind === "reply") {
-        return mismatch(headers, reply.head) ?? interpret(false, reply.head, reply.json);
+        if (reply.direct === false) {
+          this.#tickets.gaveNone(target.origin, reply.head.status, reply.head.isVerdict);
+        }
+        return mismatch(headers, reply.head) ?? interpret(reply.direct ?? false, reply.head, reply.json);
+      }
+      if (sharing && !reply && calls === "update") {
+        return { kind: "lost", code: "unavailable", message: "the connection ended with no reply", sent: true };
       }
       // A read changes nothing, so one whose shared connection has ended can simply go again by one of its own.
       const spentMs = sharing ? Math.floor(now() - began) : 0;

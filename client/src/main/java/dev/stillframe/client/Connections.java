@@ -1,15 +1,17 @@
 package dev.stillframe.client;
 
+import dev.stillframe.client.throttle.Sharing;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The idle connections to each node, the last used first, and those that reads share. */
+/** The idle connections to each node, the last used first, and those that calls share. */
 final class Connections implements AutoCloseable {
     /** Less than a node waits before it hangs up on an idle connection. */
     static final long MOST_IDLE_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -20,9 +22,11 @@ final class Connections implements AutoCloseable {
     /** For this long, an address that gave no ticket is asked for none. */
     private static final long PROXY_NANOS = TimeUnit.MINUTES.toNanos(10);
 
+    private record Line(String origin, Sharing.Calls calls) {}
+
     private final Map<String, Deque<Connection>> idle = new HashMap<>();
-    private final Map<String, Long> proxyUntilNanos = new HashMap<>();
-    private final Map<String, SharedConnections> shared = new HashMap<>();
+    private final Map<String, Long> proxyUntilNanos = new ConcurrentHashMap<>();
+    private final Map<Line, SharedConnections> shared = new HashMap<>();
     private long emptiedAtNanos = System.nanoTime() - LEAST_LIFE_NANOS;
     private long sweptAtNanos = System.nanoTime();
     private boolean closed;
@@ -38,9 +42,10 @@ final class Connections implements AutoCloseable {
         return new Connection();
     }
 
-    synchronized SharedConnections sharedTo(URI url) {
+    synchronized SharedConnections sharedTo(URI url, Sharing.Calls calls) {
         sweep();
-        SharedConnections line = shared.computeIfAbsent(originOf(url), _ -> new SharedConnections());
+        SharedConnections line =
+                shared.computeIfAbsent(new Line(originOf(url), calls), _ -> new SharedConnections(calls));
         if (closed) {
             line.close();
         }
@@ -69,7 +74,7 @@ final class Connections implements AutoCloseable {
         }
     }
 
-    synchronized boolean isProxy(URI url) {
+    boolean isProxy(URI url) {
         Long until = proxyUntilNanos.get(originOf(url));
         return until != null && until - System.nanoTime() > 0;
     }
@@ -77,10 +82,13 @@ final class Connections implements AutoCloseable {
     /** For a connection whose last reply should have brought a ticket. */
     void judge(URI url, Connection connection) {
         if (!connection.hasTicket()) {
-            synchronized (this) {
-                proxyUntilNanos.put(originOf(url), System.nanoTime() + PROXY_NANOS);
-            }
+            noteProxy(url);
         }
+    }
+
+    /** It takes no lock, since a shared connection may call it while it holds its own. */
+    void noteProxy(URI url) {
+        proxyUntilNanos.put(originOf(url), System.nanoTime() + PROXY_NANOS);
     }
 
     /** A firewall may forget all the idle connections at once, and each would then cost an attempt. */

@@ -1,5 +1,6 @@
 package dev.stillframe.client;
 
+import dev.stillframe.client.throttle.Sharing;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -41,35 +42,48 @@ final class Exchange {
     void start(Connections pool, @Nullable Authority tls, Supplier<HttpRequest> headNow, byte @Nullable [] body) {
         try {
             HttpRequest head = headNow.get();
-            if (body == null || !SharedConnections.suit(head, body)) {
-                inBackground(() -> alone(pool, tls, headNow, body));
-                return;
-            }
-            SharedConnections shared = pool.sharedTo(head.uri());
-            shared.began(head.uri(), tls);
-            var _ = reply.whenComplete((_, _) -> shared.ended());
+            Sharing.Calls calls = body == null ? null : SharedConnections.callsLike(head, body);
             Runnable unshared = () -> inBackground(() -> {
                 hold(() -> {}, false);
                 return alone(pool, tls, headNow, body);
             });
-            SharedConnection.Stream stream = shared.send(head, body, this::heard);
+            if (body == null || calls == null) {
+                unshared.run();
+                return;
+            }
+            SharedConnections shared = pool.sharedTo(head.uri(), calls);
+            shared.began(head.uri(), tls);
+            var _ = reply.whenComplete((_, _) -> shared.ended());
+            SharedConnection.Stream stream = send(shared, head, body, !pool.isProxy(head.uri()));
             if (stream == null) {
                 unshared.run();
                 return;
             }
-            hold(stream::cancel, true);
-            // A read changes nothing, so one whose shared connection ends can simply go again by one of its own.
             var _ = stream.reply.thenAccept(answer -> {
-                if (answer == null) {
-                    unshared.run();
-                } else {
+                if (answer != null) {
+                    if (stream.hasTicket() && !answer.direct() && answer.mayShowAProxy()) {
+                        pool.noteProxy(head.uri());
+                    }
                     reply.complete(answer);
+                } else if (calls == Sharing.Calls.READS) {
+                    unshared.run(); // A read changes nothing, so it can simply go again.
+                } else {
+                    reply.completeExceptionally(new IOException("the connection ended with no reply"));
                 }
             });
         } catch (IOException | RuntimeException e) {
             reply.completeExceptionally(e);
             abandon();
         }
+    }
+
+    /** Null if no connection has room, and nothing has left. */
+    private SharedConnection.@Nullable Stream send(
+            SharedConnections shared, HttpRequest head, byte[] body, boolean wantsTicket) throws IOException {
+        hold(() -> {}, true);
+        SharedConnection.Stream stream = shared.send(head, body, wantsTicket, this::heard);
+        hold(stream == null ? () -> {} : stream::cancel, stream != null);
+        return stream;
     }
 
     private void inBackground(Blocking work) {

@@ -3,6 +3,7 @@ package dev.stillframe.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.stillframe.client.Tickets.Ticket;
 import dev.stillframe.client.throttle.Sharing;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
@@ -38,7 +39,7 @@ import org.apache.hc.core5.util.ByteArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection of HTTP/2, which short reads share. One virtual thread reads it and another writes it, so no caller ever waits for the
+ * A connection of HTTP/2, which short calls share. One virtual thread reads it and another writes it, so no caller ever waits for the
  * socket, and the requests that come during one write leave together in the next.
  */
 final class SharedConnection implements AutoCloseable {
@@ -50,29 +51,40 @@ final class SharedConnection implements AutoCloseable {
     private static final int READ_BYTES = 64 << 10;
     private static final long OPENING_S = 5;
 
-    /** These differ from call to call, and would push the others out of the table of headers. */
-    private static final Set<String> VARYING = Set.of("stillframe-token", "traceparent");
+    /** The stream on which a connection for updates asks for its first ticket. */
+    private static final int OPENING_ID = 1;
 
-    /** One read. Its reply is null if the connection could not bring that, and the read may then go by another. */
+    /** These differ from call to call, and would push the others out of the table of headers. */
+    private static final Set<String> VARYING =
+            Set.of("stillframe-token", "traceparent", "idempotency-key", "stillframe-call");
+
+    /** One call. Its reply is null if the connection could not bring that. It may have run all the same. */
     final class Stream {
         final CompletableFuture<@Nullable Reply> reply = new CompletableFuture<>();
 
         private final int id;
         private final HttpRequest request;
+        private final @Nullable Ticket ticket;
         private final Runnable heard;
         private final ByteArrayOutputStream body = new ByteArrayOutputStream(0);
         private @Nullable HttpResponse head;
 
-        private Stream(int id, HttpRequest request, Runnable heard) {
+        private Stream(int id, HttpRequest request, @Nullable Ticket ticket, Runnable heard) {
             this.id = id;
+            this.ticket = ticket;
             this.request = request;
             this.heard = heard;
+        }
+
+        boolean hasTicket() {
+            return ticket != null;
         }
 
         /** It does not wait, and disturbs no other. */
         void cancel() {
             synchronized (SharedConnection.this) {
                 if (streams.containsKey(id)) {
+                    silent |= askedNanos != null && System.nanoTime() - askedNanos > Sharing.SILENCE_NANOS;
                     write(FrameType.RST_STREAM, 0, id, ints(H2Error.CANCEL.getCode()));
                     end(id, null);
                 }
@@ -80,6 +92,7 @@ final class SharedConnection implements AutoCloseable {
         }
     }
 
+    private final Sharing.Calls calls;
     private final Wire wire = new Wire();
 
     /** Given any other charset, it would grow a buffer with every header that it writes. */
@@ -90,8 +103,10 @@ final class SharedConnection implements AutoCloseable {
     private final ByteArrayBuffer unsent = new ByteArrayBuffer(1024);
     private volatile boolean ready;
     private boolean retired;
-    private int nextId = 1;
-    private int mostStreams = Sharing.MOST_READS_PER_CONNECTION;
+    private boolean silent;
+    private @Nullable Tickets tickets;
+    private int nextId = OPENING_ID + 2;
+    private int mostStreams = Sharing.MOST_CALLS_PER_CONNECTION;
 
     /** How much more the other end takes of all requests, and of each. */
     private long windowBytes = FIRST_WINDOW_BYTES;
@@ -102,11 +117,12 @@ final class SharedConnection implements AutoCloseable {
     /** When the first request left since anything was heard. */
     private @Nullable Long askedNanos;
 
-    SharedConnection() throws IOException {
+    SharedConnection(Sharing.Calls calls) throws IOException {
+        this.calls = calls;
         decoder.setMaxListSize(MOST_HEAD_BYTES);
     }
 
-    /** Connects, and then reads until the connection ends. Returns whether it ever took reads, and says {@code whenReady} once it does. */
+    /** Connects, and then reads until the connection ends. Returns whether it ever took calls, and says {@code whenReady} once it does. */
     boolean serve(URI url, @Nullable Authority tls, Runnable whenReady) {
         CompletableFuture.delayedExecutor(OPENING_S, TimeUnit.SECONDS).execute(() -> {
             if (!ready) {
@@ -119,25 +135,22 @@ final class SharedConnection implements AutoCloseable {
                 return false;
             }
             socket.setSoTimeout((int) TimeUnit.NANOSECONDS.toMillis(Connections.MOST_IDLE_NANOS));
-            greet();
+            greet(url);
             OutputStream out = socket.getOutputStream();
             Thread.startVirtualThread(() -> writeAll(out));
             readAll(new DataInputStream(new BufferedInputStream(socket.getInputStream(), READ_BYTES)), whenReady);
         } catch (IOException | HttpException | RuntimeException _) {
-            // Its reads go by connections of their own, which will tell their callers of any lasting trouble.
+            // Further calls go by connections of their own, which will tell their callers of any lasting trouble.
         } finally {
             close();
         }
         return ready;
     }
 
-    /** Sends a read, unless it has no room for that. {@code heard} runs as its answer, or any long one before that, comes. */
-    synchronized @Nullable Stream send(HttpRequest request, byte[] body, Runnable heard) throws IOException {
-        long now = System.nanoTime();
-        if (ready
-                && (nextId < 0
-                        || !wire.isTrusted()
-                        || (askedNanos != null && now - askedNanos > Sharing.SILENCE_NANOS))) {
+    /** Sends a call, unless it has no room for that. {@code heard} runs as its answer, or any long one before that, comes. */
+    synchronized @Nullable Stream send(HttpRequest request, byte[] body, boolean wantsTicket, Runnable heard)
+            throws IOException {
+        if (ready && (silent || nextId < 0 || !wire.isTrusted())) {
             retire();
         }
         if (!ready
@@ -146,34 +159,41 @@ final class SharedConnection implements AutoCloseable {
                 || body.length > Math.min(windowBytes, firstWindowBytes)) {
             return null;
         }
-        var stream = new Stream(nextId, request, heard);
-        var head = new ByteArrayBuffer(256);
-        encoder.encodeHeaders(head, headOf(request, body.length), false);
-        write(FrameType.HEADERS, FrameFlag.END_HEADERS.getValue(), stream.id, head.toByteArray());
-        write(FrameType.DATA, FrameFlag.END_STREAM.getValue(), stream.id, body);
-        streams.put(stream.id, stream);
-        nextId += 2;
-        windowBytes -= body.length;
-        askedNanos = askedNanos == null ? now : askedNanos;
-        return stream;
-    }
-
-    private static List<Header> headOf(HttpRequest request, int bodyBytes) {
-        URI url = request.uri();
-        List<Header> head = new ArrayList<>();
-        head.add(new BasicHeader(":method", "POST"));
-        head.add(new BasicHeader(":scheme", url.getScheme()));
-        head.add(new BasicHeader(":authority", url.getRawAuthority()));
-        head.add(new BasicHeader(":path", Wire.targetOf(url)));
+        var stream = new Stream(nextId, request, wantsTicket && tickets != null ? tickets.take() : null, heard);
+        List<Header> head = headOf("POST", request.uri());
         request.headers().map().forEach((name, values) -> {
             String lower = name.toLowerCase(Locale.ROOT);
             values.forEach(value -> head.add(new BasicHeader(lower, value, VARYING.contains(lower))));
         });
-        head.add(new BasicHeader("content-length", bodyBytes, true));
+        head.add(new BasicHeader("content-length", body.length, true));
+        if (stream.ticket != null) {
+            head.add(new BasicHeader(Tickets.HEADER, stream.ticket.text(), true));
+        }
+        writeHead(stream.id, head, 0);
+        write(FrameType.DATA, FrameFlag.END_STREAM.getValue(), stream.id, body);
+        streams.put(stream.id, stream);
+        nextId += 2;
+        windowBytes -= body.length;
+        askedNanos = askedNanos == null ? System.nanoTime() : askedNanos;
+        return stream;
+    }
+
+    private static List<Header> headOf(String method, URI url) {
+        List<Header> head = new ArrayList<>();
+        head.add(new BasicHeader(":method", method));
+        head.add(new BasicHeader(":scheme", url.getScheme()));
+        head.add(new BasicHeader(":authority", url.getRawAuthority()));
+        head.add(new BasicHeader(":path", Wire.targetOf(url)));
         return head;
     }
 
-    private synchronized void greet() {
+    private void writeHead(int id, List<Header> fields, int flags) throws IOException {
+        var head = new ByteArrayBuffer(256);
+        encoder.encodeHeaders(head, fields, false);
+        write(FrameType.HEADERS, FrameFlag.END_HEADERS.getValue() | flags, id, head.toByteArray());
+    }
+
+    private synchronized void greet(URI url) throws IOException {
         unsent.append(PREFACE, 0, PREFACE.length);
         ByteBuffer settings = ByteBuffer.allocate(2 * (Short.BYTES + Integer.BYTES))
                 .putShort((short) H2Param.ENABLE_PUSH.getCode())
@@ -182,6 +202,11 @@ final class SharedConnection implements AutoCloseable {
                 .putInt(WINDOW_BYTES);
         write(FrameType.SETTINGS, 0, 0, settings.array());
         write(FrameType.WINDOW_UPDATE, 0, 0, ints(WINDOW_BYTES - FIRST_WINDOW_BYTES));
+        if (calls == Sharing.Calls.UPDATES) {
+            List<Header> head = headOf("GET", url.resolve("../../health"));
+            head.add(new BasicHeader(Tickets.HEADER, Tickets.NEW, true));
+            writeHead(OPENING_ID, head, FrameFlag.END_STREAM.getValue());
+        }
     }
 
     private synchronized void write(FrameType type, int flags, int stream, byte[] payload) {
@@ -218,14 +243,14 @@ final class SharedConnection implements AutoCloseable {
             } else {
                 take(frame);
             }
-            if (!ready && frame.type() == FrameType.SETTINGS) {
+            if (!ready && frame.type() == (calls == Sharing.Calls.UPDATES ? FrameType.HEADERS : FrameType.SETTINGS)) {
                 ready = true;
                 whenReady.run();
             }
         }
     }
 
-    /** Every head is decoded, even that of a read which has been cancelled, since it may change the table of headers. */
+    /** Every head is decoded, even that of a call which has been cancelled, since it may change the table of headers. */
     private List<Header> readHead(Frame first, DataInputStream in, byte[] room) throws IOException, HttpException {
         var block = new ByteArrayBuffer(first.payload().remaining());
         block.append(first.content());
@@ -241,7 +266,9 @@ final class SharedConnection implements AutoCloseable {
     private synchronized void takeHead(Frame frame, List<Header> fields) throws HttpException {
         askedNanos = null;
         Stream stream = streams.get(frame.stream());
-        if (stream != null) {
+        if (!ready) {
+            tickets = Tickets.from(ticketOf(DefaultH2ResponseConverter.INSTANCE.convert(fields)));
+        } else if (stream != null) {
             if (stream.head == null || stream.head.getCode() < 200) {
                 stream.head = DefaultH2ResponseConverter.INSTANCE.convert(fields);
             }
@@ -302,7 +329,7 @@ final class SharedConnection implements AutoCloseable {
             int name = Short.toUnsignedInt(settings.getShort());
             long value = Integer.toUnsignedLong(settings.getInt());
             if (name == H2Param.MAX_CONCURRENT_STREAMS.getCode()) {
-                mostStreams = Math.clamp(value, 0, Sharing.MOST_READS_PER_CONNECTION);
+                mostStreams = Math.clamp(value, 0, Sharing.MOST_CALLS_PER_CONNECTION);
             } else if (name == H2Param.INITIAL_WINDOW_SIZE.getCode()) {
                 firstWindowBytes = value;
             } else if (name == H2Param.HEADER_TABLE_SIZE.getCode() && value < TABLE_BYTES) {
@@ -315,8 +342,16 @@ final class SharedConnection implements AutoCloseable {
     private void endIfLast(Stream stream, Frame frame) {
         if (frame.has(FrameFlag.END_STREAM)) {
             HttpResponse head = stream.head;
-            end(stream.id, head == null ? null : Reply.to(stream.request, head, stream.body.toString(UTF_8), false));
+            boolean direct = head != null
+                    && stream.ticket != null
+                    && stream.ticket.receipt().equals(ticketOf(head));
+            end(stream.id, head == null ? null : Reply.to(stream.request, head, stream.body.toString(UTF_8), direct));
         }
+    }
+
+    private static @Nullable String ticketOf(HttpResponse head) {
+        Header ticket = head.getFirstHeader(Tickets.HEADER);
+        return ticket == null ? null : ticket.getValue();
     }
 
     private void end(int id, @Nullable Reply reply) {
@@ -329,7 +364,7 @@ final class SharedConnection implements AutoCloseable {
         }
     }
 
-    /** Takes no more reads, and closes after the last. */
+    /** Takes no more calls, and closes after the last. */
     private void retire() {
         retired = true;
         if (streams.isEmpty()) {

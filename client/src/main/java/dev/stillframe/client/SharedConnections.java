@@ -9,29 +9,41 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** The connections that reads to one address share. It opens them as the reads under way grow. */
+/** The connections that the reads to one address share, or the updates. It opens them as the calls under way grow. */
 final class SharedConnections implements AutoCloseable {
     private final List<SharedConnection> all = new CopyOnWriteArrayList<>();
-    private final Sharing sharing = new Sharing(System.nanoTime());
-    private final AtomicInteger reads = new AtomicInteger();
+    private final Sharing.Calls calls;
+    private final Sharing sharing;
+    private final AtomicInteger underWay = new AtomicInteger();
     private boolean closed;
 
-    /** Whether a request is a read that is short enough. */
-    static boolean suit(HttpRequest head, byte[] body) {
+    SharedConnections(Sharing.Calls calls) {
+        this.calls = calls;
+        sharing = new Sharing(calls, System.nanoTime());
+    }
+
+    /** Null unless a request is a read or an update, and is short enough. */
+    static Sharing.@Nullable Calls callsLike(HttpRequest head, byte[] body) {
         int bytes = body.length + head.uri().toString().length();
         for (List<String> values : head.headers().map().values()) {
             bytes += values.stream().mapToInt(String::length).sum();
         }
         String path = head.uri().getRawPath();
         int method = path.lastIndexOf('/');
-        boolean read = path.startsWith("/v1/read", path.lastIndexOf('/', method - 1) - "/v1/read".length());
-        return read && bytes <= Sharing.MOST_REQUEST_BYTES;
+        String kind = path.substring(0, Math.max(0, path.lastIndexOf('/', method - 1)));
+        if (bytes > Sharing.MOST_REQUEST_BYTES) {
+            return null;
+        }
+        return kind.endsWith("/v1/read")
+                ? Sharing.Calls.READS
+                : kind.endsWith("/v1/update") ? Sharing.Calls.UPDATES : null;
     }
 
-    /** Sends a read by the first that has room, if any has. */
-    SharedConnection.@Nullable Stream send(HttpRequest head, byte[] body, Runnable heard) throws IOException {
+    /** Sends a call by the first that has room, if any has. */
+    SharedConnection.@Nullable Stream send(HttpRequest head, byte[] body, boolean wantsTicket, Runnable heard)
+            throws IOException {
         for (SharedConnection connection : all) {
-            SharedConnection.Stream stream = connection.send(head, body, heard);
+            SharedConnection.Stream stream = connection.send(head, body, wantsTicket, heard);
             if (stream != null) {
                 return stream;
             }
@@ -39,20 +51,20 @@ final class SharedConnections implements AutoCloseable {
         return null;
     }
 
-    /** Hears of a read, whichever way it goes. */
+    /** Hears of a call, whichever way it goes. */
     synchronized void began(URI url, @Nullable Authority tls) {
-        if (sharing.takeTurn(reads.incrementAndGet(), all.size(), System.nanoTime())) {
+        if (sharing.takeTurn(underWay.incrementAndGet(), all.size(), System.nanoTime())) {
             Thread.startVirtualThread(() -> serve(url, tls));
         }
     }
 
     /** It takes no lock, since a connection may call it while it holds its own. */
     void ended() {
-        reads.decrementAndGet();
+        underWay.decrementAndGet();
     }
 
     private void serve(URI url, @Nullable Authority tls) {
-        try (var connection = new SharedConnection()) {
+        try (var connection = new SharedConnection(calls)) {
             boolean worked = add(connection) && connection.serve(url, tls, this::opened);
             all.remove(connection);
             if (!worked) {
@@ -77,7 +89,7 @@ final class SharedConnections implements AutoCloseable {
 
     /** Whether it has had nothing to remember for this long. */
     synchronized boolean isUnused(long forNanos) {
-        return all.isEmpty() && reads.get() == 0 && sharing.isAtRest(System.nanoTime() - forNanos);
+        return all.isEmpty() && underWay.get() == 0 && sharing.isAtRest(System.nanoTime() - forNanos);
     }
 
     @Override

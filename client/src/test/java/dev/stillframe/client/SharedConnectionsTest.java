@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.hc.core5.http2.H2Error;
 import org.apache.hc.core5.http2.frame.FrameType;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class SharedConnectionsTest {
     private volatile CountDownLatch together = new CountDownLatch(0);
+    private volatile MockNode.Step afterwards = answer(1, "\"alone\"");
     private MockNode node;
     private SharingFront front;
     private StillframeClient client;
@@ -33,7 +35,7 @@ class SharedConnectionsTest {
         node = new MockNode(HttpServer.create(), exchange -> {
             together.countDown();
             together.await();
-            answer(1, "\"alone\"").run(exchange);
+            afterwards.run(exchange);
         });
         front = new SharingFront(node);
         client = StillframeClient.builder(front.url()).key("k").build();
@@ -68,7 +70,7 @@ class SharedConnectionsTest {
     }
 
     @Test
-    void updatesAndLongReadsKeepToConnectionsOfTheirOwn() throws Exception {
+    void updatesAndLongReadsKeepOffTheConnectionsOfReads() throws Exception {
         share().read().answer("\"shared\"");
 
         assertThat(client.update("shop", "put", null, String.class).result()).isEqualTo("alone");
@@ -76,6 +78,46 @@ class SharedConnectionsTest {
         assertThat(client.read("shop", "get", "x".repeat(9_000), String.class).result())
                 .isEqualTo("alone");
         assertThat(front.reads).isEmpty();
+    }
+
+    @Test
+    void manyUpdatesShareAConnectionAndARefusalWithItsReceiptNeedsNoSettling() throws Exception {
+        Asked first = share(8, this::update);
+        Asked second = ask(this::update);
+
+        assertThat(first.read().header("stillframe-ticket")).isEqualTo("line.1");
+        assertThat(second.read().header("stillframe-ticket")).isEqualTo("line.2");
+        second.read().refuse(400, "bad_request", "line.3");
+        assertThat(second.result().get()).isEqualTo("BAD_REQUEST");
+        assertThat(node.seen).noneMatch(seen -> seen.path().contains("/settle/"));
+
+        first.read().refuse(400, "bad_request", "line.3");
+        assertThat(first.result().get()).isEqualTo("alone");
+        assertThat(node.seen.getLast().path()).contains("/settle/");
+    }
+
+    @Test
+    void anUpdateWhoseSharedConnectionBreaksIsInDoubt() throws Exception {
+        Asked lost = share(8, this::update);
+        afterwards = MockNode.refuse(400, "bad_request", "no");
+
+        lost.read().line().socket.close();
+
+        assertThat(lost.result().get()).isEqualTo("OUTCOME_UNKNOWN");
+        assertThat(node.seen.getLast().header("Idempotency-Key"))
+                .isEqualTo(lost.read().header("idempotency-key"));
+    }
+
+    @Test
+    void anAddressThatRefusesATicketGetsNoMore() throws Exception {
+        Asked update = share(8, this::update);
+
+        update.read().refuse(421, "unavailable", null);
+
+        Read retry = front.reads.take();
+        assertThat(retry.header("stillframe-ticket")).isNull();
+        retry.answer("\"shared\"");
+        assertThat(update.result().get()).isEqualTo("shared");
     }
 
     @Test
@@ -131,11 +173,17 @@ class SharedConnectionsTest {
 
     /** Has the client open a shared connection, and gives the first read that comes by it. */
     private Asked share() throws InterruptedException {
-        together = new CountDownLatch(32);
-        var all = IntStream.range(0, 32).mapToObj(_ -> read()).toList();
+        return share(32, this::read);
+    }
+
+    private Asked share(int count, Supplier<CompletableFuture<String>> call) throws InterruptedException {
+        together = new CountDownLatch(count);
+        front.opens = new CountDownLatch(1);
+        var all = IntStream.range(0, count).mapToObj(_ -> call.get()).toList();
         all.forEach(CompletableFuture::join);
+        front.opens.countDown();
         while (true) {
-            CompletableFuture<String> result = read();
+            CompletableFuture<String> result = call.get();
             while (!result.isDone()) {
                 Read read = front.reads.poll(1, TimeUnit.MILLISECONDS);
                 if (read != null) {
@@ -146,8 +194,20 @@ class SharedConnectionsTest {
     }
 
     private Asked ask() throws InterruptedException {
-        CompletableFuture<String> result = read();
+        return ask(this::read);
+    }
+
+    private Asked ask(Supplier<CompletableFuture<String>> call) throws InterruptedException {
+        CompletableFuture<String> result = call.get();
         return new Asked(front.reads.take(), result);
+    }
+
+    /** Gives the result, or else the code. */
+    private CompletableFuture<String> update() {
+        return CompletableFuture.supplyAsync(
+                        () -> client.update("shop", "put", null, String.class).result(), Thread::startVirtualThread)
+                .exceptionally(
+                        failure -> ((CallException) failure.getCause()).code().name());
     }
 
     private CompletableFuture<String> read() {

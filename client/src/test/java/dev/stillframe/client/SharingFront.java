@@ -12,10 +12,12 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hc.core5.http.Header;
@@ -32,7 +34,19 @@ final class SharingFront implements AutoCloseable {
 
     record Read(Line line, int id, List<Header> head) {
         void answer(String result) throws IOException {
-            line.answer(id, "{\"result\":%s,\"frame\":\"1\",\"token\":\"t1\"}".formatted(result));
+            line.answer(id, 200, null, "{\"result\":%s,\"frame\":\"1\",\"token\":\"t1\"}".formatted(result));
+        }
+
+        void refuse(int status, String code, String ticket) throws IOException {
+            line.answer(id, status, ticket, "{\"error\":{\"code\":\"%s\",\"message\":\"no\"}}".formatted(code));
+        }
+
+        String header(String name) {
+            return head.stream()
+                    .filter(field -> field.getName().equals(name))
+                    .map(Header::getValue)
+                    .findAny()
+                    .orElse(null);
         }
 
         /** With the last stream's number for a {@code GOAWAY}. */
@@ -51,6 +65,9 @@ final class SharingFront implements AutoCloseable {
 
     /** Whether it hangs up on those, as a proxy or an old node does. */
     volatile boolean onlyHttp1;
+
+    /** It answers no preface until this is open. */
+    volatile CountDownLatch opens = new CountDownLatch(0);
 
     private final ServerSocket port = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -79,6 +96,7 @@ final class SharingFront implements AutoCloseable {
         if (new String(in.readNBytes(PREFACE_BYTES), ISO_8859_1).startsWith("PRI")) {
             prefaces.incrementAndGet();
             if (!onlyHttp1) {
+                opens.await();
                 new Line(socket).serve(in);
             }
             return;
@@ -122,7 +140,12 @@ final class SharingFront implements AutoCloseable {
             while (true) {
                 Frame frame = Frame.read(new DataInputStream(in), new byte[16 << 10]);
                 if (frame.type() == FrameType.HEADERS) {
-                    reads.add(new Read(this, frame.stream(), decoder.decodeHeaders(frame.content())));
+                    var read = new Read(this, frame.stream(), decoder.decodeHeaders(frame.content()));
+                    if ("new".equals(read.header("stillframe-ticket"))) {
+                        answer(read.id(), 200, "line.1", "{}");
+                    } else {
+                        reads.add(read);
+                    }
                 } else if (frame.type() == FrameType.RST_STREAM) {
                     cancelled.add(frame.stream());
                 }
@@ -130,10 +153,17 @@ final class SharingFront implements AutoCloseable {
         }
 
         /** Its head uses the table of headers, and comes in two frames. Its body comes in two, of which one is padded. */
-        private synchronized void answer(int id, String body) throws IOException {
+        private synchronized void answer(int id, int status, String ticket, String body) throws IOException {
             var block = new ByteArrayBuffer(64);
-            encoder.encodeHeaders(
-                    block, List.of(new BasicHeader(":status", "200"), new BasicHeader("x-id", "of " + id / 4)), true);
+            List<Header> fields = new ArrayList<>(
+                    List.of(new BasicHeader(":status", status), new BasicHeader("x-id", "of " + id / 4)));
+            if (status != 200) {
+                fields.add(new BasicHeader("stillframe-verdict", "true"));
+            }
+            if (ticket != null) {
+                fields.add(new BasicHeader("stillframe-ticket", ticket));
+            }
+            encoder.encodeHeaders(block, fields, true);
             byte[] head = block.toByteArray();
             write(FrameType.HEADERS, 0, id, Arrays.copyOf(head, 1));
             write(

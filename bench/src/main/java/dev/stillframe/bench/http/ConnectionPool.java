@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,8 +34,8 @@ final class ConnectionPool {
     private final Set<Connection> busy = new HashSet<>();
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-    private final List<SharedConnection> shared = new ArrayList<>();
-    private final Sharing sharing = new Sharing(System.nanoTime());
+    private final SharedConnections forReads = new SharedConnections(Sharing.Calls.READS);
+    private final SharedConnections forUpdates = new SharedConnections(Sharing.Calls.UPDATES);
     private int opening;
     private long succeededAt = System.nanoTime() - LATELY_NANOS;
 
@@ -54,21 +53,34 @@ final class ConnectionPool {
     }
 
     /** Whether the exchange would leave at once. */
-    boolean hasRoomFor(Exchange exchange, long now) {
-        return !idle.isEmpty() || sharedFor(exchange, now) != null;
+    boolean hasRoomFor(Exchange exchange) {
+        return !idle.isEmpty() || sharedFor(exchange) != null;
     }
 
-    private @Nullable SharedConnection sharedFor(Exchange exchange, long now) {
-        for (int place = 0; exchange.isQuick() && place < shared.size(); place++) {
-            if (shared.get(place).hasRoom(now)) {
-                return shared.get(place);
-            }
+    private @Nullable SharedConnection sharedFor(Exchange exchange) {
+        SharedConnections line = lineOf(exchange);
+        return line == null ? null : line.firstWithRoom();
+    }
+
+    private @Nullable SharedConnections lineOf(Exchange exchange) {
+        Sharing.Calls calls = fleet.sharesConnections() ? exchange.sharesWith() : null;
+        return calls == null ? null : calls == Sharing.Calls.READS ? forReads : forUpdates;
+    }
+
+    private List<SharedConnection> allShared() {
+        return Stream.concat(forReads.copy().stream(), forUpdates.copy().stream())
+                .toList();
+    }
+
+    private void ended(Exchange exchange) {
+        SharedConnections line = lineOf(exchange);
+        if (line != null) {
+            line.ended();
         }
-        return null;
     }
 
     boolean isServing(long now) {
-        return (size() > opening || !shared.isEmpty()) && now - succeededAt < LATELY_NANOS;
+        return (size() > opening || !forReads.isEmpty()) && now - succeededAt < LATELY_NANOS;
     }
 
     void send(Exchange exchange, long now) {
@@ -81,10 +93,13 @@ final class ConnectionPool {
             return;
         }
         standing.asked(exchange, now);
-        if (exchange.isQuick() && fleet.sharesConnections()) {
-            shareIfDue(now);
+        SharedConnections line = lineOf(exchange);
+        if (line != null && line.began(now)) {
+            var opened = new SharedConnection(this, line, fleet.isSecure());
+            line.add(opened);
+            fleet.connect(address, opened);
         }
-        SharedConnection common = sharedFor(exchange, now);
+        SharedConnection common = sharedFor(exchange);
         if (common != null) {
             common.send(exchange, commonHeaders, now);
             return;
@@ -101,21 +116,17 @@ final class ConnectionPool {
         }
     }
 
-    private void shareIfDue(long now) {
-        if (sharing.takeTurn(standing.underWay(), shared.size(), now)) {
-            shared.add(new SharedConnection(this, fleet.isSecure()));
-            fleet.connect(address, shared.getLast());
-        }
-    }
-
-    void openedShared() {
-        sharing.opened(System.nanoTime());
-    }
-
-    void closed(SharedConnection connection, boolean wasOpen) {
-        shared.remove(connection);
-        if (!wasOpen) {
-            sharing.failed(System.nanoTime());
+    /** Hears that a shared connection has opened. In the clients, none of those that wait here would have had to. */
+    void shareWaiting() {
+        long now = System.nanoTime();
+        for (int left = waiting.size(); left > 0 && !waiting.isEmpty(); left--) {
+            Waiting next = waiting.remove();
+            SharedConnection common = sharedFor(next.exchange());
+            if (common == null) {
+                waiting.add(next);
+            } else {
+                common.send(next.exchange(), commonHeaders, now);
+            }
         }
     }
 
@@ -123,7 +134,7 @@ final class ConnectionPool {
     void sweep(long now) {
         expire(now);
         busy.stream().filter(connection -> connection.isOverdue(now)).toList().forEach(Connection::close);
-        List.copyOf(shared).forEach(connection -> connection.sweep(now));
+        allShared().forEach(connection -> connection.sweep(now));
         if (standing.takeProbeTurn(now)) {
             send(new Probe(standing), now);
         }
@@ -139,7 +150,7 @@ final class ConnectionPool {
     void close() {
         loseWaiting();
         Stream.concat(busy.stream(), idle.stream()).toList().forEach(Connection::close);
-        List.copyOf(shared).forEach(SharedConnection::close);
+        allShared().forEach(SharedConnection::close);
     }
 
     void opened(Connection connection) {
@@ -162,6 +173,7 @@ final class ConnectionPool {
 
     void answered(Exchange exchange, int status, ByteBuf body, long sentAt) {
         long now = System.nanoTime();
+        ended(exchange);
         int length = body.readableBytes();
         boolean served = exchange.answered(status, fleet.copy(body), length, now);
         standing.answered(exchange, served, now - sentAt, now);
@@ -209,6 +221,7 @@ final class ConnectionPool {
     private void expire(long now) {
         while (!waiting.isEmpty() && now - waiting.element().since() > Exchange.UNSENT_NANOS) {
             Exchange unsent = waiting.remove().exchange();
+            ended(unsent);
             standing.withdrawn(unsent);
             unsent.lost(now);
         }
@@ -222,6 +235,7 @@ final class ConnectionPool {
 
     void lose(Exchange exchange) {
         long now = System.nanoTime();
+        ended(exchange);
         standing.lost(exchange, now);
         exchange.lost(now);
     }

@@ -1,6 +1,8 @@
 package dev.stillframe.bench.http;
 
+import dev.stillframe.client.throttle.Sharing;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /** One request. Exactly one of {@link #answered}, {@link #heldBack} and {@link #lost} ends it. Times are {@link System#nanoTime}. */
 public interface Exchange {
@@ -19,8 +21,13 @@ public interface Exchange {
     /** How long the client waits for the response. */
     long patienceNanos();
 
-    /** Whether a healthy node answers it quickly, so that a wait counts against the node. Such a one is a read, and may share a connection. */
+    /** Whether a healthy node answers it quickly, so that a wait counts against the node. Such a one is a read. */
     boolean isQuick();
+
+    /** The calls with which it may share a connection, if any. */
+    default Sharing.@Nullable Calls sharesWith() {
+        return isQuick() ? Sharing.Calls.READS : null;
+    }
 
     /**
      * Takes the response, whose array is reused once this returns.

@@ -194,7 +194,7 @@ public final class Fleet {
     private static int doubt(ConnectionPool node, Exchange exchange, long now) {
         return (node.standing().isShunned() ? 4 : 0)
                 + (node.standing().isSilent(now) ? 2 : 0)
-                + (node.hasRoomFor(exchange, now) ? 0 : 1);
+                + (node.hasRoomFor(exchange) ? 0 : 1);
     }
 
     boolean isReader(ConnectionPool node) {

@@ -26,10 +26,11 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A connection of HTTP/2 that pages share, as they do in the clients. Those that are sent in one turn of the loop leave together. */
+/** A connection of HTTP/2 that pages or updates share, as they do in the clients. Those that are sent in one turn of the loop leave together. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class SharedConnection extends Http2FrameAdapter {
     private static final AsciiString TOKEN = AsciiString.cached("stillframe-token");
+    private static final AsciiString KEY = AsciiString.cached("idempotency-key");
     private static final int WINDOW_BYTES = 1 << 30;
 
     private static final class Stream {
@@ -47,6 +48,7 @@ final class SharedConnection extends Http2FrameAdapter {
     }
 
     private final ConnectionPool pool;
+    private final SharedConnections line;
     private final String scheme;
     private final Map<Integer, Stream> streams = new LinkedHashMap<>();
     private final ByteBuf text = Unpooled.buffer();
@@ -57,8 +59,9 @@ final class SharedConnection extends Http2FrameAdapter {
             .server(false)
             .frameListener(this)
             .initialSettings(new Http2Settings().pushEnabled(false).initialWindowSize(WINDOW_BYTES))
-            .headerSensitivityDetector(
-                    (name, _) -> TOKEN.contentEquals(name) || HttpHeaderNames.CONTENT_LENGTH.contentEquals(name))
+            .headerSensitivityDetector((name, _) -> TOKEN.contentEquals(name)
+                    || KEY.contentEquals(name)
+                    || HttpHeaderNames.CONTENT_LENGTH.contentEquals(name))
             .gracefulShutdownTimeoutMillis(0)
             .build();
 
@@ -69,7 +72,8 @@ final class SharedConnection extends Http2FrameAdapter {
     private boolean unheard;
     private long askedAt;
 
-    SharedConnection(ConnectionPool pool, boolean secure) {
+    SharedConnection(ConnectionPool pool, SharedConnections line, boolean secure) {
+        this.line = line;
         this.pool = pool;
         this.scheme = secure ? "https" : "http";
     }
@@ -84,11 +88,10 @@ final class SharedConnection extends Http2FrameAdapter {
         });
     }
 
-    boolean hasRoom(long now) {
-        retired |= unheard && now - askedAt > Sharing.SILENCE_NANOS;
+    boolean hasRoom() {
         return ready != null
                 && !retired
-                && streams.size() < Sharing.MOST_READS_PER_CONNECTION
+                && streams.size() < Sharing.MOST_CALLS_PER_CONNECTION
                 && http2.connection().local().canOpenStream();
     }
 
@@ -145,6 +148,7 @@ final class SharedConnection extends Http2FrameAdapter {
                     .map(Map.Entry::getKey)
                     .toList();
             for (int id : overdue) {
+                retired |= unheard && now - askedAt > Sharing.SILENCE_NANOS;
                 http2.resetStream(context, id, Http2Error.CANCEL.code(), context.newPromise());
                 lose(id);
             }
@@ -162,7 +166,7 @@ final class SharedConnection extends Http2FrameAdapter {
     /** Reports the end of the channel, or that it never opened. */
     void closed() {
         retired = true;
-        pool.closed(this, ready != null);
+        line.closed(this, ready != null);
         List.copyOf(streams.keySet()).forEach(this::lose);
     }
 
@@ -174,7 +178,8 @@ final class SharedConnection extends Http2FrameAdapter {
             var all = http2.connection().connectionStream();
             window.incrementWindowSize(
                     all, Math.max(0, WINDOW_BYTES - Http2CodecUtil.DEFAULT_WINDOW_SIZE - window.windowSize(all)));
-            pool.openedShared();
+            line.opened();
+            context.executor().execute(pool::shareWaiting);
         }
     }
 

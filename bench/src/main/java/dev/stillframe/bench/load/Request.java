@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.stillframe.bench.http.Exchange;
 import dev.stillframe.bench.market.Call;
+import dev.stillframe.client.throttle.Sharing;
 import dev.stillframe.core.runtime.call.Consistency;
 import io.netty.buffer.ByteBuf;
 import java.util.Locale;
@@ -85,6 +86,11 @@ final class Request implements Exchange {
     @Override
     public boolean isQuick() {
         return call instanceof Call.Page;
+    }
+
+    @Override
+    public Sharing.Calls sharesWith() {
+        return isQuick() ? Sharing.Calls.READS : Sharing.Calls.UPDATES;
     }
 
     @Override

@@ -178,6 +178,11 @@ sealed class Exchange permits Http2Stream {
         nextTicket = ticket;
     }
 
+    @Nullable
+    String nextTicket() {
+        return nextTicket;
+    }
+
     /** Only caches need a date, and none should keep the reply to a POST. So calls are spared its cost. */
     @Nullable
     String date() {

@@ -366,7 +366,7 @@ final class Http2Connection extends HttpConnection<Http2Stream> {
         stream.headWritten = true;
         stream.whole = stream.events == null;
         boolean bare = stream.whole && (!stream.wantsBody() || reply.body().length == 0);
-        output.head(stream.id, reply, stream.date(), bare);
+        output.head(stream, reply, bare);
         if (bare) {
             written(stream);
             return;

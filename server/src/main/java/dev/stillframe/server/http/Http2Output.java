@@ -89,15 +89,20 @@ final class Http2Output {
         endHead(out, beginHead(out, stream, 100, false));
     }
 
-    void head(int stream, Reply reply, @Nullable String date, boolean last) {
+    void head(Http2Stream stream, Reply reply, boolean last) {
         ByteBuf out = room(USUAL_HEAD_BYTES);
-        int start = beginHead(out, stream, reply.status(), last);
+        int start = beginHead(out, stream.id, reply.status(), last);
         reply.forEachHeader((name, value) -> header(out, name, value));
         if (reply.events() == null) {
             header(out, "content-length", Integer.toString(reply.body().length));
         }
+        String date = stream.date();
         if (date != null) {
             header(out, "date", date);
+        }
+        String ticket = stream.nextTicket();
+        if (ticket != null) {
+            header(out, "stillframe-ticket", ticket);
         }
         endHead(out, start);
     }

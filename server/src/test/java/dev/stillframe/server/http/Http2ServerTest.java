@@ -168,6 +168,31 @@ class Http2ServerTest {
     }
 
     @Test
+    void eachCountOfAConnectionsTicketsIsTakenOnceAndOnlyThere() {
+        Http2Peer peer = connect(WIDE);
+        Stream asked = peer.post("/echo", "<0>", "stillframe-ticket", "new");
+        assertThat(reply(asked)).isEqualTo("200 <0>");
+        String name = asked.head.get("stillframe-ticket").toString().replaceFirst("\\d+$", "");
+
+        Stream slow = peer.post("/hold", "<1>", "stillframe-ticket", name + 1);
+        Stream quick = peer.post("/echo", "<5>", "stillframe-ticket", name + 5);
+        assertThat(reply(quick)).isEqualTo("200 <5>");
+        for (String count : List.of("1", "3", "5", "", "-7", "x", "9".repeat(19))) {
+            Stream refused = peer.post("/hold", "", "stillframe-ticket", name + count);
+            assertThat(reply(refused)).startsWith("421");
+            assertThat(refused.head.get("stillframe-ticket")).isNull();
+        }
+        assertThat(reply(connect(WIDE).post("/hold", "", "stillframe-ticket", name + 6)))
+                .startsWith("421");
+
+        assertThat(held).hasSize(1);
+        held.removeFirst().run();
+        assertThat(reply(slow)).isEqualTo("200 <1>");
+        assertThat(slow.head.get("stillframe-ticket")).hasToString(name + 2);
+        assertThat(quick.head.get("stillframe-ticket")).hasToString(name + 6);
+    }
+
+    @Test
     void aBodyMayComeInPartsAfterAnInvitation() {
         Stream stream = connect(WIDE).begin("/echo", -1, "expect", "100-continue");
         until(() -> stream.statuses.contains(100));
