@@ -105,12 +105,18 @@ final class SimulateCommand implements Callable<Integer> {
                             paramLabel = "N",
                             description = "For each group and second.")
                     double updates,
+            @Option(
+                            names = "--shared",
+                            description = "Put the replicas on shared nodes, 12 on each, and the readers apart.")
+                    boolean shared,
             @Option(names = "--strike", description = "Kill a tenth of the nodes, and slow another tenth by 100 ms.")
                     boolean strike) {
         print(SteadyLoad.Report.HEADING);
         for (int groups : sizes) {
-            Topology topology =
-                    SteadyLoad.withReaders(new Topology(groups, replicas), (int) Math.ceil(readers * groups));
+            int count = (int) Math.ceil(readers * groups);
+            Topology topology = shared
+                    ? SteadyLoad.sharedWithReaders(groups, replicas, count)
+                    : SteadyLoad.withReaders(new Topology(groups, replicas), count);
             print(
                     "%s",
                     SteadyLoad.measure(topology, Limits.DEFAULTS, new SteadyLoad.Offer(reads, updates, strike), from)

@@ -87,7 +87,7 @@ final class Dispatcher {
         }
         switch (tag) {
             case BULLETIN -> {
-                if (!protocols.horizon.merge(in) && onlyAwaitsTick()) {
+                if (!protocols.horizon.merge(from, in) && onlyAwaitsTick()) {
                     return;
                 }
             }

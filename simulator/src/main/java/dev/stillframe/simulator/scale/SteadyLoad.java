@@ -11,6 +11,8 @@ import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.simulator.Traffic;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -121,7 +123,7 @@ public final class SteadyLoad {
         calls.deployOn(cluster);
         Set<Integer> all = Set.copyOf(cluster.nodes(_ -> true));
         cluster.network().add(LinkFault.lag(all, all, ONE_WAY_MICROS));
-        doors = topology.readers().isEmpty() ? topology.nodeNumbers() : topology.readers();
+        doors = topology.readers().isEmpty() ? topology.processes() : topology.readers();
     }
 
     /** Gives that role to a follower in each of so many groups. */
@@ -130,6 +132,12 @@ public final class SteadyLoad {
                 .map(reader -> reader * topology.groupBound() / count)
                 .mapToObj(group -> topology.node(group, topology.preferredLeader(group) + topology.replicas() - 1))
                 .toList());
+    }
+
+    /** Has as few sets of shared nodes as can each be led by one node, and readers with no vote. */
+    public static Topology sharedWithReaders(int groups, int replicas, int count) {
+        int sets = Math.ceilDiv(groups, Topology.MOST_LED_TOGETHER);
+        return new Topology(groups, replicas).onSharedNodes(sets * replicas).withReadersApart(count);
     }
 
     public static Report measure(Topology topology, Limits limits, Offer offer, long seed) {
@@ -150,7 +158,7 @@ public final class SteadyLoad {
     }
 
     private Report measure() {
-        List<Traffic> before = cluster.machines().stream().map(Machine::traffic).toList();
+        Map<Integer, Traffic> before = cluster.machines().stream().collect(Collectors.toMap(Machine::node, Machine::traffic));
         measuring = true;
         cluster.timeline().runFor(SECOND_MICROS);
         List<Traffic> traffic = cluster.machines().stream()

@@ -2,6 +2,7 @@ package dev.stillframe.simulator.scale;
 
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.SimulatedCluster;
+import dev.stillframe.simulator.Machine;
 import java.util.Set;
 
 /** A tenth of the nodes is killed, and another tenth slowed. Each group of five or more keeps a quick majority. */
@@ -13,8 +14,7 @@ final class Strike {
     private Strike() {}
 
     static void hit(SimulatedCluster cluster) {
-        cluster.nodes(node -> node % 10 == KILLED)
-                .forEach(node -> cluster.machine(node).cutPower());
+        cluster.machines().stream().filter(machine -> machine.node() % 10 == KILLED).forEach(Machine::cutPower);
         Set<Integer> slowed = Set.copyOf(cluster.nodes(node -> node % 10 == SLOWED));
         cluster.network().add(LinkFault.lag(Set.copyOf(cluster.nodes(_ -> true)), slowed, SLOWED_MICROS));
     }

@@ -42,7 +42,7 @@ final class FrameBugs {
                     new PlantedBug(
                             "Scale: every leader chases a dead group as a hub does",
                             "runtime/frame/Chase.java",
-                            "hubIsHeard ? patience * Sections.count(node.topology()) : patience",
+                            "hubIsHeard ? patience * horizon.sections().count() : patience",
                             "patience"),
                     "LateFramesTest",
                     "aDeadGroupIsSoughtMostlyByTheHubs"),

@@ -55,16 +55,13 @@ final class WitnessBugs {
                     "oneRightDiskIsEnoughBesideOldOnes"),
             new ScriptedBug(
                     new PlantedBug(
-                            "Witnesses: one of two is enough",
-                            "across/witness/Witnesses.java",
-                            "witnesses / 2 + 1",
-                            "1"),
+                            "Witnesses: one of two is enough", "base/cluster/Witnesses.java", "witnesses / 2 + 1", "1"),
                     "WaitingGroupTest",
                     "mostOfItsWitnessesAreEnough"),
             new ScriptedBug(
                     new PlantedBug(
                             "Witnesses: they may share the group's nodes",
-                            "across/witness/Witnesses.java",
+                            "base/cluster/Witnesses.java",
                             "topology.heldBy(home).size() == all.size()",
                             "true"),
                     "WaitingGroupTest",

@@ -1,6 +1,7 @@
 package dev.stillframe.core.across.witness;
 
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Witnesses;
 import dev.stillframe.core.group.consensus.Raft;
 import dev.stillframe.core.runtime.frame.Horizon;
 import dev.stillframe.core.runtime.frame.Leaders;

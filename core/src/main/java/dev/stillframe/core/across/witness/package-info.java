@@ -2,7 +2,7 @@
  * Keeps a group whose disks are old copies from serving. No replica can tell such a disk from its own after a restart, so other
  * groups remember how far the group has come.
  *
- * <p><b>The rule.</b> A group in which a majority has restarted elects no leader until most of its {@link Witnesses} have told it
+ * <p><b>The rule.</b> A group in which a majority has restarted elects no leader until most of its {@link dev.stillframe.core.base.cluster.Witnesses} have told it
  * the last seal that they know of it, and its best log reaches that seal, or until an operator consents.
  *
  * <p>A witness's group owns the only durable state, which is one row of {@link WitnessedSeals}. A seal is stored only once it is

@@ -21,6 +21,7 @@ final class Audience {
     private final Node node;
     private final SealTable table;
     private final Leaders leaders;
+    private final Briefs briefs;
     private final Pace pace;
     /** By node. */
     private final Map<Integer, Lease> listeners = new LinkedHashMap<>();
@@ -36,10 +37,11 @@ final class Audience {
     private long toldLeaders;
     private long toldWanted;
 
-    Audience(Node node, SealTable table, Leaders leaders) {
+    Audience(Node node, Horizon horizon) {
         this.node = node;
-        this.table = table;
-        this.leaders = leaders;
+        this.table = horizon.table;
+        this.leaders = horizon.leaders;
+        this.briefs = horizon.briefs;
         this.pace = new Pace(node.timers());
     }
 
@@ -92,7 +94,7 @@ final class Audience {
             int follower = node.sibling(replica);
             if (follower != node.self() && (urgent || (node.outbox().isOpen(follower) && needsRefresh(follower)))) {
                 followers.put(follower, new Told(table.version(), node.now()));
-                node.send(follower, table.whole());
+                briefs.tell(follower);
             }
         }
     }
@@ -105,10 +107,9 @@ final class Audience {
                 || leaders.version() > toldLeaders
                 || node.clock().now() >= table.crowdedUntil();
         toldStep = step;
-        Bulletin whole = table.whole();
         listeners.forEach((listener, lease) -> {
             if (all || lease.eager()) {
-                node.send(listener, whole);
+                briefs.tell(listener);
             }
         });
     }

@@ -28,6 +28,7 @@ final class Chase {
     private final long[] lateSince;
     private final int[] asks;
     private long askedAt;
+    private List<Integer> remembered = List.of();
 
     /** A leader that has never heard of a group asks at once, which also makes it known. */
     Chase(Node node, Horizon horizon) {
@@ -46,7 +47,12 @@ final class Chase {
         List<Integer> groups = node.topology().groupNumbers();
         long patience = PATIENCE_MICROS + MICROS_FOR_EACH_GROUP * groups.size();
         long overdue = Math.max(needed, node.clock().now() - Seals.IDLE_MICROS - patience);
-        if (table.oldest() >= overdue) {
+        remembered = horizon.briefs.rememberedBy(node.group());
+        long oldest = table.oldest();
+        for (int group : remembered) {
+            oldest = Math.min(oldest, table.sealed(group));
+        }
+        if (oldest >= overdue) {
             return;
         }
         long longestLateSince = Long.MAX_VALUE;
@@ -58,7 +64,7 @@ final class Chase {
         }
         boolean hubIsHeard = hubGroup != node.group()
                 && !(isLate(hubGroup, overdue) && node.timers().isDue(lateSince[hubGroup] + patience));
-        long gap = hubIsHeard ? patience * Sections.count(node.topology()) : patience;
+        long gap = hubIsHeard ? patience * horizon.sections().count() : patience;
         if (longestLateSince != Long.MAX_VALUE && node.timers().isDue(Math.max(longestLateSince, askedAt) + gap)) {
             ask(groups, overdue, node.now() - gap);
             askedAt = node.now();
@@ -67,12 +73,16 @@ final class Chase {
     }
 
     private boolean isLate(int group, long overdue) {
-        return group != node.group() && table.sealed(group) < overdue;
+        return group != node.group() && sealOf(group) < overdue;
+    }
+
+    private long sealOf(int group) {
+        return remembered.contains(group) ? table.sealed(group) : table.reached(group);
     }
 
     private void noteLate(int group) {
-        if (table.sealed(group) != lateSeals[group]) {
-            lateSeals[group] = table.sealed(group);
+        if (sealOf(group) != lateSeals[group]) {
+            lateSeals[group] = sealOf(group);
             lateSince[group] = node.now();
             asks[group] = 0;
         }

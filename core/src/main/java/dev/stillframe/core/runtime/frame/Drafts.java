@@ -113,7 +113,7 @@ final class Drafts {
 
             answering -= draft.questions().isEmpty() ? 0 : 1;
             draft.questions().forEach((asker, question) -> {
-                horizon.tell(asker);
+                horizon.briefs.tell(asker);
                 node.send(asker, new Confirmation(question, Era.ALONE, draft.sealed()));
             });
         }

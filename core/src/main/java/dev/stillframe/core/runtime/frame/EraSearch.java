@@ -103,7 +103,7 @@ final class EraSearch {
     private boolean isAnyGroupLate() {
         long lostBefore = table.newest() - node.limits().micros(Limit.STALENESS_MS);
         return node.topology().groupNumbers().stream()
-                .anyMatch(group -> table.isLagging(group) && table.sealed(group) > lostBefore);
+                .anyMatch(group -> table.isLagging(group) && table.reached(group) > lostBefore);
     }
 
     private void tryRival(boolean nothingToLose) {

@@ -3,6 +3,7 @@ package dev.stillframe.core.runtime.frame;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** A leader's bulletins to its {@link Sections hub}, or as a hub to its section and the other hubs. No update waits for them. */
@@ -50,7 +51,7 @@ final class Exchange {
     /** Returns its hub. {@code attested} says that somebody waits for its newest attestation. */
     int turn(boolean attested, long wished) {
         table.turn();
-        List<Integer> section = Sections.around(node.group(), node.topology());
+        List<Integer> section = horizon.sections().around(node.group());
         int hubGroup = Sections.hubOf(section, table);
         int hub = horizon.leaders.node(hubGroup);
 
@@ -87,7 +88,7 @@ final class Exchange {
             Bulletin own = table.rowsOf(List.of(node.group()));
             if (lone) {
                 // A read that follows one update in a quiet cluster need not wait for the step through the hub.
-                tell(section, own);
+                tell(section, leader -> node.send(leader, own));
             } else {
                 node.send(hub, own);
             }
@@ -104,17 +105,17 @@ final class Exchange {
 
         if (toSection.take(horizon.eras.stored(), table.sealVersion(), urgent || last)) {
             toldWanted = table.wanted();
-            tell(section, table.whole());
+            tell(section, horizon.briefs::tell);
         }
-        if (Sections.count(topology) > 1) {
+        if (horizon.sections().count() > 1) {
             tellHubs(section, urgent);
         }
     }
 
-    private void tell(List<Integer> groups, Bulletin rows) {
+    private void tell(List<Integer> groups, IntConsumer leader) {
         for (int group : groups) {
             if (group != node.group()) {
-                node.send(horizon.leaders.node(group), rows);
+                leader.accept(horizon.leaders.node(group));
             }
         }
     }
@@ -126,12 +127,13 @@ final class Exchange {
         }
 
         if (toHubs.take(table.coveredBy(section), news, urgent)) {
-            Topology topology = node.topology();
+            Sections sections = horizon.sections();
+            Bulletin rows = table.rowsOf(section);
             tell(
-                    IntStream.range(0, Sections.count(topology))
-                            .mapToObj(other -> Sections.hubOf(Sections.groupsOf(other, topology), table))
+                    IntStream.range(0, sections.count())
+                            .mapToObj(other -> Sections.hubOf(sections.groupsOf(other), table))
                             .toList(),
-                    table.rowsOf(section));
+                    hub -> node.send(hub, rows));
         }
     }
 }

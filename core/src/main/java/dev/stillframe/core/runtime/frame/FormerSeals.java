@@ -48,8 +48,9 @@ public final class FormerSeals {
         listener = ofOwnGroup;
     }
 
-    void noteSilence(int group, long sealBefore, long seal) {
-        if (sealBefore > 0 && seal - sealBefore > SILENCE_MICROS) {
+    /** {@code gapMicros} is how far the group is now known to have come beyond what was known. */
+    void noteSilence(int group, long sealBefore, long gapMicros) {
+        if (sealBefore > 0 && gapMicros > SILENCE_MICROS) {
             note(group, new NamedSeal(NamedSeal.UNNAMED, sealBefore));
         }
     }

@@ -20,6 +20,7 @@ public final class Horizon {
     final Leaders leaders;
     final SealTable table;
     final Eras eras = new Eras();
+    final Briefs briefs;
     Anchors anchors = Anchors.after(Long.MIN_VALUE);
 
     /** The stable frame, which says which anchors are worth keeping. */
@@ -30,6 +31,7 @@ public final class Horizon {
     private long contactAt = NEVER;
     private long stepMicros;
     private long eagerUntil = NEVER;
+    private Sections sections;
 
     // While it leads.
     private long roundAt;
@@ -43,6 +45,15 @@ public final class Horizon {
         this.leaders = leaders;
         this.table = new SealTable(node, leaders, eras);
         this.register = new Register(node, eras);
+        this.sections = new Sections(node.topology());
+        this.briefs = new Briefs(node, this);
+    }
+
+    Sections sections() {
+        if (sections.epoch != node.topology().epoch()) {
+            sections = new Sections(node.topology());
+        }
+        return sections;
     }
 
     public Register register() {
@@ -53,20 +64,22 @@ public final class Horizon {
      * Takes in another node's {@link Bulletin}. Returns false if its leader has no use for that before its next block: no sealed block waits
      * to be stored, no leader or era is new, and nobody gets the news from here.
      */
-    public boolean merge(Decoder bulletin) {
+    public boolean merge(int from, Decoder bulletin) {
         boolean awaited = hub == Topology.NO_NODE
                 || hub == node.self()
                 || listenedTo
                 || eras.stored() < table.sealed(node.group());
         long era = eras.inUse().id();
         long known = leaders.version();
-        table.merge(bulletin);
+        if (!table.merge(bulletin)) {
+            briefs.askForAll(from);
+        }
         return awaited || era != eras.inUse().id() || known != leaders.version();
     }
 
     /** Passes a request on to this replica's leader, with whatever came along with it. */
     public void forward(Ask ask, int leader) {
-        tell(leader);
+        briefs.tell(leader);
         node.send(leader, ask);
     }
 
@@ -223,8 +236,7 @@ public final class Horizon {
 
         // Without sharing, each timekeeper would hear from every leader at every tick.
         Topology topology = node.topology();
-        boolean throughHub =
-                !topology.isHeld(node.self()) && Sections.count(topology) > MOST_DIRECT_SECTIONS && isCrowded();
+        boolean throughHub = !topology.isHeld(node.self()) && sections().count() > MOST_DIRECT_SECTIONS && isCrowded();
         register.shareThrough(throughHub ? ownHub : topology.holderOf(node.self()));
     }
 

@@ -215,8 +215,9 @@ final class Questions {
         if (node.now() < awayUntil && topology.hasGroup(away) && !horizon.isInTouch()) {
             return away;
         }
+        Sections sections = horizon.sections();
         return node.settings().hasGroup()
                 ? node.group()
-                : Sections.hubOf(Sections.groupsOf(node.self() % Sections.count(topology), topology), horizon.table);
+                : Sections.hubOf(sections.groupsOf(node.self() % sections.count()), horizon.table);
     }
 }

@@ -66,7 +66,7 @@ public final class Rides {
     /** From a hub: the target, or the hub of its section if that is another. */
     private int stepToward(int target) {
         int group = node.topology().groupOf(target);
-        int hub = horizon.leaders.node(Sections.hubOf(Sections.around(group, node.topology()), horizon.table));
+        int hub = horizon.leaders.node(Sections.hubOf(horizon.sections().around(group), horizon.table));
         return hub == node.self() ? target : hub;
     }
 }

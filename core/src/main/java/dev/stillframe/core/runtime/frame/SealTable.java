@@ -6,7 +6,9 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +27,14 @@ final class SealTable {
     private final Node node;
     private final Leaders leaders;
     private final long[] sealed;
+    /** By group, its seal or else a later stamp that a {@link Summary} says it has sealed. That may be no block's. */
+    private final long[] reached;
+
     private final NamedSeal[] named;
     private final Attestation[] attestations;
+
+    /** The groups that the last bulletin had rows of. */
+    private final BitSet listed = new BitSet();
 
     private final Eras eras;
     final FormerSeals former;
@@ -54,11 +62,17 @@ final class SealTable {
     private long roundsVersion = -1;
     private long coveredByAll;
     private long oldest;
+    private @Nullable Summary summary;
+    /** The groups that it does not hold for. */
+    private List<Integer> exceptions = List.of();
+
+    private long summaryVersion = -1;
 
     SealTable(Node node, Leaders leaders, Eras eras) {
         this.node = node;
         this.leaders = leaders;
         this.sealed = new long[node.settings().groupRoom()];
+        this.reached = new long[sealed.length];
         this.named = new NamedSeal[sealed.length];
         Arrays.fill(named, NamedSeal.NONE);
         this.attestations = new Attestation[sealed.length];
@@ -103,12 +117,20 @@ final class SealTable {
 
     /** Takes a seal from a feed. It shows who is late when no hub does, and is no news to pass on. */
     void fed(int group, long stamp) {
-        former.noteSilence(group, sealed[group], stamp);
+        raise(group, stamp);
         sealed[group] = Math.max(sealed[group], stamp);
-        raiseNewest(stamp);
     }
 
-    private void raiseNewest(long stamp) {
+    private void reach(int group, long stamp) {
+        if (stamp > reached[group]) {
+            raise(group, stamp);
+            sealChanges++;
+        }
+    }
+
+    private void raise(int group, long stamp) {
+        former.noteSilence(group, sealed[group], stamp - reached[group]);
+        reached[group] = Math.max(reached[group], stamp);
         steadyFrom = stamp - newest > FormerSeals.SILENCE_MICROS ? stamp : steadyFrom;
         newest = Math.max(newest, stamp);
     }
@@ -119,7 +141,7 @@ final class SealTable {
     }
 
     boolean isLate(int group) {
-        return sealed[group] < lateThreshold;
+        return reached[group] < lateThreshold;
     }
 
     /** The frame that the attestations of all these groups cover, but for stragglers, or 0 if all are. */
@@ -134,6 +156,10 @@ final class SealTable {
 
     long sealed(int group) {
         return sealed[group];
+    }
+
+    long reached(int group) {
+        return reached[group];
     }
 
     NamedSeal named(int group) {
@@ -174,7 +200,7 @@ final class SealTable {
     }
 
     boolean isLagging(int group) {
-        return sealed[group] < newest - LAG_MICROS;
+        return reached[group] < newest - LAG_MICROS;
     }
 
     long coveredByAll() {
@@ -197,16 +223,15 @@ final class SealTable {
             coveredByAll = coveredBy(groups);
             oldest = newest;
             for (int group : groups) {
-                oldest = Math.min(oldest, sealed[group]);
+                oldest = Math.min(oldest, reached[group]);
             }
         }
     }
 
     void seal(int group, long stamp) {
         if (stamp > sealed[group]) {
-            former.noteSilence(group, sealed[group], stamp);
+            raise(group, stamp);
             sealed[group] = stamp;
-            raiseNewest(stamp);
             sealChanges++;
         }
     }
@@ -228,7 +253,7 @@ final class SealTable {
         if (attestation.isAfter(attestations[group])) {
             attestations[group] = attestation.following(attestations[group]);
             middlePassed |= attestation.high() > middleHigh;
-            seal(group, attestation.high());
+            reach(group, attestation.high());
             otherChanges++;
         }
     }
@@ -258,25 +283,51 @@ final class SealTable {
         return whole;
     }
 
+    /** These groups' rows, and those of any that a summary of the others leaves out. */
+    Bulletin summedUpBut(List<Integer> groups) {
+        Topology topology = node.topology();
+        long version = sealChanges + otherChanges + topology.epoch();
+        if (version != summaryVersion) {
+            summaryVersion = version;
+            Summary ofMost = Summary.of(topology, eras.inUse().id(), this::reached, this::attestation);
+            summary = ofMost;
+            exceptions = topology.groupNumbers().stream()
+                    .filter(group -> ofMost == null || !ofMost.holdsFor(reached[group], attestations[group]))
+                    .toList();
+        }
+        return summary == null
+                ? whole()
+                : encode(Stream.concat(groups.stream(), exceptions.stream()).distinct().toList(), summary);
+    }
+
     Bulletin rowsOf(List<Integer> groups) {
-        Encoder out = new Encoder(96 + 16 * groups.size());
+        return encode(groups, null);
+    }
+
+    private Bulletin encode(List<Integer> groups, @Nullable Summary ofOthers) {
+        Encoder out = new Encoder(96 + 28 * groups.size());
         eras.inUse().write(out);
         out.i64(eras.stored()).i64(wanted).i64(crowdedUntil).i64(newest).varint(groups.size());
         for (int group : groups) {
             out.varint(group)
                     .varint(node.topology().replicaOf(leaders.node(group)))
                     .varint(leaders.term(group))
-                    .varint(newest - sealed[group])
+                    .varint(newest - reached[group])
+                    .varint(reached[group] - sealed[group])
                     .i64(named[group].name())
                     .varint(sealed[group] - named[group].stamp());
-            attestations[group].write(out, sealed[group], eras.inUse().id());
+            attestations[group].write(out, reached[group], eras.inUse().id());
         }
         former.write(out);
+        out.bool(ofOthers != null);
+        if (ofOthers != null) {
+            ofOthers.write(out, eras.inUse().id());
+        }
         return new Bulletin(out.toBytes());
     }
 
-    /** Takes in a {@link Bulletin}. */
-    void merge(Decoder in) {
+    /** Takes in a {@link Bulletin}, and returns false if its summary builds on rows that this node has missed. */
+    boolean merge(Decoder in) {
         Topology topology = node.topology();
         Era era = Era.read(in);
         eras.hear(era, in.i64());
@@ -284,25 +335,47 @@ final class SealTable {
         want(othersWanted);
         crowd(in.i64());
         long base = in.i64();
+        listed.clear();
         for (int left = in.count(); left > 0; left--) {
             int group = in.below(Topology.MOST_GROUPS);
             int leader = in.below(Topology.MOST_REPLICAS);
             long term = in.varint();
-            long stamp = base - in.varint();
+            long reach = base - in.varint();
+            long stamp = reach - in.varint();
             var lastNamed = new NamedSeal(in.i64(), stamp - in.varint());
-            if (lastNamed.stamp() > stamp) {
+            if (lastNamed.stamp() > stamp || stamp > reach) {
                 throw new MalformedException("a named seal lies beyond its group's newest");
             }
-            Attestation attestation = Attestation.read(in, stamp, era.id());
+            Attestation attestation = Attestation.read(in, reach, era.id());
             if (topology.hasGroup(group)) {
                 if (term >= leaders.term(group)) {
                     leaders.learn(topology.node(group, leader), term);
                 }
+                listed.set(group);
                 seal(group, stamp);
                 name(group, lastNamed);
+                reach(group, reach);
                 add(group, attestation);
             }
         }
         former.read(in);
+        return !in.bool() || mergeUnlisted(Summary.read(in, era.id()));
+    }
+
+    private boolean mergeUnlisted(Summary ofOthers) {
+        Topology topology = node.topology();
+        if (ofOthers.epoch() != topology.epoch()) {
+            return false;
+        }
+        boolean complete = true;
+        for (int group = listed.nextClearBit(0); group < topology.groupBound(); group = listed.nextClearBit(group + 1)) {
+            Attestation extended = topology.hasGroup(group) ? ofOthers.extend(attestations[group]) : null;
+            if (extended != null) {
+                reach(group, ofOthers.floor());
+                add(group, extended);
+            }
+            complete &= extended != null || !topology.hasGroup(group);
+        }
+        return complete;
     }
 }

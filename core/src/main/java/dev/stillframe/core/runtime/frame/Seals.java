@@ -54,7 +54,7 @@ public final class Seals {
         this.stores = new Stores(node, horizon, gate);
         this.drafts = new Drafts(node, horizon, gate);
         this.dating = new Dating(node, horizon, gate);
-        this.audience = new Audience(node, table, horizon.leaders);
+        this.audience = new Audience(node, horizon);
         this.exchange = new Exchange(node, horizon);
         horizon.eras.lead(true);
     }
@@ -160,7 +160,7 @@ public final class Seals {
 
     /** Whether a group has yet to seal what this one had sealed {@code hold_ms} ago. */
     public boolean isSilent(int group) {
-        return table.sealed(group) < overdue;
+        return table.reached(group) < overdue;
     }
 
     public Stream<String> warnings() {
@@ -175,7 +175,7 @@ public final class Seals {
 
     /** The newest stamp that a group is known to have sealed, or 0. */
     public long of(int group) {
-        return table.sealed(group);
+        return table.reached(group);
     }
 
     /** The stamp that this group should reach, with empty blocks if need be. */

@@ -1,6 +1,5 @@
-package dev.stillframe.core.across.witness;
+package dev.stillframe.core.base.cluster;
 
-import dev.stillframe.core.base.cluster.Topology;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,12 +8,12 @@ import java.util.stream.Stream;
  * Says which groups remember which. A group's witnesses are the three before it, or else the first after it. So adding a group to
  * many changes no other's witnesses. Groups that share its nodes go back with it, so they count only if there is no other.
  */
-final class Witnesses {
+public final class Witnesses {
     private static final int MOST = 3;
 
     private Witnesses() {}
 
-    static List<Integer> of(int group, Topology topology) {
+    public static List<Integer> of(int group, Topology topology) {
         List<Integer> all = topology.groupNumbers();
         int place = Collections.binarySearch(all, group);
         if (place < 0) {
@@ -30,14 +29,14 @@ final class Witnesses {
     }
 
     /** The groups of which one is a witness. */
-    static List<Integer> rememberedBy(int witness, Topology topology) {
+    public static List<Integer> rememberedBy(int witness, Topology topology) {
         return topology.groupNumbers().stream()
                 .filter(group -> of(group, topology).contains(witness))
                 .toList();
     }
 
     /** How many must answer. Any two starts then share a witness, which has run beside the earlier one. */
-    static int needed(int witnesses) {
+    public static int needed(int witnesses) {
         return witnesses == 0 ? 0 : witnesses / 2 + 1;
     }
 
