@@ -94,22 +94,24 @@ final class Placement {
         int replicas = topology.replicas();
         if (topology.isShared(node)) {
             int index = topology.seats().get(node).index();
-            return inRun(index / replicas, index % replicas, replicas, hosts);
+            return inRun(index / replicas, index % replicas, replicas, hosts, true);
         }
         if (hosts >= topology.seats().stream().filter(Seat::hasGroup).count()) {
             return node;
         }
         int group = topology.groupOf(node);
-        return inRun(group, topology.replicaOf(node) - group % replicas, replicas, hosts);
+        return inRun(group, topology.replicaOf(node) - group % replicas, replicas, hosts, false);
     }
 
     /**
      * Each group, or set of shared nodes, takes the next run of hosts round a ring. Runs start only at multiples of the stride, so
-     * each time that the starts repeat, the preferred leader moves one place further into its run.
+     * each time that the starts repeat, the preferred leader moves further into its run. A shared one takes every second place first,
+     * since the node after it reproduces its blocks, and is as busy.
      */
-    private static int inRun(int run, int stepsAfterLeader, int replicas, int hosts) {
+    private static int inRun(int run, int stepsAfterLeader, int replicas, int hosts, boolean shared) {
         int stride = BigInteger.valueOf(replicas).gcd(BigInteger.valueOf(hosts)).intValue();
-        int leaderPlace = run / (hosts / stride) % stride;
+        int lap = run / (hosts / stride) % stride;
+        int leaderPlace = !shared ? lap : 2 * lap < stride ? 2 * lap : (2 * lap - stride) | 1;
         return (run * replicas + Math.floorMod(stepsAfterLeader + leaderPlace, replicas)) % hosts;
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.base.cluster.Topology;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -39,6 +40,16 @@ class PlacementTest {
         for (int node = 0; node < 84; node++) {
             assertThat(Placement.hostOf(node, new Topology(12, 7), 84)).isEqualTo(node);
         }
+    }
+
+    @Example
+    void noHostOfThreeSetsBothLeadsAndReproduces() {
+        var topology = new Topology(36, 7).onSharedNodes(21);
+
+        assertThat(IntStream.of(0, 1, 2)
+                        .flatMap(group -> IntStream.of(topology.node(group, 0), topology.node(group, 1)))
+                        .map(replica -> Placement.hostOf(topology.holderOf(replica), topology, 7)))
+                .doesNotHaveDuplicates();
     }
 
     private static int range(int[] counts) {

@@ -121,6 +121,23 @@ public record Plan(
                 usual.habit);
     }
 
+    /** So many groups that most nodes get only summaries of the others, under faults that end spells and lose bulletins. */
+    static Plan drawManySections(Dice dice) {
+        Topology voters = new Topology(dice.between(17, 22), dice.oneOf(1, 1, 1, 3));
+        Plan eras = drawChangingEras(dice);
+        return new Plan(
+                withReaders(voters, dice.split()),
+                eras.limits,
+                eras.heapBytes,
+                dice.chance(0.5) ? eras.faults : dice.some(Fault.GENERAL, dice.between(1, 4)),
+                voters.groupBound(),
+                dice.duration(5_000, 7_000),
+                dice.duration(800, 2_500),
+                eras.callGapMicros,
+                null,
+                eras.habit);
+    }
+
     /** A long, busy storm in which replicas keep running wrong code. No other fault masks that, or cuts a deployment short. */
     static Plan drawDiverging(Dice dice) {
         Plan usual = draw(dice);

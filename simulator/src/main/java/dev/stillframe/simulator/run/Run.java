@@ -41,6 +41,7 @@ public final class Run {
 
     private static final long DELIVERY_WAIT_MICROS = 500_000;
     private static final int MOST_DELIVERY_WAITS = 20;
+    private static final int MANY_SECTIONS_ONE_SEED_IN = 32;
     private static final int PARTITIONED_ONE_SEED_IN = 4;
     private static final int CHANGING_ERAS_ONE_SEED_IN = 16;
     private static final int ATOMIC_ONE_SEED_IN = 8;
@@ -124,6 +125,8 @@ public final class Run {
             run.include(indexed(seed, trace));
         } else if (seed % DIVERGING_ONE_SEED_IN == 4) {
             run.include(diverging(seed, trace));
+        } else if (seed % MANY_SECTIONS_ONE_SEED_IN == 0) {
+            run.include(manySections(seed, trace));
         }
         return run.outcome(seed);
     }
@@ -143,6 +146,16 @@ public final class Run {
         Run run = new Run(-seed, Plan::drawChangingEras);
         if (trace != null) {
             trace.accept("A second cluster loses its timekeepers: " + run.plan);
+        }
+        run.judge(trace, List::of);
+        return run.outcome(seed);
+    }
+
+    /** P3 and P4: a cluster of several hubs. It takes long, so few seeds have it. */
+    static Outcome manySections(long seed, @Nullable Consumer<String> trace) {
+        Run run = new Run(-seed, Plan::drawManySections);
+        if (trace != null) {
+            trace.accept("A second cluster has several hubs: " + run.plan);
         }
         run.judge(trace, List::of);
         return run.outcome(seed);

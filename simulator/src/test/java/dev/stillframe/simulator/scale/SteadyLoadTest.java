@@ -16,6 +16,7 @@ class SteadyLoadTest {
 
         assertThat(List.of(small.failures(), large.failures())).containsOnly(0L);
         assertThat(large.batchesPerGroup()).isLessThan(small.batchesPerGroup() * 5 / 4);
+        assertThat(large.bytesPerGroup()).isLessThan(small.bytesPerGroup() * 3 / 2);
         assertThat(large.tokenReads().p99Micros())
                 .as("a token's frame is a tick")
                 .isLessThan(10_000);
