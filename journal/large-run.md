@@ -18,6 +18,14 @@ what starved nodes do: 50 terms in three minutes, and a crash on an era with no 
 6. **Does the whole size hold once heaps grow slowly?** In its bad seconds, 25 to 65, each voters' machine took 60 to 190 MB of new memory a second, which is what made `surge.toml` collapse.
    A quarter of the size never showed those seconds, so this needs the machines of question 3.
 
+### For 0.6.0
+
+One machine shows that 12 groups serve the peak in about 10 cores. It cannot hold 30 groups with their readers and generators, and the simulator, which can, knows nothing of CPU.
+
+7. **Does a quarter of the size give a valid run that passes?** Since the runs below, calls share connections, updates' reads stay on readers, readers rehearse, and sections follow the shared nodes.
+   If it does not pass, which thread, tunnel or generator fills first? The smallest cluster is seven machines for three sets of voters, eight readers and ten generators, all of which but the voters have four cores.
+8. **Does the whole size?** It is tried only once a quarter passes and is valid.
+
 ## The runs
 
 Each ran once. Voters' machines had 6 cores and readers' 8, with a round trip of 2 to 3 ms. Their hosts withheld up to 3.6 of a machine's cores, so compare rows with care.

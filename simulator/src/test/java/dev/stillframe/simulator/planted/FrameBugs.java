@@ -40,6 +40,14 @@ final class FrameBugs {
                     "aReaderAsksWithinItsBudgetAndStillAnswers"),
             new ScriptedBug(
                     new PlantedBug(
+                            "Scale: every node gets the whole table",
+                            "runtime/frame/Briefs.java",
+                            "horizon.sections().count() == 1",
+                            "horizon.sections().count() > 0"),
+                    "SteadyLoadTest",
+                    "aGroupSendsNoMoreInALargeClusterThanInASmallOne"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Scale: every leader chases a dead group as a hub does",
                             "runtime/frame/Chase.java",
                             "hubIsHeard ? patience * horizon.sections().count() : patience",
