@@ -12,10 +12,10 @@ import dev.stillframe.simulator.Traffic;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -158,7 +158,8 @@ public final class SteadyLoad {
     }
 
     private Report measure() {
-        Map<Integer, Traffic> before = cluster.machines().stream().collect(Collectors.toMap(Machine::node, Machine::traffic));
+        Map<Integer, Traffic> before =
+                cluster.machines().stream().collect(Collectors.toMap(Machine::node, Machine::traffic));
         measuring = true;
         cluster.timeline().runFor(SECOND_MICROS);
         List<Traffic> traffic = cluster.machines().stream()

@@ -44,7 +44,7 @@ final class FrameBugs {
                             "runtime/frame/Briefs.java",
                             "horizon.sections().count() == 1",
                             "horizon.sections().count() > 0"),
-                    "SteadyLoadTest",
+                    "dev.stillframe.simulator.scale.SteadyLoadTest",
                     "aGroupSendsNoMoreInALargeClusterThanInASmallOne"),
             new ScriptedBug(
                     new PlantedBug(

@@ -297,7 +297,11 @@ final class SealTable {
         }
         return summary == null
                 ? whole()
-                : encode(Stream.concat(groups.stream(), exceptions.stream()).distinct().toList(), summary);
+                : encode(
+                        Stream.concat(groups.stream(), exceptions.stream())
+                                .distinct()
+                                .toList(),
+                        summary);
     }
 
     Bulletin rowsOf(List<Integer> groups) {
@@ -368,7 +372,9 @@ final class SealTable {
             return false;
         }
         boolean complete = true;
-        for (int group = listed.nextClearBit(0); group < topology.groupBound(); group = listed.nextClearBit(group + 1)) {
+        for (int group = listed.nextClearBit(0);
+                group < topology.groupBound();
+                group = listed.nextClearBit(group + 1)) {
             Attestation extended = topology.hasGroup(group) ? ofOthers.extend(attestations[group]) : null;
             if (extended != null) {
                 reach(group, ofOthers.floor());

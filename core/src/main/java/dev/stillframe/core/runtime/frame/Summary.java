@@ -25,7 +25,8 @@ record Summary(long epoch, long floor, Attestation common) {
     private static final int FEW = 4;
 
     /** Of most groups, or null if they have too little in common. */
-    static @Nullable Summary of(Topology topology, long era, IntToLongFunction reached, IntFunction<Attestation> attestations) {
+    static @Nullable Summary of(
+            Topology topology, long era, IntToLongFunction reached, IntFunction<Attestation> attestations) {
         List<Integer> groups = topology.groupNumbers();
         long floor = mostHaveReached(groups, reached::applyAsLong);
         long high = mostHaveReached(groups, group -> attestations.apply(group).high());
@@ -40,7 +41,10 @@ record Summary(long epoch, long floor, Attestation common) {
         }
         return era == Era.ALONE || until == Long.MAX_VALUE
                 ? null
-                : new Summary(topology.epoch(), Math.max(floor, high), new Attestation(era, low, high, topology.groupBound(), until, null));
+                : new Summary(
+                        topology.epoch(),
+                        Math.max(floor, high),
+                        new Attestation(era, low, high, topology.groupBound(), until, null));
     }
 
     private static long mostHaveReached(List<Integer> groups, ToLongFunction<Integer> stampOf) {
@@ -83,7 +87,13 @@ record Summary(long epoch, long floor, Attestation common) {
             return known;
         }
         return known.era() == common.era() && known.high() > common.low()
-                ? new Attestation(known.era(), known.low(), common.high(), common.groups(), Math.max(known.pledged(), common.until()), null)
+                ? new Attestation(
+                        known.era(),
+                        known.low(),
+                        common.high(),
+                        common.groups(),
+                        Math.max(known.pledged(), common.until()),
+                        null)
                 : null;
     }
 }

@@ -73,7 +73,8 @@ class SummaryTest {
 
     private void attest(int group, long stamp, boolean anew, long pledged) {
         List<Attestation> its = spells.get(group);
-        Attestation last = anew || its.isEmpty() ? new Attestation(era.id(), stamp, stamp, GROUPS, stamp, null) : its.removeLast();
+        Attestation last =
+                anew || its.isEmpty() ? new Attestation(era.id(), stamp, stamp, GROUPS, stamp, null) : its.removeLast();
         its.add(new Attestation(era.id(), last.low(), stamp, GROUPS, Math.max(last.pledged(), stamp + pledged), null));
         table(0).seal(group, stamp);
         table(0).add(group, its.getLast());
@@ -85,7 +86,9 @@ class SummaryTest {
             assertThat(table.reached(group)).isLessThanOrEqualTo(table(0).sealed(group));
             if (held.high() > 0) {
                 assertThat(spells.get(group))
-                        .anyMatch(said -> said.low() == held.low() && said.high() >= held.high() && said.pledged() >= held.pledged());
+                        .anyMatch(said -> said.low() == held.low()
+                                && said.high() >= held.high()
+                                && said.pledged() >= held.pledged());
             }
         }
     }
