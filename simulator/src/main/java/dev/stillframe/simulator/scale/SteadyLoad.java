@@ -12,6 +12,7 @@ import dev.stillframe.simulator.Traffic;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -163,7 +164,7 @@ public final class SteadyLoad {
         measuring = true;
         cluster.timeline().runFor(SECOND_MICROS);
         List<Traffic> traffic = cluster.machines().stream()
-                .map(machine -> machine.traffic().since(before.get(machine.node())))
+                .map(machine -> machine.traffic().since(Objects.requireNonNull(before.get(machine.node()))))
                 .toList();
         int groups = cluster.topology().groupBound();
         return new Report(
