@@ -260,6 +260,14 @@ public final class AdminClient implements AutoCloseable {
                 .findFirst();
     }
 
+    /** The tables that are deployed, as a ready node describes them. */
+    public List<JsonNode> tables() throws IOException {
+        return get(anyReady(config.processes()).node(), "/v1/admin/tables")
+                .path("tables")
+                .valueStream()
+                .toList();
+    }
+
     /** About a megabyte of the node's certified blocks, one JSON line each. Ask again for more. */
     public List<String> log(int node, long fromHeight) {
         byte[] lines = succeed(node, request(node, "/v1/admin/log?from=" + fromHeight), TIMEOUT);

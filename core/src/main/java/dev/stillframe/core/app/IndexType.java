@@ -107,6 +107,11 @@ public final class IndexType {
         return table;
     }
 
+    /** Without its table's. */
+    public String name() {
+        return declared.name();
+    }
+
     public KeyCodec key() {
         return key;
     }

@@ -126,7 +126,18 @@ final class ProgramLoader {
         }
         endStage();
         program.define(services);
+        addRowMethods(program);
         return program;
+    }
+
+    private void addRowMethods(Program program) {
+        try {
+            for (ServiceType service : program.services()) {
+                service.addRowMethods(() -> reads++);
+            }
+        } catch (UnsupportedTypeException e) {
+            throw new IllegalStateException("they take only the platform's own types", e);
+        }
     }
 
     private void endStage() throws InvalidApplication {

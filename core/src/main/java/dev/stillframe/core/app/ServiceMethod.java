@@ -45,6 +45,9 @@ public final class ServiceMethod {
      */
     record Key(String component, KeyCodec codec, boolean isWhole, boolean assigned) {}
 
+    /** What annotations would say of one of the platform's. With {@code keyedByHash}, its entry gives a shard key's hash. */
+    record Traits(boolean forAdmins, boolean keyedByHash, boolean atomic) {}
+
     private final ServiceType service;
 
     private final Entry entry;
@@ -111,30 +114,50 @@ public final class ServiceMethod {
             Codec result,
             BiFunction<Context, Object, @Nullable Object> code)
             throws UnsupportedTypeException {
+        this(service, name, kind, number, argument, result, entryOf(code), new Traits(false, false, false));
+    }
+
+    /** One that the platform adds to a service, and that an admin may be allowed to call. */
+    ServiceMethod(
+            ServiceType service,
+            String name,
+            Kind kind,
+            int number,
+            Codec argument,
+            Codec result,
+            Entry entry,
+            Traits traits)
+            throws UnsupportedTypeException {
         this.service = service;
-        this.entry = new Entry() {
+        this.entry = entry;
+        this.number = number;
+        this.name = name;
+        this.kind = kind;
+        this.backfilled = null;
+        this.exposed = traits.forAdmins();
+        this.forUsers = false;
+        this.adminOnly = traits.forAdmins();
+        this.recursive = false;
+        this.readsOwnService = false;
+        this.atomic = traits.atomic();
+        this.linked = false;
+        this.argument = argument;
+        this.result = result;
+        this.reply = service.program().codecs().of(Void.class);
+        this.key =
+                traits.keyedByHash() ? new Key("", service.program().codecs().keyOf(Long.class), false, false) : null;
+        this.rowList = null;
+        this.keptKey = KeptKey.NONE;
+        entry.attachment = this;
+    }
+
+    private static Entry entryOf(BiFunction<Context, Object, @Nullable Object> code) {
+        return new Entry() {
             @Override
             public @Nullable Object invoke(@Nullable Context cx, @Nullable Object given, @Nullable Outcome<?> outcome) {
                 return code.apply(Objects.requireNonNull(cx), Objects.requireNonNull(given));
             }
         };
-        this.number = number;
-        this.name = name;
-        this.kind = kind;
-        this.backfilled = null;
-        this.exposed = false;
-        this.forUsers = false;
-        this.adminOnly = false;
-        this.recursive = false;
-        this.readsOwnService = false;
-        this.atomic = false;
-        this.linked = false;
-        this.argument = argument;
-        this.result = result;
-        this.reply = service.program().codecs().of(Void.class);
-        this.key = null;
-        this.rowList = null;
-        this.keptKey = KeptKey.NONE;
     }
 
     private static KeptKey keptKeyOf(Codec argument, @Nullable Key key, @Nullable RowList rowList) {

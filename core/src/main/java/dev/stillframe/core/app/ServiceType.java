@@ -6,6 +6,7 @@ import dev.stillframe.core.codec.UnsupportedTypeException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,13 @@ public final class ServiceType {
                 .flatMap(table -> Stream.ofNullable(table.gapRead()))
                 .forEach(method -> methodsByName.put(method.name(), method));
         indexes.forEach(index -> index.methods().forEach(method -> methodsByName.put(method.name(), method)));
+    }
+
+    /** Its tables' {@link RowMethods}, whose reads are numbered after all that the application calls. */
+    void addRowMethods(IntSupplier reads) throws UnsupportedTypeException {
+        for (TableType table : declaredTables) {
+            RowMethods.of(table, reads).forEach(method -> methodsByName.put(method.name(), method));
+        }
     }
 
     public String name() {

@@ -108,6 +108,11 @@ public final class TableType {
         return service.isSharded() && owner == null && !declared.isPerShard();
     }
 
+    /** Whether several shards may each have a row with one key. */
+    public boolean isKeptByEachShard() {
+        return service.isSharded() && owner == null;
+    }
+
     /** Where its rows lie: a later table that has its name and other types must not find them. */
     public String identity() {
         return name + ":" + key.layout() + ":" + value.layout();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One JSON text while it is read. Everything that is wrong with it comes out as a {@link BadValueException}. */
 final class JsonInput {
     /** A map's entry may be an object of its own, so one level of a value can take two of JSON. */
-    private static final int MAX_JSON_DEPTH = 2 * Walk.MAX_DEPTH + 2;
+    static final int MAX_JSON_DEPTH = 2 * Walk.MAX_DEPTH + 2;
 
     static final JsonFactory FACTORY = JsonText.forAnyNames(
                     StreamReadConstraints.builder().maxNestingDepth(Integer.MAX_VALUE))
@@ -68,7 +68,7 @@ final class JsonInput {
         }
     }
 
-    private static JsonParser parserOf(byte[] text) throws IOException {
+    static JsonParser parserOf(byte[] text) throws IOException {
         JsonFactory factory = text.length <= MOST_SHARING_BYTES ? FACTORY : FACTORY.copy();
         if (!JsonText.hasHalfPair(text)) {
             return factory.createParser(text);

@@ -1,64 +1,63 @@
 package dev.stillframe.core.codec;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a key, or the first fields of one, as an operator writes it. */
-public final class KeyPrefix {
-    private static final JsonFactory JSON = new JsonFactory();
-
-    private KeyPrefix() {}
-
+/**
+ * A key, or the first fields of one, as an operator writes it.
+ *
+ * @param bytes what the bytes of every such key start with
+ * @param whole the key, unless fields were left out
+ * @param leading the fields, if they were given as an array
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record KeyPrefix(byte[] bytes, @Nullable Object whole, Object[] leading) {
     /**
-     * What the bytes of every such key start with. This runs records' constructors.
+     * This runs records' constructors.
      *
      * @param json a whole key, or for a record an array of its first fields
      * @throws BadValueException if it is neither
      */
-    public static byte[] of(KeyCodec key, String json) {
-        if (!(key.value instanceof RecordCodec record) || !json.stripLeading().startsWith("[")) {
-            return key.toBytes(key.value.fromJson(json.getBytes(StandardCharsets.UTF_8)));
+    public static KeyPrefix of(KeyCodec key, byte[] json) {
+        if (!(key.value instanceof RecordCodec record)
+                || !new String(json, UTF_8).stripLeading().startsWith("[")) {
+            Object whole = key.value.fromJson(json);
+            return new KeyPrefix(key.toBytes(whole), whole, new Object[0]);
         }
-        List<byte[]> given = elementsOf(json);
+        List<byte[]> given = JsonParts.elementsOf(json);
         List<Component> fields = record.fields();
         if (given.size() > fields.size()) {
             throw new BadValueException("the key has only the fields " + record.fieldNames());
         }
+        Object[] leading = IntStream.range(0, given.size())
+                .mapToObj(index -> valueOf(fields.get(index), given.get(index)))
+                .toArray();
         var out = new Encoder();
-        key.writePrefix(
-                IntStream.range(0, given.size())
-                        .mapToObj(index -> fields.get(index).codec().fromJson(given.get(index)))
-                        .toArray(),
-                out);
-        return out.toBytes();
+        key.writePrefix(leading, out);
+        byte[] bytes = out.toBytes();
+        Object whole = given.size() == fields.size() ? key.read(new Decoder(bytes)) : null;
+        return new KeyPrefix(whole == null ? bytes : key.toBytes(whole), whole, leading);
     }
 
-    private static List<byte[]> elementsOf(String array) {
-        List<byte[]> elements = new ArrayList<>();
-        try (JsonParser in = JSON.createParser(array)) {
-            in.nextToken();
-            while (in.nextToken() != JsonToken.END_ARRAY) {
-                var element = new ByteArrayOutputStream();
-                try (JsonGenerator out = JSON.createGenerator(element)) {
-                    out.copyCurrentStructure(in);
-                }
-                elements.add(element.toByteArray());
-            }
-            if (in.nextToken() != null) {
-                throw new BadValueException("something follows the array");
-            }
-        } catch (IOException _) {
-            throw new BadValueException("it is not JSON");
+    /** The same, of a key with all its fields. */
+    public static Object wholeOf(KeyCodec key, byte[] json) {
+        Object whole = of(key, json).whole;
+        if (whole == null) {
+            throw new BadValueException("give all of the fields " + key.value.fieldNames());
         }
-        return elements;
+        return whole;
+    }
+
+    private static @Nullable Object valueOf(Component field, byte[] json) {
+        try {
+            return field.codec().fromJson(json);
+        } catch (BadValueException e) {
+            throw e.inField(field.name());
+        }
     }
 }

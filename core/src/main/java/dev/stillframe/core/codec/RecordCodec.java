@@ -192,6 +192,13 @@ final class RecordCodec extends Codec {
         return copy;
     }
 
+    /** The same record, with another value in one field. */
+    Object with(Object value, Component field, @Nullable Object replacement, int inside) {
+        @Nullable Object[] components = componentsOf(value);
+        components[field.index()] = replacement;
+        return construct(components, inside);
+    }
+
     private @Nullable Object[] componentsOf(Object value) {
         @Nullable Object[] components = new Object[fields.length];
         for (int i = 0; i < components.length; i++) {

@@ -51,6 +51,7 @@ public final class AdminRoutes {
         long key = access.principal(head.headers()).mark();
         return switch (path) {
             case "/v1/admin/status" -> head.get((_, done) -> reports.status(done));
+            case "/v1/admin/tables" -> head.get((_, done) -> reports.tables(done));
             case "/v1/admin/log" -> ofVoter(log(head));
             case "/v1/admin/deploy" -> head.post(deploy(head, key));
             case "/v1/admin/drop" -> head.post(Route.withSmallBody((name, done) -> drop(name, key, done)));

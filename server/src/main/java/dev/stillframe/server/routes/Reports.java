@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -97,12 +98,20 @@ public final class Reports {
     }
 
     void openApi(ClientKey caller, boolean needsKey, Consumer<Reply> done) {
+        ofCatalog(catalog -> OpenApi.render(catalog, caller, needsKey), done);
+    }
+
+    void tables(Consumer<Reply> done) {
+        ofCatalog(TablesJson::render, done);
+    }
+
+    private void ofCatalog(Function<Catalog, Reply> render, Consumer<Reply> done) {
         replica.run(it -> {
             Catalog catalog = it.catalog();
             if (catalog.shards().isEmpty() && !it.isReady()) {
                 done.accept(Reply.failure(Code.UNAVAILABLE, "this node does not know the applications yet"));
             } else {
-                aside.reply(() -> OpenApi.render(catalog, caller, needsKey), done);
+                aside.reply(() -> render.apply(catalog), done);
             }
         });
     }

@@ -1,6 +1,7 @@
 package dev.stillframe.simulator.run;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
@@ -15,7 +16,9 @@ import java.util.function.IntSupplier;
 
 /** Calls whose arguments and results are an application's own records. */
 final class JsonCalls {
-    private static final ObjectMapper JSON = new ObjectMapper();
+    /** The order of a {@code Map.of} differs from one JVM to the next. */
+    private static final ObjectMapper JSON = new ObjectMapper().enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
+
     private static final long WAIT_MICROS = 500_000;
     private static final int MOST_WAITS = 40;
 

@@ -35,6 +35,7 @@ public final class Librarians implements Visitors {
     private final Dice dice;
     private final Consumer<Violation> violations;
     private final ShardShuffler shuffler;
+    private final RowEditors editors;
     private final int books;
     private final long gapMicros;
     private final double rareChance;
@@ -52,6 +53,7 @@ public final class Librarians implements Visitors {
         this.gapMicros = dice.duration(10, 200);
         this.rareChance = dice.oneOf(0, 1, 10) / 100.0;
         this.shuffler = new ShardShuffler(cluster, "books", 4, coverage, dice.split(), dice.duration(200, 2_000));
+        this.editors = new RowEditors(cluster, coverage, dice.split(), this::broke, books, KEYS);
     }
 
     /** One whose reads may make enough calls for a comparison. */
@@ -77,10 +79,12 @@ public final class Librarians implements Visitors {
     @Override
     public void deploy() {
         cluster.deploy(Editions.jarOf(Edition.FIRST), 1);
+        editors.addBooks();
     }
 
     @Override
     public void start(Operator operator) {
+        editors.start();
         busy = CLIENTS;
         IntStream.range(0, CLIENTS).forEach(_ -> next());
         if (dice.chance(0.5)) {
@@ -95,12 +99,14 @@ public final class Librarians implements Visitors {
     @Override
     public void stop() {
         stopped = true;
+        editors.stop();
         shuffler.stop();
     }
 
     @Override
     public void audit(List<SimulatedBackup> backups) {
         cluster.await("the librarians' last calls", () -> busy == 0);
+        editors.audit();
         census(cluster);
         shuffler.awaitEnd();
         if (!backups.isEmpty()) {

@@ -39,6 +39,7 @@ class ScriptedBugsTest {
                     HealthBugs.ALL,
                     HistoryBugs.ALL,
                     IndexBugs.ALL,
+                    AdminRowBugs.ALL,
                     JournalBugs.ALL,
                     KeyBugs.ALL,
                     LeaderBugs.ALL,

@@ -17,7 +17,7 @@ class IndexRunTest {
             assertThat(outcome.violations()).as("seed %d", seed).isEmpty();
             coverage.add(outcome.coverage());
         }
-        assertThat(List.of("indexes_compared", "codes_taken"))
+        assertThat(List.of("indexes_compared", "codes_taken", "rows_changed_by_admins", "ranges_browsed_by_admins"))
                 .allSatisfy(count ->
                         assertThat(coverage.counts().get(count)).as(count).isPositive());
     }

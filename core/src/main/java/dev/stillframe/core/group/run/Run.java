@@ -8,7 +8,10 @@ import dev.stillframe.api.Row;
 import dev.stillframe.api.ServiceError;
 import dev.stillframe.api.Table;
 import dev.stillframe.core.app.GapRead;
+import dev.stillframe.core.app.IndexEntry;
+import dev.stillframe.core.app.IndexReads;
 import dev.stillframe.core.app.IndexType;
+import dev.stillframe.core.app.RowScan;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.app.TableType;
@@ -41,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Halted code that the JDK has called returns zeros, and its caller may go on with them. So whatever the code asks for
  * first {@linkplain #proceed tests} for a halt, once its arguments have been converted, which can run that code too.
  */
-public abstract class Run implements GapRead.Scanner {
+public abstract class Run implements GapRead.Scanner, RowScan.Scanner {
     private static final int MOST_LOG_LINES = 100;
 
     /** A callee's failure, and the exception that stands for it. */
@@ -181,6 +184,24 @@ public abstract class Run implements GapRead.Scanner {
         List<?> rows = scan(table, Tables.lastBetween(shard, table, from, to));
         proceed();
         return !rows.isEmpty();
+    }
+
+    @Override
+    public final List<? extends Row<?, ?>> rowsBetween(
+            TableType table, byte[] from, byte @Nullable [] to, int limit, boolean backward) {
+        return scan(table, Tables.between(shard, table, from, to, limit, backward));
+    }
+
+    @Override
+    public final boolean isTaken(IndexType index, IndexEntry entry) {
+        var calls = new IndexCalls(this);
+        byte[] question = IndexReads.askRival(List.of(entry.indexKey()), 0, false, false);
+        return calls.each(index.rivalRead(), calls.shards(), _ -> question).contains(0);
+    }
+
+    @Override
+    public final int shardCount() {
+        return shard.count();
     }
 
     public void log(String line) {

@@ -95,6 +95,18 @@ public final class Tables {
                 true);
     }
 
+    /** The rows between the bytes of keys. A null bound is open. */
+    static Range between(Shard shard, TableType table, byte[] from, byte @Nullable [] to, int limit, boolean backward) {
+        byte[] prefix = new Encoder().i64(shard.prefixOf(table)).toBytes();
+        return new Range(
+                checked(table, new Encoder().raw(prefix).raw(from)).toBytes(),
+                to == null
+                        ? StateKeys.after(prefix)
+                        : checked(table, new Encoder().raw(prefix).raw(to)).toBytes(),
+                limit,
+                backward);
+    }
+
     private static Encoder checked(TableType table, Encoder out) {
         if (out.size() > StateKeys.MAX_BYTES) {
             throw new IllegalArgumentException(

@@ -46,7 +46,12 @@ record TablePart(Shard shard, TableType table, Range keys, Limits limits) {
         try {
             return json == null
                     ? key.toBytes()
-                    : key.raw(Arguments.convert(shard, limits, Code.BAD_REQUEST, () -> KeyPrefix.of(table.key(), json)))
+                    : key.raw(Arguments.convert(
+                                    shard,
+                                    limits,
+                                    Code.BAD_REQUEST,
+                                    () -> KeyPrefix.of(table.key(), json.getBytes(StandardCharsets.UTF_8))
+                                            .bytes()))
                             .toBytes();
         } catch (Refusal e) {
             throw new ArchiveRefusal(json + " is not the JSON of a key of " + table + ": "

@@ -3,6 +3,7 @@ package dev.stillframe.core.updates.block;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.across.message.Letter;
 import dev.stillframe.core.across.message.Message;
+import dev.stillframe.core.app.RowMethods;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
@@ -146,6 +147,9 @@ public record Recorded(long height, long stamp, byte[] digest, byte[] updates, b
     }
 
     private static Target writeCall(Item.Call call, Values values, JsonGenerator out) throws IOException {
+        if (call.method().endsWith(RowMethods.CHANGE)) {
+            out.writeStringField("caller", call.caller());
+        }
         if (call.identity() instanceof Identity.Key key) {
             out.writeStringField("key", key.key());
         }
