@@ -304,6 +304,10 @@ final class Replication implements Raft.Events {
     }
 
     private void keepHouse() {
+        if (horizon.isCrowded() && !node.topology().isOnReader(node.self())) {
+            // A fault sends many nodes onto new code at once, and their compilers would take the cores from consensus.
+            node.host().jit().yieldToClients(false);
+        }
         applier.turn();
         foresight.turn();
         census.turn(raft.isLeader());

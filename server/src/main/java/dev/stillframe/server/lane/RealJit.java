@@ -62,7 +62,7 @@ public final class RealJit implements Jit {
     /** Only a privileged process could take it back. Java's thread priorities do nothing on Linux, so this asks the kernel. */
     @Override
     public void yieldToClients(boolean bulkToo) {
-        if (Linux.isHere() && !yields.getAndSet(true)) {
+        if (!yields.get() && !yields.getAndSet(true) && Linux.isHere()) {
             Thread.ofPlatform().name("priorities").daemon().start(() -> lowerPriorities(bulkToo));
         }
     }

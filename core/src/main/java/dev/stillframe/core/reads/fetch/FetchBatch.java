@@ -4,6 +4,7 @@ import dev.stillframe.core.reads.chain.Lookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Lookups of one group at one frame. A lane gathers them, and lends it to the replica's thread until it ends. */
 public final class FetchBatch {
@@ -69,6 +70,16 @@ public final class FetchBatch {
 
     public List<Lookup> ranges() {
         return ranges;
+    }
+
+    /** The same lookups, whose outcome another hears. */
+    FetchBatch endingWith(Consumer<Fetched> other) {
+        var twin = new FetchBatch(group, frame, awaitsFeed, (_, outcome) -> other.accept(outcome));
+        twin.rows.addAll(rows);
+        twin.ranges.addAll(ranges);
+        twin.deadlineAt = deadlineAt;
+        twin.needsDisk = needsDisk;
+        return twin;
     }
 
     void end(Fetched outcome) {

@@ -4,24 +4,26 @@ import dev.stillframe.core.group.catalog.LoadedCatalogs;
 import dev.stillframe.core.reads.reuse.Reuse;
 import dev.stillframe.core.runtime.host.ServiceLog;
 import dev.stillframe.core.runtime.metrics.Counters;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The code that some lanes run, and all that running it leaves behind. A node's lanes share one. The lane that rehearses a release has
  * another, so nothing that it computes, keeps or stalls can reach a client. Both are of the same classes, since the JVM would discard
  * the serving lanes' compiled code at the first sight of a new one.
  *
- * @param oddCode that of the groups with odd numbers. It differs only while a rehearsal plays the moment of the switch
+ * @param oddCode that of the {@code oddGroup}. It differs only while a rehearsal plays the moment of the switch
  */
 record LaneContext(
         LoadedCatalogs code,
         LoadedCatalogs oddCode,
+        AtomicInteger oddGroup,
         Reuse reuse,
         Watchdog watchdog,
         RecentReads recent,
         Counters counters,
         ServiceLog log) {
     LoadedCatalogs codeOf(int group) {
-        return group % 2 == 0 ? code : oddCode;
+        return group == oddGroup.getOpaque() ? oddCode : code;
     }
 
     StalledCalls stalls() {

@@ -209,18 +209,22 @@ final class ReadTask extends Task {
         }
         fresh = atFreshFrame;
         choice = reads.frames.choose(token, fresh).marked(TokenMark.of(request.token()));
-        Verdict first = choice.begin();
-        if (first == Verdict.RUN && !fresh && lane.switches.holdsBack(choice.frame(), lane.now())) {
+        follow(choice.begin());
+    }
+
+    private void runUnlessAmidSwitch() throws Refusal {
+        if (!fresh && choice != null && lane.switches.holdsBack(choice.frame(), lane.now())) {
+            closeChain();
             state = State.AMID_SWITCH;
             lane.reviewIn(this, SwitchWatch.RETRY_MICROS);
         } else {
-            follow(first);
+            run();
         }
     }
 
     private void follow(Verdict next) throws Refusal {
         switch (next) {
-            case RUN -> run();
+            case RUN -> runUnlessAmidSwitch();
             case STAND -> stand();
             case WAIT -> awaitFrame();
             case REFUSE -> unavailable(choice().refusal());

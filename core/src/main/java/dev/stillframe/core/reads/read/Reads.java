@@ -24,6 +24,7 @@ import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -124,6 +125,7 @@ public final class Reads {
         this.context = new LaneContext(
                 catalogs.forLanes(),
                 catalogs.forLanes(),
+                new AtomicInteger(),
                 new Reuse(store),
                 new Watchdog(node),
                 new RecentReads(node),

@@ -94,9 +94,7 @@ final class RecentReads {
     /** None, unless the node is busy. */
     Samples ifBusy() {
         long rate = busyRate();
-        return rate == 0
-                ? Samples.NONE
-                : new Samples(list(), inquiries.stream().map(Sample::read).toList(), rate);
+        return rate == 0 ? Samples.NONE : new Samples(list(), inquiries(), rate);
     }
 
     void forget() {
@@ -122,6 +120,10 @@ final class RecentReads {
 
     List<Request> list() {
         return samples.stream().map(Sample::read).toList();
+    }
+
+    List<Inquiry> inquiries() {
+        return inquiries.stream().map(Sample::read).toList();
     }
 
     private long peak() {

@@ -6,6 +6,7 @@ import dev.stillframe.core.group.catalog.LoadedCatalogs;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.reads.reuse.Reuse;
+import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.ResultRing;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -17,6 +18,7 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ public final class ReleaseRehearsal {
     private static final int FEW_QUEUED = 16;
     private static final int MIXED_READS = 48;
 
+    /** Updates' reads take other branches in every method, so one follows so many of the clients'. */
+    private static final int READS_PER_INQUIRY = 32;
+
     /** One release's rehearsal. */
     private static final class Run {
         final Release release;
@@ -52,7 +57,9 @@ public final class ReleaseRehearsal {
         final Map<Homes, Placement> placements = new HashMap<>();
 
         List<Request> reads = List.of();
-        /** For half of the groups, in a pass that is {@link #mixed}. */
+        List<Inquiry> inquiries = List.of();
+        int inquired;
+        /** For one of the groups, in a pass that is {@link #mixed}. */
         final Map<Homes, Placement> oddPlacements = new HashMap<>();
 
         boolean mixed;
@@ -88,11 +95,14 @@ public final class ReleaseRehearsal {
         this.context = new LaneContext(
                 new LoadedCatalogs(),
                 new LoadedCatalogs(),
+                new AtomicInteger(),
                 new Reuse(reads.store, results),
                 new Watchdog(node),
                 new RecentReads(node),
                 new Counters(),
                 ServiceLog.SILENT);
+        Cursor cursor = reads.store.cursor();
+        reads.frames.avoid(frame -> expectsSwitch(node.now()) && SwitchWatch.isAmidSwitch(reads, cursor, frame));
     }
 
     /** Without a lane it only loads. */
@@ -198,6 +208,10 @@ public final class ReleaseRehearsal {
         current.mixed = !current.mixed;
         current.reads =
                 current.mixed ? sample.subList(Math.max(0, sample.size() - MIXED_READS), sample.size()) : sample;
+        current.inquiries = reads.context.recent().inquiries();
+        // The JVM discards a method at the first read that stops inside it, so they stop at another group each time.
+        List<Integer> groups = node.topology().groupNumbers();
+        context.oddGroup().set(groups.get(node.host().random().nextInt(groups.size())));
         current.oddPlacements.clear();
         current.next = 0;
         current.placements.clear();
@@ -233,14 +247,22 @@ public final class ReleaseRehearsal {
         beganAt = node.now();
         beganCpuMicros = lane.lane().thread().cpuMicros();
         for (int i = unanswered; i > 0; i--) {
-            Work work = new Work.Read(current.reads.get(current.next++ % current.reads.size()));
             lane.post(new OpenRead(
-                    work,
+                    nextWork(current),
                     Task.Sender.PEER,
                     beganAt,
                     beganAt + READ_MICROS,
                     outcome -> lane.toReplica(() -> answered(current, lane, outcome))));
         }
+    }
+
+    private Work nextWork(Run current) {
+        int place = current.next++;
+        return place % READS_PER_INQUIRY == READS_PER_INQUIRY - 1 && !current.inquiries.isEmpty()
+                ? current.inquiries
+                        .get(current.inquired++ % current.inquiries.size())
+                        .at(reads.frames.stable())
+                : new Work.Read(current.reads.get(place % current.reads.size()));
     }
 
     private void answered(Run current, Intake lane, Outcome outcome) {

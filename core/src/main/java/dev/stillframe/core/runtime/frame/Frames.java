@@ -10,6 +10,7 @@ import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,7 @@ public final class Frames {
     private final List<Sought> sought = new ArrayList<>();
     private final List<WaitingRead> waiting = new ArrayList<>();
     private Cover cover = Cover.NONE;
+    private LongPredicate amidSwitch = _ -> false;
     private long coverVersion = -1;
     private boolean fed;
     private boolean stableIsInStore;
@@ -101,6 +103,11 @@ public final class Frames {
         this.lateReads = new LateReads(node.timers());
         this.wallLeadMicros = wallLead(node.now());
         this.leastWallLead = new RecentLeast(stalenessMicros, wallLeadMicros, node.now());
+    }
+
+    /** The replica's thread: names the frames at which only some groups run a new release, so that reads keep to one from before. */
+    public void avoid(LongPredicate framesAmidSwitch) {
+        amidSwitch = framesAmidSwitch;
     }
 
     /** Any thread. A call whose frame is not chosen here must pass this too. */
@@ -363,7 +370,7 @@ public final class Frames {
             straggling = !ahead.includes(cover.all()) && ahead.tokensUpTo() < prompt;
             view = new View(
                     stable, ahead, cover, horizon.anchors, wallLeadMicros, leastWallLead.get(), clockOffset, jumpedAt);
-            refuge.note(stable, stableIsInStore && stable.includes(cover.all()));
+            refuge.note(stable, stableIsInStore && stable.includes(cover.all()) && !amidSwitch.test(stable.frame()));
         }
     }
 

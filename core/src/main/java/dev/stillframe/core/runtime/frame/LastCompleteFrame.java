@@ -4,7 +4,7 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.runtime.node.Node;
 
 /**
- * A reader's last frame that was <em>whole</em>: in order for all groups, and in its store. The stable frame moves on
+ * A reader's last frame that was <em>whole</em>: in order for all groups, in its store, and not amid a switch of releases. The stable frame moves on
  * without a late group, and every read that touches that group would then fetch from it, wait and run again, just when it
  * is short of time. So reads keep to the whole frame for most of the staleness limit. They are judged as any others are.
  */
