@@ -92,6 +92,27 @@ final class HealthBugs {
                     "SlowTimekeepersTest",
                     "norIfItsNodesAreItsOwnAndOneIsATimekeeper"),
             bug(
+                    "timekeepers are left for a moment's slowness",
+                    "runtime/frame/EraSearch",
+                    "node.now() - distantSince >= DISTANT_FOR_MICROS",
+                    "distant",
+                    POOR_LINKS,
+                    "timekeepersThatAreSlowForAMomentStay"),
+            bug(
+                    "nodes that fall ill together delay the next demotion",
+                    "runtime/health/Verdicts",
+                    "!fellIllTogether",
+                    "process >= 0",
+                    "dev.stillframe.core.runtime.health.VerdictsTest",
+                    "nodesThatFallIllTogetherDoNotDelayTheNextDemotion"),
+            bug(
+                    "a crowd of reads takes fetched rows in the place of its feed's",
+                    "reads/fetch/HeldBatches",
+                    "line.size() > FEW",
+                    "line.size() < 0",
+                    "LateFeedTest",
+                    "soDoesACrowdOfThemThoughAReplicaAnswersSoonerThanTheFeed"),
+            bug(
                     "a lost group is reported as overload",
                     "runtime/frame/Cover",
                     "return all.count() > 1",

@@ -55,6 +55,14 @@ final class RehearsalBugs {
                     "aReadAtAFrameAmidTheSwitchWaitsForALaterOneAndStaysCompiled"),
             new ScriptedBug(
                     new PlantedBug(
+                            "Rehearsal: every read waits out the switch",
+                            "runtime/frame/Frames.java",
+                            "amidSwitch = framesAmidSwitch;",
+                            ""),
+                    "ReleaseRehearsalTest",
+                    "aReadWithNoTokenKeepsToAFrameFromBeforeTheSwitch"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Rehearsal: the switch finds no catalog ready",
                             "reads/read/ReleaseRehearsal.java",
                             "reads.catalogs.expect(current.release);",

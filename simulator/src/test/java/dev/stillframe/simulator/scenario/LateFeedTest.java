@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.simulator.LinkFault;
 import dev.stillframe.simulator.Machine;
@@ -83,6 +84,21 @@ class LateFeedTest {
 
         assertThat(stage.count(Counter.GENERAL_READS_MISSING_ROWS)).isEqualTo(general);
         assertThat(stage.count(Counter.READS_COMPILED)).isGreaterThanOrEqualTo(compiled + 40);
+    }
+
+    @Test
+    void soDoesACrowdOfThemThoughAReplicaAnswersSoonerThanTheFeed() {
+        Stage stage = warmShop();
+        long general = stage.count(Counter.GENERAL_READS_MISSING_ROWS);
+        long fetched = stage.count(Counter.ROWS_FETCHED);
+
+        stage.cluster.network().loseEvery(Tag.BLOCKS);
+        List<Stage.Reply> orders = order(stage, 150);
+        stage.cluster.network().loseEvery(null);
+
+        assertThat(orders).map(order -> stage.await(order).outcome()).containsOnly("0");
+        assertThat(stage.count(Counter.ROWS_FETCHED)).isGreaterThan(fetched);
+        assertThat(stage.count(Counter.GENERAL_READS_MISSING_ROWS)).isEqualTo(general);
     }
 
     @Test

@@ -96,6 +96,21 @@ class PoorLinksTest {
     }
 
     @Test
+    void timekeepersThatAreSlowForAMomentStay() {
+        start(7, 200);
+        long era = gauge(first, "era");
+        Set<Integer> keepers = cluster.nodes(
+                node -> node != first && !cluster.topology().isHeld(node) && gauge(node, "timekeeper") == 1);
+
+        cluster.network().add(LinkFault.lag(keepers, Set.of(first), 60_000));
+        shop.runFor(250);
+        cluster.network().heal();
+        shop.runFor(500);
+
+        assertThat(gauge(first, "era")).isEqualTo(era);
+    }
+
+    @Test
     void anIllNodeStillMakesUpAMajority() {
         start(3, 20);
         cluster.network().add(LinkFault.lag(cluster.nodes(_ -> true), Set.of(first), 80_000));

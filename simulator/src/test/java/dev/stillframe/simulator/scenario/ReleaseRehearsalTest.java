@@ -31,6 +31,9 @@ class ReleaseRehearsalTest {
     private final Machine reader = stage.cluster.machine(READER);
     private final List<Stage.Reply> replies = new ArrayList<>();
 
+    /** Whether some pages have the token of a read at the other reader, which is not busy, and so avoids no frame. */
+    private boolean withTokens;
+
     private static byte[] version(int number, String statement) {
         return TestJars.compile("""
                 @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
@@ -80,7 +83,20 @@ class ReleaseRehearsalTest {
     }
 
     @Test
+    void aReadWithNoTokenKeepsToAFrameFromBeforeTheSwitch() {
+        assertCompiledThroughSwitch();
+
+        assertThat(replies).allMatch(reply -> reply.tookMicros() < 5_000);
+    }
+
+    @Test
     void aReadAtAFrameAmidTheSwitchWaitsForALaterOneAndStaysCompiled() {
+        withTokens = true;
+
+        assertCompiledThroughSwitch();
+    }
+
+    private void assertCompiledThroughSwitch() {
         makeBusy();
         stage.runFor(10);
         long before = generalReads();
@@ -168,7 +184,13 @@ class ReleaseRehearsalTest {
     private void serveUntil(BooleanSupplier condition) {
         for (int left = 30_000; !condition.getAsBoolean(); left--) {
             assertThat(left).isPositive();
-            replies.add(stage.startRead(READER, "front.page", replies.size() % 50));
+            String token = withTokens && replies.size() % 8 == 0 && rehearsed() > 0
+                    ? stage.read(OTHER_READER, "front.page", 0)
+                            .body()
+                            .get("token")
+                            .asText()
+                    : null;
+            replies.add(stage.startRead(READER, "front.page", replies.size() % 50, token));
             stage.runFor(2);
         }
     }

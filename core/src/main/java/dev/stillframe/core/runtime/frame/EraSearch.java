@@ -36,6 +36,9 @@ final class EraSearch {
     /** Timekeepers are distant if rounds take longer than this. */
     private static final long DISTANT_MICROS = 50_000;
 
+    /** For this long, since a busy node answers as late for a moment, and a change of era sends every reader onto cold paths. */
+    private static final long DISTANT_FOR_MICROS = 500_000;
+
     /** How often a leader looks for nearer ones. An era rests this long after a first draw, and four times as long after each further one. */
     private static final long DRAW_MICROS = 4_000_000;
 
@@ -57,6 +60,7 @@ final class EraSearch {
 
     private @Nullable Canvass nearer;
     private long drawAt;
+    private long distantSince = NEVER;
 
     EraSearch(Node node, Horizon horizon, OrderGate gate) {
         this.node = node;
@@ -150,12 +154,13 @@ final class EraSearch {
     }
 
     private boolean wantsNearer() {
-        return register.tripMicros() > DISTANT_MICROS
+        boolean distant = register.tripMicros() > DISTANT_MICROS && !isAnyGroupLate();
+        distantSince = distant ? Math.min(distantSince, node.now()) : NEVER;
+        return node.now() - distantSince >= DISTANT_FOR_MICROS
                 && gate.waitingCount() > 0
                 && !eras.hasRival()
                 && node.now() >= drawAt
-                && hasRested()
-                && !isAnyGroupLate();
+                && hasRested();
     }
 
     private void drawNearer() {

@@ -15,7 +15,10 @@ final class Verdicts {
     /** Between one demotion and the next. */
     static final long GAP_MICROS = 1_000_000;
 
-    /** A demotion that comes this soon after it could have shows trouble that follows the lead. The next must wait four times as long. */
+    /**
+     * A demotion that comes this soon after it could have shows trouble that follows the lead, unless the first of the row is still ill. The
+     * next must wait four times as long.
+     */
     private static final long AT_ONCE_MICROS = 3_000_000;
 
     private static final int MOST_DOUBLINGS = 4;
@@ -35,6 +38,7 @@ final class Verdicts {
     private int doubted;
     private long nextDemotionAt = Long.MIN_VALUE / 2;
     private int demotionsInARow;
+    private int firstInRow;
 
     boolean isIll(int process) {
         Verdict verdict = doubted == 0 ? null : byProcess.get(process);
@@ -55,7 +59,7 @@ final class Verdicts {
         boolean changed = false;
         for (int process : accused) {
             if (!isDoubted(process) && now >= nextDemotionAt) {
-                demote(process, now);
+                demote(process, doubted < minority && accused.contains(firstInRow), now);
                 changed = true;
             }
         }
@@ -80,7 +84,7 @@ final class Verdicts {
         return changed;
     }
 
-    private void demote(int process, long now) {
+    private void demote(int process, boolean fellIllTogether, long now) {
         Verdict last = byProcess.get(process);
         Verdict verdict = new Verdict();
         boolean relapsed = last != null && now < last.trustedAt() + (PROBATION_MICROS << MOST_DOUBLINGS);
@@ -89,7 +93,12 @@ final class Verdicts {
         byProcess.put(process, verdict);
         doubted++;
 
-        demotionsInARow = now < nextDemotionAt + AT_ONCE_MICROS ? Math.min(demotionsInARow + 1, MOST_DOUBLINGS) : 0;
+        if (now >= nextDemotionAt + AT_ONCE_MICROS) {
+            demotionsInARow = 0;
+            firstInRow = process;
+        } else if (!fellIllTogether) {
+            demotionsInARow = Math.min(demotionsInARow + 1, MOST_DOUBLINGS);
+        }
         nextDemotionAt = now + (GAP_MICROS << (2 * demotionsInARow));
     }
 

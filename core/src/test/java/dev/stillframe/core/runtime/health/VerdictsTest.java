@@ -58,6 +58,15 @@ class VerdictsTest {
         assertThat(seconds).containsExactly(0L, 1L, 5L, 21L, 85L);
     }
 
+    @Test
+    void nodesThatFallIllTogetherDoNotDelayTheNextDemotion() {
+        accuseFor(3, 1, 2, 3);
+        assertThat(doubted()).containsExactly(1, 2, 3);
+        accuseFor(5);
+        accuseFor(1, 4);
+        assertThat(verdicts.isIll(4)).isTrue();
+    }
+
     private void accuseFor(int seconds, Integer... accused) {
         for (long until = now + seconds * 1_000_000L; now < until; now += STEP_MICROS) {
             verdicts.review(List.of(accused), minority, now);
