@@ -1,8 +1,7 @@
-import { mismatch } from "./reply-checks.js";
+import { judge } from "./reply-checks.js";
 import {
   type Attempt,
   type Headers,
-  interpret,
   OBEYED,
   type Stream,
   type Transport,
@@ -41,7 +40,7 @@ export class FetchTransport implements Transport {
           timer = setTimeout(giveUp, Math.min(waitMs, end - performance.now()));
         }
       });
-      return mismatch(headers, reply) ?? interpret(false, reply, json);
+      return judge(headers, false, reply, json);
     } catch (error) {
       return stop.signal.aborted
         ? { kind: "lost", code: "deadline", message: `no answer in ${waitMs} ms`, sent: true }

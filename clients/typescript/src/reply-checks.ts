@@ -1,26 +1,54 @@
 // Holds a reply to what its request sent. A proxy may drop some of that, or answer from a cache. Such a reply counts as
 // lost, so the call is tried again.
 
-import type { Attempt, Head, Headers, Lost, Refused, Token } from "./transport.js";
+import {
+  type Attempt,
+  type Head,
+  type Headers,
+  interpret,
+  type Lost,
+  NOT_RUN,
+  type Refused,
+  type Token,
+} from "./transport.js";
 
 const ISSUED = /^[\w-]{32}/;
 const IN_QUERY = /[?&]token=([^&]*)/;
 const TOKEN_CHARS = 8;
 const ADVICE =
-  "A proxy must pass on the query, Idempotency-Key and every Stillframe- header, and must not cache replies";
+  "The nodes must be of release 0.6.0 or later. A proxy must pass on the query, Idempotency-Key and every Stillframe- header, and must not cache replies";
 
 /** Ends its call, since each further try could run the update again. */
 export const RAN_WITHOUT_KEY: Refused = {
   kind: "refused",
   code: "outcome_unknown",
-  message: `the reply is to a call with no idempotency key. ${ADVICE}`,
+  message: `the reply does not repeat the idempotency key. ${ADVICE}`,
   token: undefined,
   status: undefined,
   proxied: false,
 };
 
+/** What a reply comes to. One from the state must repeat its request, unless that is a plain read, which its token is enough to check. */
+export function judge(request: Headers, direct: boolean, head: Head, json: string): Attempt {
+  const told = mismatch(request, head) ?? interpret(direct, head, json);
+  if (head.obeyed !== undefined || told.kind === "lost" || (told.token === undefined && told !== NOT_RUN)) {
+    return told;
+  }
+  if (request["Idempotency-Key"]) {
+    return RAN_WITHOUT_KEY;
+  }
+  return (request["Stillframe-Consistency"]?.toLowerCase() ?? "frame") === "frame"
+    ? told
+    : {
+        kind: "lost",
+        code: "unavailable",
+        message: `the reply does not repeat the consistency. ${ADVICE}`,
+        sent: true,
+      };
+}
+
 /** Undefined unless the reply repeats another consistency, end of a token or idempotency key than the request's. */
-export function mismatch(request: Headers, { obeyed }: Head): Attempt | undefined {
+function mismatch(request: Headers, { obeyed }: Head): Attempt | undefined {
   const key = request["Idempotency-Key"] ?? "";
   const consistency = request["Stillframe-Consistency"]?.toLowerCase() ?? (key ? "fresh" : "frame");
   const asked = `${consistency},${request["Stillframe-Token"]?.trim().slice(-TOKEN_CHARS) ?? ""},${key}`;

@@ -70,6 +70,9 @@ export async function mockNode(t: TestContext, script: Step[], tls?: https.Serve
       node.check(response);
       return;
     }
+    if (request.method === "POST") {
+      response.setHeader("Stillframe-Obeyed", obeyed(request.headers));
+    }
     seen.push({ path: request.url, headers: request.headers, body: await text(request) });
     script[Math.min(seen.length, script.length) - 1]?.(response);
   });
@@ -80,6 +83,12 @@ export async function mockNode(t: TestContext, script: Step[], tls?: https.Serve
   const url = `${tls ? "https" : "http"}://127.0.0.1:${port}`;
   const node: MockNode = { url, seen, nodes, direct: true, check: reply(200, '{"ok":true}'), header, stop };
   return node;
+}
+
+/** What a node repeats of a call that has these headers. */
+export function obeyed(head: http.IncomingHttpHeaders): string {
+  const key = head["idempotency-key"] ?? "";
+  return `${head["stillframe-consistency"] ?? (key ? "fresh" : "frame")},${head["stillframe-token"]?.slice(-8) ?? ""},${key}`;
 }
 
 async function listen(server: http.Server): Promise<number> {

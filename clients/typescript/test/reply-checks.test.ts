@@ -78,6 +78,29 @@ test("an update that ran without its key is not sent again", async (t) => {
   assert.equal(node.seen.length, 1);
 });
 
+test("only a plain read takes a reply that repeats nothing", async (t) => {
+  const bare =
+    (step: Step): Step =>
+    (response) => {
+      response.removeHeader("Stillframe-Obeyed");
+      step(response);
+    };
+  const script = [
+    bare(answer(9, "1")),
+    bare(answer(9, "2")),
+    answer(9, "3"),
+    bare(answer(9, "4")),
+    bare(REJECTED_AT_8),
+  ];
+  const { node, client } = await havingSeenFrame9(t, script);
+
+  assert.equal((await client.read("shop", "get")).result, 1);
+  assert.equal((await client.read("shop", "get", null, { consistency: "fresh" })).result, 3);
+  await assert.rejects(client.update("shop", "put"), { code: "outcome_unknown" });
+  await assert.rejects(client.update("shop", "put"), { code: "outcome_unknown" });
+  assert.equal(node.seen.length, 5);
+});
+
 test("a follower takes only the changes and the page that it asked for", async (t) => {
   const { node, client } = await havingSeenFrame9(t, [
     at(4, 4, { changes: [] }),

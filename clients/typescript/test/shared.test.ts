@@ -7,7 +7,7 @@ import http2 from "node:http2";
 import net from "node:net";
 import { type TestContext, test } from "node:test";
 import { type CallError, StillframeClient } from "../src/index.js";
-import { answer, mockNode, refuse } from "./mock.js";
+import { answer, mockNode, obeyed, refuse } from "./mock.js";
 
 const { NGHTTP2_NO_ERROR, NGHTTP2_REFUSED_STREAM } = http2.constants;
 
@@ -17,8 +17,8 @@ async function listen(t: TestContext, server: net.Server): Promise<number> {
   return (server.address() as net.AddressInfo).port;
 }
 
-function reply(stream: http2.ServerHttp2Stream, result: string): void {
-  stream.respond({ ":status": 200 });
+function reply(stream: http2.ServerHttp2Stream, result: string, head?: http.IncomingHttpHeaders): void {
+  stream.respond({ ":status": 200, ...(head && { "stillframe-obeyed": obeyed(head) }) });
   stream.end(JSON.stringify({ result, frame: "1", token: "t1" }));
 }
 
@@ -162,7 +162,7 @@ test("an address that refuses a ticket gets no more", async (t) => {
 
   const [stream, head] = await retried;
   assert.equal(head["stillframe-ticket"], undefined);
-  reply(stream, "shared");
+  reply(stream, "shared", head);
   assert.equal(await refused.result, "shared");
 });
 

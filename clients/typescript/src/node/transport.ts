@@ -2,11 +2,10 @@ import http from "node:http";
 import https from "node:https";
 import { json as readJson } from "node:stream/consumers";
 import { now } from "../platform.js";
-import { mismatch } from "../reply-checks.js";
+import { judge } from "../reply-checks.js";
 import {
   type Attempt,
   type Head,
-  interpret,
   type Lost,
   MAX_ANSWER_BYTES,
   OBEYED,
@@ -78,7 +77,7 @@ export class NodeTransport implements Transport {
         if (reply.direct === false) {
           this.#tickets.gaveNone(target.origin, reply.head.status, reply.head.isVerdict);
         }
-        return mismatch(headers, reply.head) ?? interpret(reply.direct ?? false, reply.head, reply.json);
+        return judge(headers, reply.direct ?? false, reply.head, reply.json);
       }
       if (sharing && !reply && calls === "update") {
         return { kind: "lost", code: "unavailable", message: "the connection ended with no reply", sent: true };
@@ -118,8 +117,7 @@ export class NodeTransport implements Transport {
     if (reply.kind === "lost") {
       return reply;
     }
-    const head = headOf(reply.response);
-    return mismatch(headers, head) ?? interpret(reply.direct, head, reply.json);
+    return judge(headers, reply.direct, headOf(reply.response), reply.json);
   }
 
   open(url: string, headers: Record<string, string>, body: string, signal: AbortSignal): Promise<Stream> {

@@ -90,6 +90,12 @@ final class Flight {
         if (response.mismatch() != null) {
             return response.mismatch();
         }
+        Attempt told = parse(response);
+        boolean fromState = told.token() != null || told.equals(Attempt.Refused.NOT_RUN);
+        return fromState && response.unconfirmed() != null ? response.unconfirmed() : told;
+    }
+
+    private static Attempt parse(Reply response) {
         try {
             JsonNode tree = Json.envelope(response.body());
             JsonNode error = tree.path("error");

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param isVerdict a node says so of every refusal. Any other failure may be a gateway's, made after the node had acted
  * @param direct whether a node took the request's ticket, so that no other try of it can run
  * @param mismatch what it comes to instead, if it says that it answers some other request
+ * @param unconfirmed what it comes to instead, if it is from the state and yet does not say which request it answers
  */
 record Reply(
         int status,
         String body,
         boolean isVerdict,
         boolean direct,
-        @Nullable Attempt mismatch) {
+        @Nullable Attempt mismatch,
+        @Nullable Attempt unconfirmed) {
     static final int MOST_BYTES = 256 << 20;
 
     private static final int MISDIRECTED = 421;
@@ -29,7 +31,8 @@ record Reply(
                 body,
                 head.containsHeader("Stillframe-Verdict"),
                 direct,
-                obeyed == null ? null : ReplyChecks.mismatch(request.headers(), obeyed.getValue()));
+                obeyed == null ? null : ReplyChecks.mismatch(request.headers(), obeyed.getValue()),
+                obeyed == null ? ReplyChecks.unconfirmed(request.headers()) : null);
     }
 
     /** A node gives no next ticket either for a head that it cannot read, such as one that is too long. */

@@ -19,11 +19,11 @@ final class ReplyChecks {
     private static final int TOKEN_CHARS = 8;
 
     private static final String ADVICE =
-            "A proxy must pass on the query, Idempotency-Key and every Stillframe- header, and must not cache replies";
+            "The nodes must be of release 0.6.0 or later. A proxy must pass on the query, Idempotency-Key and every Stillframe- header, and must not cache replies";
 
     /** Ends its call, since each further try could run the update again. */
     static final Attempt.Refused RAN_WITHOUT_KEY =
-            Attempt.Refused.byClient(Code.OUTCOME_UNKNOWN, "the reply is to a call with no idempotency key. " + ADVICE);
+            Attempt.Refused.byClient(Code.OUTCOME_UNKNOWN, "the reply does not repeat the idempotency key. " + ADVICE);
 
     private ReplyChecks() {}
 
@@ -39,6 +39,16 @@ final class ReplyChecks {
         return !key.isEmpty() && obeyed.matches("[^,]*,[^,]*,")
                 ? RAN_WITHOUT_KEY
                 : new Attempt.Lost(true, false, "the reply is to '" + obeyed + "', not to '" + asked + "'. " + ADVICE);
+    }
+
+    /** What a reply from the state comes to if it repeats nothing. Null for a plain read, which its token is enough to check. */
+    static @Nullable Attempt unconfirmed(HttpHeaders request) {
+        if (request.firstValue("Idempotency-Key").isPresent()) {
+            return RAN_WITHOUT_KEY;
+        }
+        return request.firstValue("Stillframe-Consistency").orElse("frame").equals("frame")
+                ? null
+                : new Attempt.Lost(true, false, "the reply does not repeat the consistency. " + ADVICE);
     }
 
     static Attempt ofRead(Token sent, Attempt reply) {

@@ -71,7 +71,7 @@ class HoldingBackTest {
                 sent++;
                 var exchange = new Exchange();
                 String body = "{\"error\":{\"code\":\"overloaded\",\"reason\":\"" + reason + "\"}}";
-                exchange.reply().complete(new Reply(429, body, true, true, null));
+                exchange.reply().complete(new Reply(429, body, true, true, null, null));
                 return new Flight(exchange, waitMs, () -> {});
             }
 

@@ -11,12 +11,14 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 
 /** A node on loopback that follows a script, and repeats its last step. */
 final class MockNode implements AutoCloseable {
@@ -83,6 +85,10 @@ final class MockNode implements AutoCloseable {
                     check.run(exchange);
                     return;
                 }
+                if (exchange.getRequestMethod().equals("POST")) {
+                    exchange.getResponseHeaders()
+                            .set("Stillframe-Obeyed", obeyed(exchange.getRequestHeaders()::getFirst));
+                }
                 seen.add(new Seen(exchange.getRequestURI().toString(), exchange.getRequestHeaders(), body));
                 script[Math.min(seen.size(), script.length) - 1].run(exchange);
             } catch (InterruptedException closing) {
@@ -90,6 +96,15 @@ final class MockNode implements AutoCloseable {
             }
         });
         server.start();
+    }
+
+    /** What a node repeats of a call that has these headers. */
+    static String obeyed(UnaryOperator<String> header) {
+        String key = Objects.requireNonNullElse(header.apply("idempotency-key"), "");
+        String token = Objects.requireNonNullElse(header.apply("stillframe-token"), "");
+        String consistency =
+                Objects.requireNonNullElse(header.apply("stillframe-consistency"), key.isEmpty() ? "frame" : "fresh");
+        return consistency + "," + token.substring(Math.max(0, token.length() - 8)) + "," + key;
     }
 
     private void bind() throws IOException {

@@ -102,9 +102,32 @@ class ReplyChecksTest {
         assertThat(node.seen).hasSize(1);
     }
 
+    @Test
+    void onlyAPlainReadTakesAReplyThatRepeatsNothing() throws IOException {
+        havingSeenFrame9(
+                bare(answer(9, "1")), bare(answer(9, "2")), answer(9, "3"), bare(answer(9, "4")), bare(reject(9)));
+
+        assertThat(client.read("shop", "get", null, int.class).result()).isEqualTo(1);
+        Options fresh = Options.DEFAULT.withConsistency(Consistency.FRESH);
+        assertThat(client.read("shop", "get", null, int.class, fresh).result()).isEqualTo(3);
+        for (int updates = 0; updates < 2; updates++) {
+            assertThatThrownBy(() -> client.update("shop", "put", null, int.class))
+                    .isInstanceOfSatisfying(
+                            CallException.class, e -> assertThat(e.code()).isEqualTo(Code.OUTCOME_UNKNOWN));
+        }
+        assertThat(node.seen).hasSize(5);
+    }
+
+    private static Step bare(Step reply) {
+        return exchange -> {
+            exchange.getResponseHeaders().remove("Stillframe-Obeyed");
+            reply.run(exchange);
+        };
+    }
+
     private static Step obeying(String obeyed, Step reply) {
         return exchange -> {
-            exchange.getResponseHeaders().add("Stillframe-Obeyed", obeyed);
+            exchange.getResponseHeaders().set("Stillframe-Obeyed", obeyed);
             reply.run(exchange);
         };
     }

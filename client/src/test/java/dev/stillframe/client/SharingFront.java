@@ -34,11 +34,11 @@ final class SharingFront implements AutoCloseable {
 
     record Read(Line line, int id, List<Header> head) {
         void answer(String result) throws IOException {
-            line.answer(id, 200, null, "{\"result\":%s,\"frame\":\"1\",\"token\":\"t1\"}".formatted(result));
+            line.answer(this, 200, null, "{\"result\":%s,\"frame\":\"1\",\"token\":\"t1\"}".formatted(result));
         }
 
         void refuse(int status, String code, String ticket) throws IOException {
-            line.answer(id, status, ticket, "{\"error\":{\"code\":\"%s\",\"message\":\"no\"}}".formatted(code));
+            line.answer(this, status, ticket, "{\"error\":{\"code\":\"%s\",\"message\":\"no\"}}".formatted(code));
         }
 
         String header(String name) {
@@ -142,7 +142,7 @@ final class SharingFront implements AutoCloseable {
                 if (frame.type() == FrameType.HEADERS) {
                     var read = new Read(this, frame.stream(), decoder.decodeHeaders(frame.content()));
                     if ("new".equals(read.header("stillframe-ticket"))) {
-                        answer(read.id(), 200, "line.1", "{}");
+                        answer(read, 200, "line.1", "{}");
                     } else {
                         reads.add(read);
                     }
@@ -153,10 +153,12 @@ final class SharingFront implements AutoCloseable {
         }
 
         /** Its head uses the table of headers, and comes in two frames. Its body comes in two, of which one is padded. */
-        private synchronized void answer(int id, int status, String ticket, String body) throws IOException {
+        private synchronized void answer(Read read, int status, String ticket, String body) throws IOException {
+            int id = read.id();
             var block = new ByteArrayBuffer(64);
             List<Header> fields = new ArrayList<>(
                     List.of(new BasicHeader(":status", status), new BasicHeader("x-id", "of " + id / 4)));
+            fields.add(new BasicHeader("stillframe-obeyed", MockNode.obeyed(read::header)));
             if (status != 200) {
                 fields.add(new BasicHeader("stillframe-verdict", "true"));
             }

@@ -14,7 +14,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,8 @@ final class Forwarder implements AutoCloseable {
     /** All that a node obeys or refuses, but for a ticket, which is good on one connection. */
     private static final Pattern PASSED_HEADERS =
             Pattern.compile("(?i)Stillframe-(?!Ticket$).*|Idempotency-Key|traceparent");
+
+    private static final List<String> RETURNED_HEADERS = List.of("stillframe-verdict", "stillframe-obeyed");
 
     private static final Pattern NOT_PRINTABLE_ASCII = Pattern.compile("[^ -~]+");
     private static final int MAX_BODY_BYTES = 64 << 10;
@@ -89,7 +93,12 @@ final class Forwarder implements AutoCloseable {
                     if (response.statusCode() == UNAVAILABLE) {
                         moveOnFrom(node);
                     }
-                    return new Reply(response.statusCode(), "application/json", answer.readAllBytes());
+                    Map<String, String> told = new HashMap<>();
+                    for (String name : RETURNED_HEADERS) {
+                        response.headers().firstValue(name).ifPresent(value -> told.put(name, value));
+                    }
+                    return new Reply(response.statusCode(), "application/json", answer.readAllBytes())
+                            .withHeaders(told);
                 }
             } catch (IOException e) {
                 moveOnFrom(node);
