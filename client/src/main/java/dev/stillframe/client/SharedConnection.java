@@ -82,13 +82,22 @@ final class SharedConnection implements AutoCloseable {
 
         /** It does not wait, and disturbs no other. */
         void cancel() {
+            if (reply.isDone()) {
+                return; // Every caller comes here as it wakes, and must not queue for the connection's lock.
+            }
             synchronized (SharedConnection.this) {
                 if (streams.containsKey(id)) {
                     silent |= askedNanos != null && System.nanoTime() - askedNanos > Sharing.SILENCE_NANOS;
                     write(FrameType.RST_STREAM, 0, id, ints(H2Error.CANCEL.getCode()));
-                    end(id, null);
+                    end(id);
                 }
             }
+        }
+
+        /** For the reading thread, once it has let go of the lock. */
+        private void deliver() {
+            boolean direct = head != null && ticket != null && ticket.receipt().equals(ticketOf(head));
+            reply.complete(head == null ? null : Reply.to(request, head, body.toString(UTF_8), direct));
         }
     }
 
@@ -113,6 +122,9 @@ final class SharedConnection implements AutoCloseable {
 
     private long firstWindowBytes = FIRST_WINDOW_BYTES;
     private int receivedBytes;
+
+    /** The stream whose reply the last frame has ended. It is the reading thread's. */
+    private @Nullable Stream whole;
 
     /** When the first request left since anything was heard. */
     private @Nullable Long askedNanos;
@@ -243,6 +255,10 @@ final class SharedConnection implements AutoCloseable {
             } else {
                 take(frame);
             }
+            if (whole != null) {
+                whole.deliver();
+                whole = null;
+            }
             if (!ready && frame.type() == (calls == Sharing.Calls.UPDATES ? FrameType.HEADERS : FrameType.SETTINGS)) {
                 ready = true;
                 whenReady.run();
@@ -280,7 +296,7 @@ final class SharedConnection implements AutoCloseable {
         ByteBuffer payload = frame.payload();
         switch (frame.type()) {
             case DATA -> takeBody(frame);
-            case RST_STREAM -> end(frame.stream(), null);
+            case RST_STREAM -> end(frame.stream());
             case SETTINGS -> takeSettings(frame);
             case WINDOW_UPDATE -> windowBytes += frame.stream() == 0 ? payload.getInt() & Integer.MAX_VALUE : 0;
             case PING -> {
@@ -290,7 +306,7 @@ final class SharedConnection implements AutoCloseable {
             }
             case GOAWAY -> {
                 int lastId = payload.getInt() & Integer.MAX_VALUE;
-                streams.keySet().stream().filter(id -> id > lastId).toList().forEach(id -> end(id, null));
+                streams.keySet().stream().filter(id -> id > lastId).toList().forEach(this::end);
                 retire();
             }
             case null, default -> {}
@@ -341,11 +357,7 @@ final class SharedConnection implements AutoCloseable {
 
     private void endIfLast(Stream stream, Frame frame) {
         if (frame.has(FrameFlag.END_STREAM)) {
-            HttpResponse head = stream.head;
-            boolean direct = head != null
-                    && stream.ticket != null
-                    && stream.ticket.receipt().equals(ticketOf(head));
-            end(stream.id, head == null ? null : Reply.to(stream.request, head, stream.body.toString(UTF_8), direct));
+            whole = remove(stream.id);
         }
     }
 
@@ -354,14 +366,20 @@ final class SharedConnection implements AutoCloseable {
         return ticket == null ? null : ticket.getValue();
     }
 
-    private void end(int id, @Nullable Reply reply) {
-        Stream stream = streams.remove(id);
+    /** Ends a stream with no reply. */
+    private void end(int id) {
+        Stream stream = remove(id);
         if (stream != null) {
-            stream.reply.complete(reply);
-            if (retired) {
-                retire();
-            }
+            stream.reply.complete(null);
         }
+    }
+
+    private @Nullable Stream remove(int id) {
+        Stream stream = streams.remove(id);
+        if (retired) {
+            retire();
+        }
+        return stream;
     }
 
     /** Takes no more calls, and closes after the last. */
