@@ -117,6 +117,8 @@ final class NodeLoop {
     private boolean alone;
     private boolean listening;
     private boolean stopping;
+    private boolean departing;
+    private boolean departed;
     private boolean restarting;
     private boolean leaving;
     private boolean removed;
@@ -342,13 +344,17 @@ final class NodeLoop {
         owner.take();
         loop.handTo(Thread.currentThread());
         tasked = true;
-        while (!stopping || !lanes.haveStopped()) {
+        while (!departed) {
+            if (stopping && !departing && lanes.haveStopped()) {
+                if (removed) {
+                    Halt.removed();
+                }
+                departing = true;
+                loop.execute(() -> Halt.onFailure(() -> replicas.depart(() -> departed = true)));
+            }
             if (!step()) {
                 return false;
             }
-        }
-        if (removed) {
-            Halt.removed();
         }
         stopped.countDown();
         return true;

@@ -236,7 +236,7 @@ final class ReplicaProcess implements NodeHost {
     void drain() {
         if (!draining) {
             draining = true;
-            post(_ -> replicas.drain(() -> after(0, machine::kill)));
+            post(_ -> replicas.drain(() -> post(_ -> replicas.depart(() -> after(0, machine::kill)))));
         }
     }
 

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,6 +86,7 @@ public final class NodeReplicas {
     private long slowFolderUntil = Long.MIN_VALUE;
     private boolean awake;
     private @Nullable Draining draining;
+    private @Nullable Runnable departed;
 
     private NodeReplicas(Settings settings, NodeHost nodeHost) throws IOException {
         this.nodeHost = nodeHost;
@@ -250,6 +252,22 @@ public final class NodeReplicas {
         forEach(life -> life.run(replica -> replica.drain(() -> left.remove(life))));
     }
 
+    /** Ends a planned stop, once the node has no call left that its groups could serve. Then the process may exit. */
+    public void depart(Runnable done) {
+        departed = done;
+        forEach(life -> life.run(Replica::depart));
+    }
+
+    private void finishDeparting() {
+        Runnable done = departed;
+        if (done != null
+                && Stream.concat(Stream.of(own), held.stream())
+                        .allMatch(life -> !life.isRunning() || life.replica().mayExit())) {
+            departed = null;
+            done.run();
+        }
+    }
+
     /**
      * Gives a turn to each seat that has had an event, or whose time has come. Call it after any events, and after the returned
      * number of microseconds at the latest.
@@ -276,6 +294,7 @@ public final class NodeReplicas {
             done.run();
         }
         flushIfDue();
+        finishDeparting();
         awake = false;
         long ownMicros = timers.untilNextTurn();
         return Math.max(0, health.nextTurnBy(Math.clamp(dueAt, now(), now() + ownMicros)) - now());

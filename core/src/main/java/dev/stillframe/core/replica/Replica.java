@@ -470,6 +470,17 @@ public final class Replica {
         drainUntil = node.now() + LONGEST_DRAIN_MICROS;
     }
 
+    /** Ends a planned stop: leaves its vote to its next start. */
+    void depart() {
+        if (voter != null) {
+            voter.replication.raft.depart();
+        }
+    }
+
+    boolean mayExit() {
+        return voter == null || voter.replication.raft.mayExit();
+    }
+
     /** An operator's override: lets a bare majority of replicas that have not joined elect this one, and consents to what that loses. */
     public void forceElection() {
         voter().replication.raft.forceElection();

@@ -14,6 +14,7 @@ public enum Fault {
     OUTAGE_ON_ACK,
     PAUSE,
     GROUP_PAUSE,
+    /** A clean stop, at times while the group has no other replica to spare. */
     DRAIN,
     ISOLATION,
     /** A group's replicas are cut into two sides, which both still hear other groups. */
@@ -33,7 +34,7 @@ public enum Fault {
     EMPTY_DISK,
     ROLLED_BACK_DISK,
     CORRUPT_DISK,
-    /** A bare majority commits. Then some of it loses its disks, and meets only the replicas that were left behind. */
+    /** A bare majority commits. Then some of it loses its disks, or gets back those of a clean stop, and meets only the replicas that were left behind. */
     AMBUSH,
     /** A replica runs code that computes some updates differently, until its next start. */
     DIVERGED_CODE,

@@ -14,6 +14,7 @@ import dev.stillframe.simulator.PoorLinks;
 import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.simulator.run.DiskDamage.Kind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 final class Nemesis implements Observer {
     private static final int MOST_DRIFT_PPM = 200;
     private static final long COARSE_MS = 100;
+    private static final long AMBUSH_STEP_MICROS = 400_000;
     private static final long DAY_MS = 86_400_000;
 
     private final SimulatedCluster cluster;
@@ -36,6 +38,7 @@ final class Nemesis implements Observer {
     private final LostMachines lost;
     private final Suspensions suspensions;
     private final List<Circumstance> gains = new ArrayList<>();
+    private final Set<Machine> copiedAtStop = new HashSet<>();
     private Consumer<Machine> onWake = _ -> {};
     private boolean outageOnAck;
     private boolean coarsening;
@@ -112,6 +115,9 @@ final class Nemesis implements Observer {
 
     @Override
     public void stopping(Machine machine) {
+        if (copiedAtStop.remove(machine)) {
+            damage.backUp(machine);
+        }
         if (machine.holder().equals(machine) && !lost.isAway(machine)) {
             restartLater(machine);
         }
@@ -156,7 +162,12 @@ final class Nemesis implements Observer {
             case GROUP_PAUSE -> pause(members);
             case STANDSTILL -> pause(cluster.machines());
             case LOST_MACHINE -> lost.lose(victim);
-            case DRAIN -> victim.drain();
+            case DRAIN -> {
+                if (dice.chance(0.5)) {
+                    cutOffAMinorityBeside(victim, members);
+                }
+                victim.drain();
+            }
             case ZONE_LOSS -> loseZoneOf(victim);
             case ISOLATION -> impose(LinkFault.cut(nodes(List.of(victim)), cluster.nodes(_ -> true)));
             case GROUP_SPLIT -> impose(cutWithin(members, dice.some(members, dice.between(1, members.size() / 2 + 1))));
@@ -298,6 +309,13 @@ final class Nemesis implements Observer {
         return groups.get((groups.indexOf(group) + 1) % groups.size());
     }
 
+    /** The group then needs the victim's vote. */
+    private void cutOffAMinorityBeside(Machine victim, List<Machine> members) {
+        List<Machine> others =
+                members.stream().filter(each -> !each.equals(victim)).toList();
+        impose(cutWithin(members, dice.some(others, (members.size() - 1) / 2)), dice.duration(2_000, 5_000));
+    }
+
     private void ambush(List<Machine> members) {
         int minority = (members.size() - 1) / 2;
         List<Machine> shuffled = dice.some(members, members.size());
@@ -305,6 +323,26 @@ final class Nemesis implements Observer {
         List<Machine> forgetful = shuffled.subList(minority, 2 * minority);
         List<Machine> witnesses = shuffled.subList(2 * minority, members.size());
         forgetful.forEach(damage::backUp);
+        if (dice.chance(0.5)) {
+            spring(members, behind, forgetful, witnesses);
+            return;
+        }
+        // The disks go back to a clean stop, whose baton may be spent, or held by a replica that is left behind.
+        coverage.add("clean_stops_ambushed", forgetful.size());
+        forgetful.stream().filter(Machine::isUp).forEach(machine -> copiedAtStop.add(machine.holder()));
+        forgetful.forEach(Machine::drain);
+        boolean claims = dice.chance(0.5);
+        after(AMBUSH_STEP_MICROS, () -> {
+            forgetful.forEach(Machine::start);
+            after(claims ? AMBUSH_STEP_MICROS : 0, () -> {
+                if (!stopped) {
+                    spring(members, behind, forgetful, witnesses);
+                }
+            });
+        });
+    }
+
+    private void spring(List<Machine> members, List<Machine> behind, List<Machine> forgetful, List<Machine> witnesses) {
         LinkFault cut = cutWithin(members, behind);
         cluster.network().add(cut);
         after(dice.duration(100, 1_000), () -> {

@@ -195,8 +195,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "An empty disk votes like any other",
                     "group/consensus/Quorum.java",
-                    "notBlank += standing == Standing.BLANK ? 0 : 1; joined += standing == Standing.JOINED ? 1 : 0;",
-                    "notBlank++; joined += standing == Standing.RETURNED ? 0 : 1;"),
+                    "notBlank += standing == Standing.BLANK ? 0 : 1; remembering += standing.remembers() ? 1 : 0;",
+                    "notBlank++; remembering += standing == Standing.RETURNED ? 0 : 1;"),
             new PlantedBug(
                     "Witnesses: a group on old disks needs none",
                     "across/witness/Vouching.java",
@@ -205,8 +205,13 @@ class PlantedBugsTest {
             new PlantedBug(
                     "A disk that looks whole is trusted",
                     "group/consensus/Quorum.java",
-                    "return joined >= majority();",
+                    "return remembering >= majority();",
                     "return notBlank >= majority();"),
+            new PlantedBug(
+                    "Batons: one is good for many starts",
+                    "group/consensus/HeldBaton.java",
+                    "if (claimant == NONE)",
+                    "if (true)"),
             new PlantedBug(
                     "A vote ignores the candidate's log",
                     "group/consensus/RaftMember.java",

@@ -24,6 +24,7 @@ class ScriptedBugsTest {
                     ArchiveBugs.ALL,
                     AtomicBugs.ALL,
                     AvailabilityBugs.ALL,
+                    BatonBugs.ALL,
                     ChangeBugs.ALL,
                     CompiledBugs.ALL,
                     ControllerBugs.ALL,

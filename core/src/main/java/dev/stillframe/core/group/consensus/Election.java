@@ -83,6 +83,7 @@ final class Election {
         boolean current = message.term() == member.term();
         switch (message) {
             case FromProcess wrapped -> receive(from, wrapped);
+            case BatonMessage passing -> member.batons.receive(from, passing);
             case Append append
             when current -> {
                 if (!shunning.shuns(from)) {

@@ -242,6 +242,7 @@ final class Following implements Role {
         return needsCheckpoint
                 ? "it is catching up from a checkpoint, since the log of " + member.name(leader)
                         + " does not reach back far enough"
-                : "it is catching up with " + member.name(leader) + ", and counts toward no majority until then";
+                : "it is catching up with " + member.name(leader)
+                        + (member.standing().remembers() ? "" : ", and counts toward no majority until then");
     }
 }

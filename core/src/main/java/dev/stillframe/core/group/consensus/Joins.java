@@ -40,7 +40,12 @@ final class Joins {
         own = told;
     }
 
-    /** Only of a process that has joined. */
+    /** This process goes on as one that had joined there. */
+    void resume(LogPosition joined) {
+        own = joined;
+    }
+
+    /** Only of a process that has joined or resumed. */
     LogPosition own() {
         return own;
     }

@@ -40,9 +40,7 @@ final class Leadership implements Role {
         this.firstIndex = member.log.append(member.term(), EMPTY);
         this.markedEpoch = member.epoch();
         this.markIndex = firstIndex;
-        if (member.standing() != Standing.JOINED) {
-            member.expectJoin(member.self, firstIndex);
-        }
+        member.expectJoin(member.self, member.standing(), firstIndex);
     }
 
     /** Takes on the replicas that the group has gained, and lets go of those that it has lost. */
@@ -146,7 +144,7 @@ final class Leadership implements Role {
         }
         if (member.standing() != Standing.JOINED
                 && Math.min(member.commitIndex, member.log.durableIndex()) >= firstIndex) {
-            member.expectJoin(member.self, firstIndex);
+            member.expectJoin(member.self, member.standing(), firstIndex);
             member.join();
         }
     }

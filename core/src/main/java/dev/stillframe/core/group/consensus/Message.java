@@ -11,7 +11,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the replicas of a group say to each other. Any message may be lost, late or repeated. */
-sealed interface Message {
+sealed interface Message
+        permits Message.Append,
+                Message.Ack,
+                Message.Rejection,
+                Message.VoteRequest,
+                Message.Ballot,
+                Message.FromProcess,
+                Message.TakeOver,
+                BatonMessage {
     int APPEND = 0;
     int ACK = 1;
     int REJECTION = 2;
@@ -39,7 +47,7 @@ sealed interface Message {
             case VOTE_REQUEST -> new VoteRequest(term, in.i64(), in.bool(), in.bool(), readNumber(in), readNumber(in));
             case BALLOT -> new Ballot(term, in.i64(), in.oneOf(Standing.ALL), in.bool());
             case TAKE_OVER -> new TakeOver(term);
-            default -> throw new MalformedException("unknown consensus message " + kind);
+            default -> BatonMessage.read(kind, term, in);
         };
     }
 
@@ -155,27 +163,19 @@ sealed interface Message {
         public void write(Encoder out) {
             out.u8(FROM_PROCESS).bool(joined != null);
             if (joined != null) {
-                write(joined, out);
+                joined.write(out);
             }
-            message.write(out.list(joins, FromProcess::write));
-        }
-
-        private static void write(LogPosition position, Encoder out) {
-            out.varint(position.index()).varint(position.term());
+            message.write(out.list(joins, LogPosition::write));
         }
 
         static FromProcess read(Decoder in) {
             var read = new FromProcess(
-                    in.bool() ? position(in) : null, in.list(FromProcess::position), Message.read(in.u8(), in));
+                    in.bool() ? LogPosition.read(in) : null, in.list(LogPosition::read), Message.read(in.u8(), in));
             if (read.joins.size() > Topology.MOST_REPLICAS
                     || read.joins.stream().anyMatch(join -> join.term() > read.term())) {
                 throw new MalformedException("a message names joins that its sender cannot know of");
             }
             return read;
-        }
-
-        private static LogPosition position(Decoder in) {
-            return new LogPosition(readNumber(in), readNumber(in));
         }
     }
 

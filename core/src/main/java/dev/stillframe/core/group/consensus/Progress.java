@@ -36,6 +36,9 @@ final class Progress {
     /** The first entry made after this nonce was heard, if the follower had not joined by then. */
     private long joinIndex = NONE;
 
+    /** Until then it may be claiming a baton, which a join of its own would cancel. */
+    private long claimsUntilMicros;
+
     private boolean welcomed;
 
     private long matchIndex;
@@ -181,14 +184,17 @@ final class Progress {
             nonce = receipt.nonce();
             standing = receipt.standing();
             matchIndex = 0;
-            joinIndex = standing == Standing.JOINED ? NONE : entries.lastIndex() + 1;
+            joinIndex = NONE;
             welcomed = false;
-            if (joinIndex != NONE) {
-                member.expectJoin(replica, joinIndex);
-            }
+            claimsUntilMicros = member.batons.expects(replica) ? member.nowMicros() + Timing.BATON_MICROS : 0;
         }
         if (receipt.standing().compareTo(standing) > 0) {
             standing = receipt.standing();
+        }
+        boolean claims = standing == Standing.RETURNED && member.nowMicros() < claimsUntilMicros;
+        if (joinIndex == NONE && standing != Standing.JOINED && !claims) {
+            joinIndex = entries.lastIndex() + 1;
+            member.expectJoin(replica, standing, joinIndex);
         }
         readiness = receipt.readiness();
         heardMicros = member.nowMicros();

@@ -8,7 +8,7 @@ final class Quorum {
     private final int replicas;
     private int present;
     private int notBlank;
-    private int joined;
+    private int remembering;
 
     Quorum(int replicas) {
         this.replicas = replicas;
@@ -20,16 +20,16 @@ final class Quorum {
         }
         present++;
         notBlank += standing == Standing.BLANK ? 0 : 1;
-        joined += standing == Standing.JOINED ? 1 : 0;
+        remembering += standing.remembers() ? 1 : 0;
     }
 
     boolean isReached() {
         return isAmple() || (isEveryone() && !mayHaveForgotten());
     }
 
-    /** Whether it would be a quorum even if some replica were absent. Any restarted one may have an old disk, so none of those counts. */
+    /** Whether it would be a quorum even if some replica were absent. One that restarted with no baton may have an old disk, so none of those counts. */
     boolean isAmple() {
-        return joined >= majority();
+        return remembering >= majority();
     }
 
     /** Whether a majority of the replicas may be those that are absent or blank, and have committed what none here holds. */
@@ -39,7 +39,7 @@ final class Quorum {
 
     /** Whether such a majority may instead have come back on old copies of its disks, which no replica here could tell. */
     boolean mayHaveGoneBack() {
-        return replicas - joined >= majority();
+        return replicas - remembering >= majority();
     }
 
     boolean isAllBlank() {

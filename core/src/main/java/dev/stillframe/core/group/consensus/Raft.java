@@ -92,7 +92,12 @@ public final class Raft {
         member.readClock();
         Message taken = Message.read(message);
         long committed = member.commitIndex;
-        election.receive(replica, taken);
+        if (taken instanceof Message.FromProcess wrapped) {
+            member.batons.overhear(replica, wrapped);
+        }
+        if (!member.batons.isDeparting()) {
+            election.receive(replica, taken);
+        }
         Invariant.check(member.commitIndex >= committed, "no message undoes a commit");
         Message inner = taken instanceof Message.FromProcess wrapped ? wrapped.message() : taken;
         return !(inner instanceof Message.Ack
@@ -129,7 +134,10 @@ public final class Raft {
     public long turn() {
         owner.check();
         member.readClock();
-        long nextMicros = election.turn();
+        long nextMicros = member.batons.turn();
+        if (!member.batons.isDeparting()) {
+            nextMicros = Math.min(nextMicros, election.turn());
+        }
         Invariant.check(
                 entries.startIndex() <= member.commitIndex && member.commitIndex <= entries.lastIndex(),
                 "the log drops only what is committed, and holds all of that");
@@ -294,6 +302,20 @@ public final class Raft {
         member.abstain(on);
     }
 
+    /** The last step of a clean stop. It takes no more part in its group, and {@linkplain Batons leaves its vote} to its next start. */
+    public void depart() {
+        member.readClock();
+        member.batons.depart();
+        if (member.batons.isDeparting()) {
+            election.standBy();
+        }
+    }
+
+    /** After {@link #depart}: whether its baton is with a peer, or will not be. */
+    public boolean mayExit() {
+        return member.batons.mayExit();
+    }
+
     /**
      * An operator's override for a group without a leader: lets any majority elect one, joined or not. It loses
      * acknowledged entries if only the absent replicas hold them. A leader only takes it as {@linkplain #hasConsent consent}.
@@ -346,7 +368,7 @@ public final class Raft {
 
     /** Hears of a term from outside the group. After a forced election, no replica may remember that it was used. */
     public void hearOfTerm(long term) {
-        if (term > term() && (isLeader() || leader() < 0)) {
+        if (term > term() && (isLeader() || leader() < 0) && !member.batons.isDeparting()) {
             member.readClock();
             election.observeTerm(term);
         }

@@ -23,6 +23,7 @@ final class RaftMember {
     final Budget budget;
     final Raft.Events events;
     final Joins joins;
+    final Batons batons;
     final SlowLeaderTimeout forbearance;
 
     private final Settings settings;
@@ -49,6 +50,7 @@ final class RaftMember {
     boolean hung;
 
     private long nonce;
+    private boolean resumed;
     private boolean joined;
 
     private long nowMicros;
@@ -71,6 +73,7 @@ final class RaftMember {
         this.succession = new Succession(settings.topology(), settings.group());
         this.nonce = drawNonce();
         this.hostMicros = host.monotonicMicros();
+        this.batons = new Batons(this);
     }
 
     /** Some may have no vote yet, or none any more. Those only follow. */
@@ -200,13 +203,28 @@ final class RaftMember {
         if (joined) {
             return Standing.JOINED;
         }
+        if (resumed) {
+            return Standing.RESUMED;
+        }
         return log.vote().blank() ? Standing.BLANK : Standing.RETURNED;
     }
 
     void join() {
+        if (!resumed) {
+            joins.join();
+        }
         joined = true;
-        joins.join();
         log.setVote(log.vote().withBlank(false));
+    }
+
+    /** Goes on as the process that had joined there, unless that has a successor. */
+    void resume(LogPosition position) {
+        Invariant.check(
+                standing() == Standing.RETURNED, "only a process whose disk looks whole resumes, and only once");
+        if (!joins.hasSuccessor(self, position)) {
+            resumed = true;
+            joins.resume(position);
+        }
     }
 
     /** Takes back every acknowledgement, as a start on a damaged disk would. */
@@ -217,17 +235,20 @@ final class RaftMember {
 
     /** Counts as having just been started. */
     void startOver() {
+        resumed = false;
         joined = false;
         nonce = drawNonce();
     }
 
     boolean hasSuccessor() {
-        return joined && joins.hasSuccessor(self, joins.own());
+        return standing().remembers() && joins.hasSuccessor(self, joins.own());
     }
 
-    /** As the leader: a replica's process will have joined once this index is committed. */
-    void expectJoin(int replica, long index) {
-        joins.note(replica, new LogPosition(index, term()));
+    /** As the leader: a replica's process will have joined once this index is committed. One that has resumed succeeds nobody. */
+    void expectJoin(int replica, Standing standing, long index) {
+        if (!standing.remembers()) {
+            joins.note(replica, new LogPosition(index, term()));
+        }
     }
 
     /** Positive if a log that ends so is more up to date than this replica's, and zero if it is the same. */
@@ -281,9 +302,20 @@ final class RaftMember {
         send(replica, message, !(message instanceof Message.Ack));
     }
 
+    void sendToVoters(Message message) {
+        for (int replica = 0; replica < voting(); replica++) {
+            if (replica != self) {
+                send(replica, message);
+            }
+        }
+    }
+
     void send(int replica, Message message, boolean withJoins) {
+        Invariant.check(
+                !batons.isDeparting() || message instanceof BatonMessage,
+                "a replica promises nothing that its baton does not name");
         Message sent = new Message.FromProcess(
-                joined ? joins.own() : null, withJoins ? joins.list(replicas()) : List.of(), message);
+                standing().remembers() ? joins.own() : null, withJoins ? joins.list(replicas()) : List.of(), message);
         sent.write(out.truncate(0));
         events.send(replica, out);
         if (out.size() > KEPT_BUFFER_BYTES) {

@@ -103,6 +103,9 @@ final class Timing {
     /** How long an operator's override waits for a majority. */
     static final long OVERRIDE_MICROS = 10_000_000;
 
+    /** How long a stopping replica tries to leave its baton, and a leader gives its next process to claim it. */
+    static final long BATON_MICROS = 1_000_000;
+
     /** The slowest network that a large entry is expected to cross: 40 MB a second, shared by all followers. */
     static final long BYTES_PER_MICRO = 40;
 

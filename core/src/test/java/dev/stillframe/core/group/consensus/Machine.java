@@ -79,6 +79,24 @@ final class Machine implements Host, Worker, Raft.Events {
         }
     }
 
+    /** Leaves a baton if it can, and then exits. */
+    void stopCleanly(Runnable stopped) {
+        Raft leaving = raft;
+        input(each -> {
+            each.depart();
+            group.after(0, () -> exitWhenItMay(leaving, stopped));
+        });
+    }
+
+    private void exitWhenItMay(Raft leaving, Runnable stopped) {
+        if (raft == leaving && leaving.mayExit()) {
+            kill();
+            stopped.run();
+        } else if (raft == leaving) {
+            group.after(1_000, () -> exitWhenItMay(leaving, stopped));
+        }
+    }
+
     void losePower() {
         stop();
         disk.crash(group.random);

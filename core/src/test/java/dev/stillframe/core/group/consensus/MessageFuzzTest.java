@@ -26,7 +26,10 @@ class MessageFuzzTest {
                         .flatMap(letter -> Stream.of(Message.read(new Decoder(letter.bytes())), letter.message()))
                         .<Class<?>>map(Message::getClass)
                         .distinct())
-                .containsExactlyInAnyOrder(Message.class.getPermittedSubclasses());
+                .containsExactlyInAnyOrder(Stream.of(Message.class, BatonMessage.class)
+                        .flatMap(kinds -> Stream.of(kinds.getPermittedSubclasses()))
+                        .filter(Class::isRecord)
+                        .toArray(Class<?>[]::new));
     }
 
     /** Mangled messages that still parse are lies, which may cost safety, but they must break no invariant of the code. */
@@ -59,6 +62,8 @@ class MessageFuzzTest {
         group.heal();
         group.machine(0).handOver();
         group.work(100);
+        group.machine(2).stopCleanly(group.machine(2)::start);
+        group.work(50);
         return group;
     }
 

@@ -59,7 +59,7 @@ class RandomFaultsTest {
             int paceMillis = 10 << random.nextInt(6);
             int kinds = random.ints(2).reduce(0, (some, more) -> some | more);
             for (int step = 0; step < 200; step++) {
-                int kind = random.nextInt(21);
+                int kind = random.nextInt(25);
                 if ((kinds >> kind & 1) == 1) {
                     strike(kind, random.nextInt(3) == 0 ? group.leader().orElseGet(this::anyone) : anyone());
                 }
@@ -73,6 +73,8 @@ class RandomFaultsTest {
                 }
                 damaged.removeIf(each -> each.isUp() && each.raft.joined());
             }
+            // Until the last clean stop has ended.
+            group.run(2_000);
             calm();
             group.millisToCommit();
             group.runUntil(group::isSettled);
@@ -107,6 +109,12 @@ class RandomFaultsTest {
                     int ill = random.nextInt(1 << size);
                     group.machines.stream().filter(_ -> random.nextInt(4) > 0).forEach(each -> each.thinksIll = ill);
                 }
+                case 20, 21, 22 ->
+                    victim.stopCleanly(() -> backups.get(victim.index).add(victim.backUp()));
+                case 23 ->
+                    damage(
+                            victim,
+                            () -> victim.rollBack(backups.get(victim.index).getLast()));
                 default -> victim.input(raft -> raft.linkDown(random.nextInt(size)));
             }
         }

@@ -1,0 +1,26 @@
+package dev.stillframe.core.group.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.group.consensus.BatonModel.Design;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** {@code -DmoreStops=1} explores one more clean stop. See journal/clean-restarts.md. */
+class BatonModelTest {
+    @ParameterizedTest
+    @CsvSource({"3, 4", "4, 2", "5, 2", "7, 2"})
+    void noOrderOfEventsLosesAnEntry(int replicas, int stops) {
+        var verdict = BatonModel.check(Design.BUILT, replicas, stops + Integer.getInteger("moreStops", 0));
+
+        assertThat(verdict.loss()).isEmpty();
+        assertThat(verdict.states()).isGreaterThan(1_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "BUILT")
+    void eachRuleIsNeeded(Design without) {
+        assertThat(BatonModel.check(without, 5, 2).loss()).isNotEmpty();
+    }
+}
