@@ -32,6 +32,7 @@ If A drew anew whenever B had, it would need another row each time, and would st
 A runs, B has restarted, and C is silent. In one history C is dead, and B's disk is sound. In another, B and C acknowledged an update that A never heard of,
 C is cut off, and B's disk is an old copy, which P1 allows. A and B see the same in both, so to serve in the first is to lose that update in the second.
 It does not help if A was the last leader that it knows of, since B and C may have held an election. Only a bound on time could rule that out.
+After a clean stop, B can leave A [a record that tells the two apart](clean-restarts.md), so this remains only for crashes.
 
 ## 134: a proof of an older format accepts the smallest majority
 

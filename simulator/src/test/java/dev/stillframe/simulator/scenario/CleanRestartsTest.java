@@ -67,7 +67,9 @@ class CleanRestartsTest {
         LinkFault cut = isolate(remembers);
         stop(restarted);
         Map<Machine, MemoryDisk> copies = new LinkedHashMap<>();
-        restarted.housemates().forEach(each -> copies.put(each, each.drive().disk().copy()));
+        restarted
+                .housemates()
+                .forEach(each -> copies.put(each, each.drive().disk().copy()));
         restarted.holder().start();
         stage.runFor(3_000);
         put(restarted, "resumed");
@@ -108,10 +110,12 @@ class CleanRestartsTest {
     }
 
     private void put(Machine through, String text) {
-        assertThat(stage.update(through.node(), "price.put", "'" + text + "'").code()).isEqualTo("ok");
+        assertThat(stage.update(through.node(), "price.put", "'" + text + "'").code())
+                .isEqualTo("ok");
     }
 
     private String get(Machine through) {
-        return stage.read(through.node(), "price.get", "{}", Consistency.FRESH, false).outcome();
+        return stage.read(through.node(), "price.get", "{}", Consistency.FRESH, false)
+                .outcome();
     }
 }

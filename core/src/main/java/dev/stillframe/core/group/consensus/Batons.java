@@ -1,13 +1,13 @@
 package dev.stillframe.core.group.consensus;
 
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.group.consensus.Message.FromProcess;
 import dev.stillframe.core.group.consensus.BatonMessage.Claim;
 import dev.stillframe.core.group.consensus.BatonMessage.Deposit;
 import dev.stillframe.core.group.consensus.BatonMessage.Farewell;
 import dev.stillframe.core.group.consensus.BatonMessage.Grant;
 import dev.stillframe.core.group.consensus.BatonMessage.Kept;
 import dev.stillframe.core.group.consensus.BatonMessage.Offer;
+import dev.stillframe.core.group.consensus.Message.FromProcess;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

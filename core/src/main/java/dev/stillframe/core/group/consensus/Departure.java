@@ -52,7 +52,7 @@ final class Departure {
     /** @param last whether every other voter has said farewell, so that none is left to ask */
     boolean isOver(boolean last) {
         boolean stored = member.log.isVoteDurable() && member.log.durableIndex() >= member.entries.lastIndex();
-        return (kept && stored) || (last && announced) || waitedMicros() >= Timing.BATON_MICROS;
+        return (kept && stored) || (last && announced) || waitedMicros() >= member.batonMicros();
     }
 
     private long waitedMicros() {

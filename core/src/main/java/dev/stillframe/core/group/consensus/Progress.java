@@ -186,7 +186,7 @@ final class Progress {
             matchIndex = 0;
             joinIndex = NONE;
             welcomed = false;
-            claimsUntilMicros = member.batons.expects(replica) ? member.nowMicros() + Timing.BATON_MICROS : 0;
+            claimsUntilMicros = member.batons.expects(replica) ? member.nowMicros() + member.batonMicros() : 0;
         }
         if (receipt.standing().compareTo(standing) > 0) {
             standing = receipt.standing();

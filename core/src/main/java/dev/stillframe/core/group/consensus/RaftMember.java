@@ -159,6 +159,11 @@ final class RaftMember {
         return Math.min(allowanceMicros() / 4, Timing.CAMPAIGN_MICROS);
     }
 
+    /** How long the passing of a baton is waited for. */
+    long batonMicros() {
+        return Timing.BATON_MICROS + allowanceMicros();
+    }
+
     /** Whether its own turns have been very late in the last few seconds. */
     private boolean isStarved() {
         return ownLateness.micros(nowMicros) > Lateness.USUAL_MICROS;
