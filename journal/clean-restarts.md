@@ -56,7 +56,9 @@ the holder's disk would last, and is the second design above. Two such disks fro
 
 ## What was checked
 
-CHECKED
+`CleanRestartTest` and `CleanRestartsTest` have a story for each rule, and each of 13 planted bugs fails one (`-Dplanted='Batons.*'`). In random and market seeds,
+half of the clean stops come while a minority is cut off, and half of the ambushes put back the disks of a clean stop. `cluster-looks-after-itself` plays a lost zone,
+two dead machines and a restart between them on real processes.
 
 ## What remains
 
