@@ -45,7 +45,7 @@ final class BatonModel {
      */
     private record Replica(boolean counts, boolean current, int resumes, int superseded, int left, int holds) {
         long rank() {
-            long flags = (counts ? 2 : 0) + (current ? 1 : 0);
+            long flags = (counts ? 2L : 0L) + (current ? 1L : 0L);
             return flags << 32 | (long) resumes << 24 | (long) superseded << 16 | (long) left << 8 | holds;
         }
 
