@@ -28,7 +28,7 @@ class CleanRestartTest {
         for (int turn = 0; turn < 2 * replicas; turn++) {
             int replica = turn % (replicas / 2 + 1);
             stop(replica);
-            group.work(turn % 3 * 1_000);
+            group.work(turn % 3 * 1_000L);
             group.machine(replica).start();
             assertThat(group.millisToCommit()).isLessThan(1_000);
             group.runUntil(group::isSettled);
