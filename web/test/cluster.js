@@ -10,7 +10,15 @@ const ENV = { ...process.env, STILLFRAME_JAVA_OPTS: "-XX:TieredStopAtLevel=1" };
 
 /** @param {string[]} args */
 export function run(...args) {
-  return execFileSync(STILLFRAME, args, { env: ENV, encoding: "utf8", stdio: "pipe" });
+  return feed("", ...args);
+}
+
+/**
+ * @param {string} input
+ * @param {string[]} args
+ */
+export function feed(input, ...args) {
+  return execFileSync(STILLFRAME, args, { env: ENV, encoding: "utf8", stdio: "pipe", input });
 }
 
 /**

@@ -24,7 +24,7 @@ const LOAD_KEY_PREFIX = "stillframe-load-";
 const UPDATES = "/v1/update/";
 const TABLES = "/v1/tables/";
 const OF_JSON = { "Content-Type": "application/json" };
-const OF_CALLS = { deadlineMs: "number", traceparent: "string" } as const;
+const OF_CALLS = { deadlineMs: "number", traceparent: "string", trace: "boolean" } as const;
 const HALF_A_PAIR = /\p{Surrogate}/u;
 
 /** A cluster on loopback needs only its nodes. Any other needs a key and its authority too. */
@@ -48,12 +48,12 @@ export interface CallOptions {
   readonly deadlineMs?: number;
   /** The W3C trace context that the call belongs to. */
   readonly traceparent?: string;
+  readonly trace?: boolean;
 }
 
 export interface ReadOptions extends CallOptions {
   readonly consistency?: "frame" | "fresh" | "replicated";
   readonly proof?: boolean;
-  readonly trace?: boolean;
 }
 
 export interface UpdateOptions extends CallOptions {
@@ -129,7 +129,7 @@ export class Client {
     argument?: unknown,
     options: ReadOptions = {},
   ): Promise<Answer<R>> {
-    requireKnown("a read", options, { ...OF_CALLS, consistency: "string", proof: "boolean", trace: "boolean" });
+    requireKnown("a read", options, { ...OF_CALLS, consistency: "string", proof: "boolean" });
     return this.#call(["read", service, method], stringify(argument), options, {
       "Stillframe-Trace": options.trace ? "true" : undefined,
       "Stillframe-Consistency": options.consistency,
@@ -149,6 +149,7 @@ export class Client {
     }
     return this.#call(["update", service, method], stringify(argument), options, {
       "Idempotency-Key": options.idempotencyKey ?? randomId(),
+      "Stillframe-Trace": options.trace ? "true" : undefined,
     });
   }
 

@@ -34,7 +34,7 @@ test("an option that would be ignored is refused", async (t) => {
   await assert.rejects(client.read("a", "b", {}, loose({ deadlineMS: 5 })), /no option deadlineMS/);
   await assert.rejects(client.read("a", "b", {}, loose({ idempotencyKey: "k" })), /no option idempotencyKey/);
   await assert.rejects(client.read("a", "b", {}, loose({ proof: "false" })), /proof cannot be of the type string/);
-  await assert.rejects(client.update("a", "b", {}, loose({ trace: true })), /no option trace/);
+  await assert.rejects(client.update("a", "b", {}, loose({ proof: true })), /no option proof/);
   assert.throws(() => client.watch("a", "b", {}, loose({ consistency: "fresh" })), /no option consistency/);
   assert.throws(() => new StillframeClient({ nodes: [node.url], ...loose({ ca: "text" }) }), /no option ca/);
   assert.throws(

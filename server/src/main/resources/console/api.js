@@ -12,7 +12,44 @@
  * @property {Record<string, number>} calls
  * @property {Record<string, number>} failures
  * @property {string[]} warnings
+ * @property {Report} [report]
  */
+
+/**
+ * @typedef {object} Report what one node says of its clients' calls
+ * @property {number} started_ms
+ * @property {{name: string, calls: number, total_us: number, failures: Record<string, number>}[]} methods
+ * @property {SlowCall[]} slow
+ */
+
+/**
+ * @typedef {object} SlowCall
+ * @property {number} id
+ * @property {string} name
+ * @property {string} service
+ * @property {number} took_us
+ * @property {number} age_ms
+ * @property {string} caller
+ * @property {string} argument
+ * @property {boolean} repeatable
+ * @property {string} [code]
+ * @property {string} [message]
+ * @property {Sums} [trace]
+ */
+
+/**
+ * @typedef {object} Sums a trace without its tree. Only an update's has `runs`
+ * @property {{service: string, method: string, calls: number, steps: number, rows?: number, self_us?: number}[]} [methods]
+ * @property {boolean} [summed]
+ * @property {number} [runs]
+ * @property {number} [rounds]
+ * @property {number} [steps]
+ * @property {number} [queued_us]
+ * @property {number} [waited_us]
+ */
+
+/** @typedef {{service: string, table: string, key: string[], value: string[], indexes: {name: string, key: string[]}[]}} Table */
+/** @typedef {{shard?: string, key: unknown, value: unknown}} Row */
 
 /** @typedef {{id: string, node: string, reader: boolean, vitals?: Vitals}} Replica */
 /** @typedef {{name: string, shards: string[], nodes: Replica[]}} Group */
@@ -31,7 +68,7 @@
  * @property {string} service
  * @property {string} method
  * @property {string} group
- * @property {number} height
+ * @property {number} [height]
  * @property {string} [replica]
  * @property {number} rows
  * @property {boolean} reused
@@ -42,7 +79,7 @@
  * @property {Call[]} calls
  */
 
-/** @typedef {{result: unknown, heights: Record<string, number>, sub_reads: number, trace: Call}} Traced */
+/** @typedef {{result: unknown, heights: Record<string, number>, sub_reads: number, trace: Call & Sums}} Traced */
 
 const PATIENCE_MS = 10_000;
 
@@ -51,9 +88,10 @@ let key = "";
 
 /** A failure that the node reported. */
 export class Refusal extends Error {
-  /** @param {{code: string, message: string}} error */
-  constructor(error) {
+  /** @param {{error: {code: string, message: string}, trace?: Call & Sums}} reply */
+  constructor({ error, trace }) {
     super(error.message);
+    this.trace = trace;
     this.code = error.code;
   }
 }
@@ -65,8 +103,18 @@ export function useKey(adminKey) {
 
 export const hasKey = () => key !== "";
 
-/** @returns {Promise<Survey>} */
-export const survey = () => request("/v1/survey").then(JSON.parse);
+/** @type {(withCalls: boolean) => Promise<Survey>} */
+export const survey = (withCalls) => request(`/v1/survey${withCalls ? "?calls=1" : ""}`).then(JSON.parse);
+
+/** @returns {Promise<Table[]>} */
+export const tables = () => request("/v1/admin/tables").then((text) => JSON.parse(text).tables);
+
+/** @type {(table: Table, query: object) => Promise<{result: {rows: Row[], next: string | null}, frame: string}>} */
+export const rows = ({ service, table }, query) =>
+  request(`/v1/read/${service}/${encodeURIComponent(`${table}#rows`)}`, JSON.stringify(query)).then(exactly);
+
+/** @param {string} json */
+export const exactly = (json) => JSON.parse(json, keepDigits);
 
 /** @returns {Promise<import("./reads.js").OpenApi>} */
 export const openApi = () => request("/v1/openapi.json").then(JSON.parse);
@@ -74,7 +122,7 @@ export const openApi = () => request("/v1/openapi.json").then(JSON.parse);
 /** @type {(path: string, argument: string) => Promise<Traced>} */
 export async function trace(path, argument) {
   const text = await request(path, argument, { "Stillframe-Trace": "true" });
-  return { ...JSON.parse(text), result: JSON.parse(text, keepDigits).result };
+  return { ...JSON.parse(text), result: exactly(text).result };
 }
 
 /**
@@ -103,7 +151,7 @@ async function request(path, body = null, headers = {}) {
     signal: AbortSignal.timeout(PATIENCE_MS),
   });
   const text = await response.text();
-  if (!response.ok) throw new Refusal(JSON.parse(text).error);
+  if (!response.ok) throw new Refusal(JSON.parse(text));
   return text;
 }
 

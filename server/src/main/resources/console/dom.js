@@ -49,3 +49,18 @@ export function bar(tone, from, to) {
 export function count(value) {
   return value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
 }
+
+/** @param {number} micros */
+export function time(micros) {
+  return micros < 1e6 ? `${(micros / 1e3).toFixed(2)} ms` : `${(micros / 1e6).toFixed(1)} s`;
+}
+
+/**
+ * @param {string[]} titles
+ * @param {Child[][]} lines
+ */
+export function grid(titles, lines) {
+  const head = el("thead", "", el("tr", "", ...titles.map((title) => el("th", "", title))));
+  const body = el("tbody", "", ...lines.map((cells) => el("tr", "", ...cells.map((cell) => el("td", "", cell)))));
+  return el("div", "grid", el("table", "", head, body));
+}

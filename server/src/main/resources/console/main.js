@@ -1,8 +1,11 @@
 import { hasKey, Refusal, survey } from "./api.js";
+import { showCalls } from "./calls.js";
 import { byId, el, show } from "./dom.js";
 import { showGroups } from "./groups.js";
 import { showOverview } from "./overview.js";
+import { currentPage } from "./pages.js";
 import { askForKey, isAsking } from "./signin.js";
+import { loadTables } from "./tables.js";
 import { loadReads } from "./tracer.js";
 
 const PAUSE_MS = 800;
@@ -15,19 +18,27 @@ const page = byId("console", HTMLElement);
 /** The applications' versions when their reads were last listed. */
 let listed = "";
 
+/** The same for their tables. */
+let tabled = "";
+
 async function refresh() {
   const late = setTimeout(showTrouble, LATE_MS);
-  const cluster = await survey().finally(() => clearTimeout(late));
+  const cluster = await survey(currentPage() === "calls").finally(() => clearTimeout(late));
   const applications = Object.entries(cluster.applications).map(([name, version]) => `${name} ${version.slice(0, 8)}`);
   show("applications", ...applications.map((application) => el("span", "chip", application)));
   show("connection", el("span", "dot good", `Live, from ${cluster.node}`));
   showOverview(cluster);
   showGroups(cluster);
+  showCalls(cluster);
   page.hidden = isAsking();
   page.classList.remove("stale");
   if (listed !== applications.join()) {
     await loadReads();
     listed = applications.join();
+  }
+  if (currentPage() === "tables" && tabled !== listed) {
+    await loadTables();
+    tabled = listed;
   }
 }
 

@@ -1,4 +1,4 @@
-import { useKey } from "./api.js";
+import { Refusal, useKey } from "./api.js";
 import { byId, show } from "./dom.js";
 
 const page = byId("console", HTMLElement);
@@ -27,4 +27,21 @@ export function askForKey() {
     };
   });
   return asking;
+}
+
+/**
+ * Makes a request, and asks for the admin key until it is taken.
+ * @template T
+ * @param {() => Promise<T>} request
+ * @returns {Promise<T>}
+ */
+export async function asAdmin(request) {
+  try {
+    return await request();
+  } catch (error) {
+    if (!(error instanceof Refusal && error.code === "unauthorized")) throw error;
+    show("key-problem", error.message);
+    await askForKey();
+    return asAdmin(request);
+  }
 }

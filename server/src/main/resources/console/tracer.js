@@ -2,8 +2,8 @@
 import { openApi, Refusal, trace } from "./api.js";
 import { byId, el, show } from "./dom.js";
 import { readsOf } from "./reads.js";
-import { askForKey } from "./signin.js";
-import { waterfall } from "./waterfall.js";
+import { asAdmin } from "./signin.js";
+import { tree, waterfall } from "./waterfall.js";
 
 const SHARD = "{shard}";
 const choice = byId("read", HTMLSelectElement);
@@ -30,18 +30,26 @@ function choose(given) {
   argument.value = given ?? read?.example ?? "";
 }
 
+/**
+ * @param {string} name
+ * @param {string} called the service or the shard that a client named
+ * @param {string} given
+ */
+export function traceRead(name, called, given) {
+  choice.value = name;
+  choose(given);
+  shard.value = /-(\d+)$/.exec(called)?.[1] ?? "0";
+  void run();
+}
+
 async function run() {
   const read = reads[choice.selectedIndex];
   if (!read) return;
   try {
-    show("trace", ...waterfall(await trace(read.path.replace(SHARD, shard.value), argument.value)));
+    show("trace", ...waterfall(await asAdmin(() => trace(read.path.replace(SHARD, shard.value), argument.value))));
   } catch (error) {
-    if (error instanceof Refusal && error.code === "unauthorized") {
-      show("key-problem", error.message);
-      await askForKey();
-      return run();
-    }
-    show("trace", el("pre", "bad", error instanceof Refusal ? `${error.code}: ${error.message}` : String(error)));
+    const text = error instanceof Refusal ? `${error.code}: ${error.message}` : String(error);
+    show("trace", el("pre", "bad", text), ...(error instanceof Refusal && error.trace ? tree(error.trace) : []));
   }
 }
 

@@ -91,13 +91,13 @@ final class CallCommand implements Callable<Integer> {
     @Option(names = "--proof", description = "Ask for a proof, with DIR/admin.key unless --key-file is given.")
     boolean proof;
 
-    @Option(names = "--trace", description = "Ask for a read's trace.")
+    @Option(names = "--trace", description = "Ask for a trace, which is printed even if the call fails.")
     boolean trace;
 
     @Override
     public Integer call() throws IOException {
-        if (kind == Kind.UPDATE && (proof || trace || consistency == Consistency.REPLICATED)) {
-            throw new ClusterException("--proof, --trace and --consistency replicated are for reads only");
+        if (kind == Kind.UPDATE && (proof || consistency == Consistency.REPLICATED)) {
+            throw new ClusterException("--proof and --consistency replicated are for reads only");
         }
         if (kind == Kind.READ && idempotencyKey != null) {
             throw new ClusterException("--idempotency-key is for updates only");
@@ -129,6 +129,9 @@ final class CallCommand implements Callable<Integer> {
                 tokenFile.keep(answer.path("token").asText());
             }
             if (response.statusCode() != 200) {
+                if (answer.has("trace")) {
+                    Output.answer(response.body());
+                }
                 throw failure(answer.path("error"), tokenFile);
             }
             Output.answer(response.body());

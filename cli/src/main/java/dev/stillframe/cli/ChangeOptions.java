@@ -53,6 +53,9 @@ final class ChangeOptions {
                     ? List.of(new ChangeRun.Line("", completed(withOptions(typed), deletes)))
                             .iterator()
                     : new ChangeFile(in, deletes, change -> completed(change, deletes));
+            if (!lines.hasNext()) {
+                throw new ClusterException("the file has no changes. Did the command that wrote it fail?");
+            }
             return new ChangeRun(calls, dryRun).run(lines) ? 0 : 1;
         }
     }

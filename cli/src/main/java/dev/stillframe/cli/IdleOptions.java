@@ -27,6 +27,7 @@ final class IdleOptions {
             without("replace", "--other-copy --other-copy-lost", "--catch-up"),
             without("rotate certificates", "--latest-keys", "--renamed"),
             with("timers list", "--limit", "--all"),
+            with("top", "--seconds", "--slow"),
             with("upgrade", "--empty --declare-later --wait-s", "--check"));
 
     /** The options that a subcommand takes from the command before it. */

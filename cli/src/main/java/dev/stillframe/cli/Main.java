@@ -44,6 +44,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DeleteCommand.class,
             TypesCommand.class,
             StatusCommand.class,
+            TopCommand.class,
             LogCommand.class,
             BenchCommand.class,
             SimulateCommand.class,

@@ -35,8 +35,8 @@ public record Options(
     }
 
     void requireFit(boolean update) {
-        if (update && (proof || trace || consistency == Consistency.REPLICATED)) {
-            throw new IllegalArgumentException("a proof, a trace and REPLICATED are for reads only");
+        if (update && (proof || consistency == Consistency.REPLICATED)) {
+            throw new IllegalArgumentException("a proof and REPLICATED are for reads only");
         }
         if (!update && idempotencyKey != null) {
             throw new IllegalArgumentException("an idempotency key is for updates only");
@@ -62,7 +62,6 @@ public record Options(
         return new Options(deadline, consistency, idempotencyKey, true, trace, traceparent);
     }
 
-    /** For reads only. */
     public Options withTrace() {
         return new Options(deadline, consistency, idempotencyKey, proof, true, traceparent);
     }

@@ -86,8 +86,7 @@ class StillframeClientTest {
         StillframeClient client = client(node.url());
         Options plain = Options.DEFAULT;
 
-        for (Options ofRead :
-                List.of(plain.withTrace(), plain.withProof(), plain.withConsistency(Consistency.REPLICATED))) {
+        for (Options ofRead : List.of(plain.withProof(), plain.withConsistency(Consistency.REPLICATED))) {
             assertThatThrownBy(() -> client.update("a", "b", null, Object.class, ofRead))
                     .hasMessageContaining("for reads only");
         }

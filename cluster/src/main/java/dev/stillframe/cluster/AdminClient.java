@@ -366,6 +366,10 @@ public final class AdminClient implements AutoCloseable {
         return JSON.readTree(succeed(node, request(node, path), TIMEOUT));
     }
 
+    JsonNode post(int node, String path) throws IOException {
+        return JSON.readTree(succeed(node, request(node, path).POST(BodyPublishers.noBody()), TIMEOUT));
+    }
+
     JsonNode pin(int node, long frame) throws IOException {
         return JSON.readTree(
                 succeed(node, request(node, "/v1/admin/pin?frame=" + frame).POST(BodyPublishers.noBody()), TIMEOUT));

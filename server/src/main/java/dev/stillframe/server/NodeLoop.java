@@ -259,6 +259,7 @@ final class NodeLoop {
                                 lane),
                         replica::tryToParse,
                         thread -> stalls.add(thread, turnNanos)));
+        replica.survey().reportWith(lanes::briefReport);
         replica.rehearsal().playWith(lanes.player(self, access.ownKey()));
         if (settings.isReader()) {
             lanes.rehearseReleases();

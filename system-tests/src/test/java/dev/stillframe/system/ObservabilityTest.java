@@ -17,12 +17,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Traces, the survey, the OpenAPI document and the console's files. The pages themselves are tested in web/. */
+/** Traces, slow calls, rows, the survey, the OpenAPI document and the console's files. The pages themselves are tested in web/. */
 class ObservabilityTest {
     private static final String WALK = "read/cell-0/walk";
     private static final String TWO_HOPS = "{\"calls\": [{\"service\": \"cell-1\", \"keys\": [\"a\"]}]}";
@@ -79,6 +80,87 @@ class ObservabilityTest {
                                 cluster.folder().path())
                         .output())
                 .contains("traceparent");
+    }
+
+    @Test
+    void anUpdateAndAFailingReadHaveTracesOnlyIfTheyAsk() {
+        String[] traced = {"Authorization", tracer, "Stillframe-Trace", "true"};
+        String recording = "{\"key\": \"r\", \"call\": {\"service\": \"cell-1\"}}";
+        JsonNode update =
+                cluster.succeed(0, "update/cell-0/record", recording, traced).body();
+        assertThat(update.at("/trace/runs").asInt()).isGreaterThan(1);
+        assertThat(update.at("/trace/methods/0/method").asText()).isEqualTo("walk");
+
+        assertThat(cluster.call(0, "read/cell-0/spin", "{}", traced)
+                        .body()
+                        .at("/trace/methods/0/steps")
+                        .asLong())
+                .isGreaterThan(1_000_000);
+        assertThat(cluster.call(0, "read/cell-0/spin", "{}").body().has("trace"))
+                .isFalse();
+        assertThat(cluster.call(0, "update/cell-0/id", "{}", "Stillframe-Trace", "true")
+                        .code())
+                .isEqualTo("unauthorized");
+    }
+
+    @Test
+    void topRanksTheMethodsAndKeepsSlowCallsForAdmins() {
+        Path folder = cluster.folder().path();
+        assertThat(cluster.call(1, "read/cell-1/spin", "{}").code()).isEqualTo("over_budget");
+        assertThat(cluster.call(1, "read/cell-1/made_up", "{}").code()).isEqualTo("not_found");
+
+        assertThat(Cli.run("top", "--cluster", folder).output())
+                .containsPattern("cell.spin .* \\d over_budget")
+                .doesNotContain("made_up");
+        assertThat(Cli.run("top", "cell.spin", "--slow", "--cluster", folder).output())
+                .contains("for client", "over_budget: cell-1.spin", "(1 unfinished)");
+        assertThat(cluster.get(1, "/metrics").body())
+                .asString()
+                .contains("stillframe_method_failures_total{code=\"over_budget\",method=\"spin\",service=\"cell\"} 1");
+        for (String path : List.of("/v1/admin/calls", "/v1/admin/tables", "/v1/survey?calls=1")) {
+            assertThat(cluster.get(0, path, "Authorization", tracer).statusCode())
+                    .as(path)
+                    .isEqualTo(403);
+        }
+    }
+
+    @Test
+    void aFileOfChangesIsCheckedFirstAndCanBeRunAgain() throws IOException {
+        Path folder = cluster.folder().path();
+        String line = "{\"shard\": \"cell-7\", \"key\": \"%s\", \"value\": %s}\n";
+        String good = line.formatted("a", "\"1\"") + line.formatted("b", "\"2\"");
+        cluster.succeed(0, "update/cell-7/put", "{\"key\": \"b\", \"value\": \"other\"}");
+
+        assertThat(put(good + line.formatted("c", 3)).complaint()).contains("nothing was changed: line 3: value");
+        assertThat(put(good + good).complaint()).contains("line 3: line 1 changes the same row");
+        assertThat(put(good, "--dry-run").out()).contains("would change 1,", "Would refuse line 2, key \"b\"");
+        Cli first = put(good);
+        assertThat(first.status()).isOne();
+        assertThat(first.out()).contains("Changed 1, found 0", "the row exists, and is \"other\"");
+        assertThat(put(good, "--force").output()).contains("Changed 1, found 1");
+
+        Path rows = Files.writeString(
+                dir.resolve("rows"),
+                Cli.run("rows", "cell.values", "--shard", "cell-7", "--cluster", folder)
+                        .output());
+        assertThat(rows).hasContent(good.replace(" ", ""));
+        assertThat(Cli.run("delete", "cell.values", "--file", rows, "--cluster", folder)
+                        .output())
+                .contains("Changed 2,");
+    }
+
+    private static Cli put(String changes, String... options) throws IOException {
+        Path file = Files.writeString(dir.resolve("changes"), changes);
+        return Cli.run(Stream.concat(
+                        Stream.of(
+                                "put",
+                                "cell.values",
+                                "--file",
+                                file,
+                                "--cluster",
+                                cluster.folder().path()),
+                        Stream.of(options))
+                .toArray());
     }
 
     @Test

@@ -60,7 +60,7 @@ class StrictRequestsTest {
             POST | /v1/read/cell-0/walk                       | {} | stillframe-deadline: 5        | header stillframe-deadline
             POST | /v1/read/cell-0/walk                       | {} | Idempotency-Key: k            | header Idempotency-Key
             POST | /v1/read/cell-0/walk                       | {} | Stillframe-Call: c            | header Stillframe-Call
-            POST | /v1/update/cell-0/id                       | {} | Stillframe-Trace: true        | for reads only
+            POST | /v1/update/cell-0/id                       | {} | Stillframe-Proof: true        | for reads only
             POST | /v1/update/cell-0/id                       | {} | Stillframe-Consistency: replicated | for reads only
             POST | /v1/settle/cell-0/id?wait=1                | {} |                               | no parameter 'wait'
             POST | /v1/watch/cell-0/walk?every=5              | {} |                               | no parameter 'every'
@@ -139,7 +139,7 @@ class StrictRequestsTest {
     @Test
     void theCallCommandRefusesOptionsOfTheOtherKind() {
         Path folder = cluster.folder().path();
-        for (String option : List.of("--trace", "--proof", "--consistency=replicated")) {
+        for (String option : List.of("--proof", "--consistency=replicated")) {
             assertThat(Cli.run("call", "update", "cell-0", "put", PUT, option, "--cluster", folder)
                             .complaint())
                     .contains("for reads only");

@@ -121,7 +121,7 @@ final class Dispatcher {
                 }
             }
             case CONTROL -> protocols.control.receive(from, ControlNote.read(in));
-            case POLL -> node.send(from, vitals());
+            case POLL -> node.send(from, protocols.survey.answer(in, vitals()));
             case VITALS -> protocols.survey.receive(from, Vitals.read(in));
             case PROBE -> node.outbox().routes().receive(from, Probe.read(in, topology));
             case VIA -> pass(from, Via.read(in, topology));

@@ -76,7 +76,8 @@ final class Statuses {
                 Vitals.Count.of(status.serviceCalls()),
                 Vitals.Count.of(failures),
                 status.warnings(),
-                codeRoom);
+                codeRoom,
+                "");
     }
 
     static boolean isReady(Protocols protocols) {

@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,17 @@ public record Reply(
             case UNAVAILABLE -> 503;
             case DEADLINE, OUTCOME_UNKNOWN -> 504;
         };
+    }
+
+    /** Adds to a body that is a JSON object. */
+    public Reply withTrace(@Nullable String trace) {
+        if (trace == null) {
+            return this;
+        }
+        byte[] end = (",\"trace\":" + trace + "}").getBytes(UTF_8);
+        byte[] longer = Arrays.copyOf(body, body.length - 1 + end.length);
+        System.arraycopy(end, 0, longer, body.length - 1, end.length);
+        return new Reply(status, contentType, longer, headers, events);
     }
 
     public Reply withHeaders(Map<String, String> others) {

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** What a node's lanes have seen of its clients' calls. Any thread may record and read. */
 public final class CallStats {
     /** To collect a histogram waits for any lane that is recording, so the replica's thread must leave that to another. */
-    public record Totals(int lanes, List<Histogram> times, Map<ServiceError, Long> errors) {}
+    public record Totals(int lanes, List<Histogram> times, Map<ServiceError, Long> errors, MethodStats methods) {}
 
     /** One way in which calls of one service fail. */
     public record ServiceError(String service, Code code) {}
@@ -19,6 +19,19 @@ public final class CallStats {
     private final Histogram reads = histogram("stillframe_read_seconds", "reads");
     private final Histogram updates = histogram("stillframe_update_seconds", "updates");
     private final Map<ServiceError, LongAdder> errors = new ConcurrentHashMap<>();
+
+    private final MethodStats methods = new MethodStats();
+
+    /** Nobody reads these. They are kept so that a rehearsal runs the code which clients' calls will. */
+    private final MethodStats rehearsed = new MethodStats();
+
+    public MethodStats methods() {
+        return methods;
+    }
+
+    public MethodStats rehearsed() {
+        return rehearsed;
+    }
 
     public void answered(boolean update, long nanos) {
         (update ? updates : reads).observe(nanos / 1e9);
@@ -33,7 +46,7 @@ public final class CallStats {
     Totals totals(int lanes) {
         var counts = new HashMap<ServiceError, Long>();
         errors.forEach((error, count) -> counts.put(error, count.sum()));
-        return new Totals(lanes, List.of(reads, updates), counts);
+        return new Totals(lanes, List.of(reads, updates), counts, methods);
     }
 
     private static Histogram histogram(String name, String calls) {

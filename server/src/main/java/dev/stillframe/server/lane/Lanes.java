@@ -17,6 +17,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,8 @@ public final class Lanes {
             Function<HttpLane, Function<HttpRequest, Route>> routes,
             Function<Request, @Nullable Parsed> parser,
             Consumer<Thread> stuck) {}
+
+    private static final int MOST_SURVEYED_CALLS = 5;
 
     private final Setup setup;
     private final HttpBudget budget;
@@ -122,6 +125,11 @@ public final class Lanes {
 
     public boolean haveStopped() {
         return lanes.stream().allMatch(HttpLane::hasStopped);
+    }
+
+    /** What the console is shown of this node's calls. */
+    public String briefReport() {
+        return new String(stats.methods().report(MOST_SURVEYED_CALLS), StandardCharsets.UTF_8);
     }
 
     public CallStats.Totals calls() {

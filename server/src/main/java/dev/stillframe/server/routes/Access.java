@@ -334,4 +334,9 @@ public final class Access {
     private static Refusal unidentified(String message) {
         return new Refusal(401, Code.UNAUTHORIZED, message);
     }
+
+    @SuppressWarnings("ReferenceEquality") // An operator may give a key the same name.
+    boolean isRehearsal(Principal who) {
+        return who.key() == own;
+    }
 }

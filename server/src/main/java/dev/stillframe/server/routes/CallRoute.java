@@ -19,6 +19,7 @@ import dev.stillframe.server.http.Refusal;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.http.Route;
 import dev.stillframe.server.lane.HttpLane;
+import dev.stillframe.server.lane.MethodStats;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
@@ -97,7 +98,8 @@ final class CallRoute {
             boolean trace,
             Principal who,
             long keyMark,
-            @Nullable TraceContext context) {}
+            @Nullable TraceContext context,
+            MethodStats stats) {}
 
     /** {@code target} is the end of the path: the service, a slash and the method. */
     Route route(Kind kind, String target, Head head) {
@@ -118,10 +120,8 @@ final class CallRoute {
         }
         authorize(who.key(), update, proof, trace);
         // Every update is fresh, so it may ask for that.
-        if (update && (proof || trace || consistency == Consistency.REPLICATED)) {
-            throw bad(
-                    proof ? PROOF : trace ? TRACE : CONSISTENCY,
-                    (proof || trace ? "" : "replicated ") + "is for reads only");
+        if (update && (proof || consistency == Consistency.REPLICATED)) {
+            throw bad(proof ? PROOF : CONSISTENCY, (proof ? "" : "replicated ") + "is for reads only");
         }
         var form = new Form(
                 kind,
@@ -132,7 +132,10 @@ final class CallRoute {
                 trace,
                 who,
                 update ? who.mark() : KeyRights.NO_MARK,
-                context(head.headers(), trace));
+                context(head.headers(), trace),
+                access.isRehearsal(who)
+                        ? lane.stats().rehearsed()
+                        : lane.stats().methods());
         Route route = route(form, particulars);
         // Each call of a trace has a span of its own.
         return form.context() != null
@@ -214,9 +217,11 @@ final class CallRoute {
         Principal who = form.who();
         long arrivedNanos = System.nanoTime();
         Consumer<Response> answered = response -> {
+            long nowNanos = System.nanoTime();
             if (!(response instanceof Failure failure && failure.code() == Code.OVERLOADED)) {
-                lane.stats().answered(request.update(), System.nanoTime() - arrivedNanos);
+                lane.stats().answered(request.update(), nowNanos - arrivedNanos);
             }
+            form.stats().note(request, response, likelyCatalog.get(), arrivedNanos, nowNanos);
             // A read may have waited for the very peer that told of its key's end.
             Reply revoked = !request.update() && who.isRevoked() ? who.refusal() : null;
             done.accept(revoked != null ? revoked : reply(request, who.key(), form.context(), response));
@@ -246,6 +251,9 @@ final class CallRoute {
             reply = reply.withHeaders(Map.of(Obeyed.HEADER, Obeyed.of(request)));
         }
         if (context != null) {
+            // A read's answer has its trace already, where a proof can cover it.
+            boolean lacksTrace = request.trace() && (request.update() || response instanceof Failure);
+            reply = lacksTrace ? reply.withTrace(response.trace()) : reply;
             return Route.adding(Map.of(TRACEPARENT.toString(), context.header(), CACHE_CONTROL, "no-store"), reply);
         }
         // A cache that is set to keep posts would acknowledge an update that never ran.
@@ -292,8 +300,9 @@ final class CallRoute {
             throw Access.forbidden("the key '" + caller.name() + "' has no right to ask for proofs");
         }
         if (trace && !caller.mayAskForProofs()) {
-            throw Access.forbidden("the key '" + caller.name()
-                    + "' has no right to ask for traces, which show what a read called. A key made with --proofs has");
+            throw Access.forbidden(
+                    "the key '" + caller.name()
+                            + "' has no right to ask for traces, which show what a method called. A key made with --proofs has");
         }
     }
 

@@ -25,7 +25,8 @@ import java.util.Objects;
 final class OpenApi {
     private static final List<String> READ_HEADERS =
             List.of("Token", "Deadline", "Consistency", "Proof", "Trace", "Traceparent");
-    private static final List<String> UPDATE_HEADERS = List.of("Token", "Deadline", "IdempotencyKey", "Traceparent");
+    private static final List<String> UPDATE_HEADERS =
+            List.of("Token", "Deadline", "IdempotencyKey", "Trace", "Traceparent");
 
     private final Schemas schemas = new Schemas();
     private final ClientKey caller;

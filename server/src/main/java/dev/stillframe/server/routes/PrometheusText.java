@@ -35,6 +35,7 @@ final class PrometheusText {
         text.addNode(reading);
         text.add(reading, shown);
         text.add(usage);
+        ServiceMetrics.addMethods(text.metrics, reading.calls(), shown);
         ServiceMetrics.addErrors(text.metrics, reading.calls(), shown);
         reading.calls().times().forEach(times -> text.metrics.add(times.collect()));
         for (Reading replica : replicas) {

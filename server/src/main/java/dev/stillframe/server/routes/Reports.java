@@ -145,8 +145,13 @@ public final class Reports {
         forAnybody.reply(() -> new Site(Reports.class.getClassLoader(), "console").file(name), done);
     }
 
-    void survey(boolean admin, Consumer<Reply> done) {
-        replica.run(it -> it.survey().poll());
+    void survey(boolean admin, boolean withReports, Consumer<Reply> done) {
+        replica.run(it -> {
+            if (withReports) {
+                it.survey().wantReports();
+            }
+            it.survey().poll();
+        });
         var _ = loop.schedule(() -> endSurvey(admin, done), SURVEY_WAIT_MS, TimeUnit.MILLISECONDS);
     }
 

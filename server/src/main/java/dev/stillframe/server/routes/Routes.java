@@ -24,6 +24,7 @@ public final class Routes implements Function<HttpRequest, Route> {
     private static final String ADMIN = "/v1/admin/";
     private static final String CONSOLE = "/console/";
 
+    private final HttpLane lane;
     private final Crossing crossing;
     private final Access access;
     private final CallRoute calls;
@@ -34,6 +35,7 @@ public final class Routes implements Function<HttpRequest, Route> {
     private final Health health;
 
     public Routes(Shared shared, HttpLane lane) {
+        this.lane = lane;
         this.crossing = new Crossing(lane, shared.replicaThread);
         this.access = shared.access;
         this.calls = new CallRoute(shared, lane, crossing);
@@ -66,6 +68,9 @@ public final class Routes implements Function<HttpRequest, Route> {
         }
         if (path.equals("/v1/health")) {
             return head.get((_, done) -> done.accept(health.reply()));
+        }
+        if (path.startsWith(SlowCallRoutes.PATH)) {
+            return SlowCallRoutes.route(head, access, lane);
         }
         Route route = report(path, head);
         int deadlineMs = path.startsWith(TableRoutes.PATH) ? TableRoutes.earlyDeadlineMs(head) : 0;
@@ -180,7 +185,11 @@ public final class Routes implements Function<HttpRequest, Route> {
     private Route survey(Head head) {
         access.requireAdminUnlessKeyless(head.headers());
         boolean admin = access.caller(head.headers()).admin();
-        return head.get((_, done) -> reports.survey(admin, done));
+        boolean withReports = head.parameter("calls", 0, 1, 0) == 1;
+        if (withReports) {
+            access.requireAdmin(head.headers());
+        }
+        return head.get((_, done) -> reports.survey(admin, withReports, done));
     }
 
     private Route openApi(Head head) {

@@ -2,6 +2,7 @@ package dev.stillframe.server.routes;
 
 import dev.stillframe.core.replica.ShardFigures;
 import dev.stillframe.server.lane.CallStats;
+import dev.stillframe.server.lane.MethodTally;
 import java.util.function.Predicate;
 
 /** The metrics that say which service is hot, large or failing. No other metric names a service. */
@@ -24,6 +25,19 @@ final class ServiceMetrics {
                         (double) shard.updates());
                 own.gauge("stillframe_service_rows", "about how many rows a shard has", (double) shard.rows());
                 own.gauge("stillframe_service_bytes", "about the heap that they take", (double) shard.bytes());
+            }
+        }
+    }
+
+    static void addMethods(MetricFamilies metrics, CallStats.Totals calls, Predicate<String> shown) {
+        for (MethodTally tally : calls.methods().tallies()) {
+            if (shown.test(tally.service())) {
+                MetricFamilies own = metrics.with("service", tally.service()).with("method", tally.method());
+                own.counter("stillframe_method_calls", "clients' calls to this node", (double) tally.calls());
+                own.counter("stillframe_method_seconds", "their time from arrival to reply", tally.nanos() / 1e9);
+                tally.failures()
+                        .forEach((code, count) -> own.with("code", code.label())
+                                .counter("stillframe_method_failures", "those that failed", (double) count));
             }
         }
     }

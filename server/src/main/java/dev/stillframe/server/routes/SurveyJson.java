@@ -22,11 +22,11 @@ final class SurveyJson {
 
     private SurveyJson() {}
 
-    /** A warning can quote a service's exception, and so its rows. Only the admin is shown their text. */
+    /** A warning can quote a service's exception, and so its rows. Only the admin is shown their text, or a report of calls. */
     static Reply render(ClusterConfig config, String self, Catalog catalog, Map<Integer, Vitals> heard, boolean admin) {
         Map<Integer, Vitals> answers = new HashMap<>(heard);
         answers.replaceAll(
-                (_, vitals) -> admin || vitals.warnings().isEmpty() ? vitals : vitals.withWarnings(WITHHELD));
+                (_, vitals) -> admin ? vitals : vitals.with(vitals.warnings().isEmpty() ? List.of() : WITHHELD, ""));
         return Reply.json(Json.object(out -> {
             out.writeStringField("node", self);
             out.writeObjectFieldStart("applications");
@@ -96,6 +96,10 @@ final class SurveyJson {
         writeCounts("calls", vitals.calls(), out);
         writeCounts("failures", vitals.failures(), out);
         writeStrings("warnings", vitals.warnings(), out);
+        if (!vitals.report().isEmpty()) {
+            out.writeFieldName("report");
+            out.writeRawValue(vitals.report());
+        }
         out.writeEndObject();
     }
 

@@ -47,6 +47,9 @@ final class Call implements Pending<Object>, Awaited {
         /** Of a recursive call's encoded argument, or a walk up a tree would encode that again for every call below. */
         int argumentHash;
 
+        /** What a run took that went over the budget, and so was not charged. */
+        long refusedSteps;
+
         /** The most memory that any of its halted runs has kept. */
         long runBytes;
 

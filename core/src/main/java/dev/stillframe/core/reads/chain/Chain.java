@@ -1,6 +1,5 @@
 package dev.stillframe.core.reads.chain;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.codec.JsonOutput;
 import dev.stillframe.core.group.catalog.Catalog;
@@ -16,7 +15,7 @@ import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Result;
 import dev.stillframe.core.runtime.metrics.Counter;
-import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
@@ -240,8 +239,17 @@ public final class Chain {
         return json;
     }
 
-    public void writeTrace(@Nullable String traceparent, JsonGenerator out) throws IOException {
-        new Trace(host.settings, heights(), first(), out).write(traceparent);
+    /** Its calls so far, as JSON. Null if it has made none. */
+    public @Nullable String trace(@Nullable String traceparent) {
+        Call first = root;
+        if (first == null) {
+            return null;
+        }
+        Heights known = state.hasEnded() && state.refusal() == null ? heights() : new Heights(0);
+        long nowMicros = host.clock.getAsLong();
+        return new String(
+                Json.value(out -> new Trace(host.settings, known, first, nowMicros, out).write(traceparent)),
+                StandardCharsets.UTF_8);
     }
 
     /** How it ended, for a caller that runs elsewhere. */

@@ -163,6 +163,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
             return;
         }
         if (exceeded != null) {
+            open.editNotes().refusedSteps = used;
             tree.log(takeLog());
             chain.refuse(Budget.over(exceeded, host.limits, path()));
         } else if (thrown != null || result != ServiceMethod.HALTED) {

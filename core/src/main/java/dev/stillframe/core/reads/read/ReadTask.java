@@ -23,6 +23,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Json;
+import dev.stillframe.core.runtime.call.MethodSums;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
@@ -362,9 +363,9 @@ final class ReadTask extends Task {
             movedOn = true;
             run();
         } else if (failure != null && code == Code.UNAVAILABLE) {
-            unavailable(failure);
+            unavailable(traced(failure));
         } else if (failure != null && failure.code().isPassing()) {
-            refuse(failure);
+            refuse(traced(failure));
         } else {
             if (token != 0) {
                 mark = ran.requireKept(request.service(), token, TokenMark.of(request.token()));
@@ -392,19 +393,27 @@ final class ReadTask extends Task {
         JsonOutput.Text position =
                 out -> lane.tokens.writeJson(ran.heights(), ran.terms().frame(), 0, mark, out);
         if (failure != null) {
-            return failure.wasThrown() ? failure.at(position) : failure;
+            return traced(failure.wasThrown() ? failure.at(position) : failure);
         }
-        byte[] trace = request.trace() ? Json.value(out -> ran.writeTrace(request.traceparent(), out)) : null;
-        traceDigest = trace != null && request.proof() ? TraceDigest.of(new String(trace, UTF_8)) : null;
-        return new Answer(ran.toJson(out -> {
+        String trace = request.trace() ? ran.trace(request.traceparent()) : null;
+        traceDigest = trace != null && request.proof() ? TraceDigest.of(trace) : null;
+        byte[] json = ran.toJson(out -> {
             position.write(out);
             out.bare(",\"sub_reads\":");
             out.number(ran.subReads());
             if (trace != null) {
                 out.bare(",\"trace\":");
-                out.write(trace);
+                out.write(trace.getBytes(UTF_8));
             }
-        }));
+        });
+        return new Answer(json, trace == null ? null : MethodSums.summaryOf(trace));
+    }
+
+    /** Only the general engine refuses a read as over its budget, so the tree of its calls is there anyway. */
+    private Failure traced(Failure failure) {
+        return chain != null && (request.trace() || failure.code() == Code.OVER_BUDGET)
+                ? failure.withTrace(chain.trace(request.traceparent()))
+                : failure;
     }
 
     /** Sends the last run's response on its way. */
@@ -564,10 +573,12 @@ final class ReadTask extends Task {
         } else {
             late = new Failure(Code.DEADLINE, request.service() + "." + request.method() + " missed its deadline");
         }
-        return late.code() != Code.DEADLINE
-                ? late
-                : new Failure(
-                        Code.DEADLINE, late.message() + " (" + request.describeDeadline(reads.node.limits()) + ")");
+        return traced(
+                late.code() != Code.DEADLINE
+                        ? late
+                        : new Failure(
+                                Code.DEADLINE,
+                                late.message() + " (" + request.describeDeadline(reads.node.limits()) + ")"));
     }
 
     private void holdArgument() throws Refusal {

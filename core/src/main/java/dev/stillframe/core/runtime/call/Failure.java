@@ -19,7 +19,9 @@ public record Failure(
         String message,
         @Nullable String position,
         @Nullable Overload overload,
-        String rejectionCode) implements Response, Result {
+        String rejectionCode,
+        @Nullable String trace)
+        implements Response, Result {
     private static final Code[] CODES = Code.values();
     private static final Overload[] OVERLOADS = Overload.values();
 
@@ -33,6 +35,11 @@ public record Failure(
         if (code != Code.REJECTED && !rejectionCode.isEmpty()) {
             throw new IllegalArgumentException("only a rejection has a service's code");
         }
+    }
+
+    public Failure(
+            Code code, String message, @Nullable String position, @Nullable Overload overload, String rejectionCode) {
+        this(code, message, position, overload, rejectionCode, null);
     }
 
     public Failure(Code code, String message) {
@@ -77,7 +84,12 @@ public record Failure(
 
     /** This failure, with the fields that an answer from the same state would have, each after its comma. */
     public Failure at(JsonOutput.Text fields) {
-        return new Failure(code, message, "{" + Json.text(fields).substring(1) + "}", overload, rejectionCode);
+        return new Failure(code, message, "{" + Json.text(fields).substring(1) + "}", overload, rejectionCode, trace);
+    }
+
+    @Override
+    public Failure withTrace(@Nullable String other) {
+        return new Failure(code, message, position, overload, rejectionCode, other);
     }
 
     /** Whether a service threw this. Its caller may handle it, which is never so with the platform's refusals. */

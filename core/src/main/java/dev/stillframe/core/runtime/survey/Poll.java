@@ -4,13 +4,15 @@ import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.link.LinkMessage;
 import dev.stillframe.core.runtime.link.Tag;
 
-/** Asks a node for its {@link Vitals}. */
-record Poll() implements LinkMessage {
+/** Asks a node for its {@link Vitals}, and perhaps for its report of its clients' calls. */
+record Poll(boolean withReport) implements LinkMessage {
     @Override
     public Tag tag() {
         return Tag.POLL;
     }
 
     @Override
-    public void write(Encoder out) {}
+    public void write(Encoder out) {
+        out.bool(withReport);
+    }
 }

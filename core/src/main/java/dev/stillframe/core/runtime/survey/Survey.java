@@ -1,10 +1,12 @@
 package dev.stillframe.core.runtime.survey;
 
+import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Gathers every node's {@link Vitals}. Only a look or an inquiry starts a round, and watchers share rounds. */
 public final class Survey {
@@ -21,6 +23,8 @@ public final class Survey {
     private final ArrayDeque<Inquiry> inquiries = new ArrayDeque<>();
     private final Map<Integer, Heard> heard = new HashMap<>();
     private long nextRoundAt = Long.MIN_VALUE;
+    private long reportsUntil = Long.MIN_VALUE;
+    private Supplier<String> reporter = () -> "";
 
     public Survey(Node node) {
         this.node = node;
@@ -32,9 +36,23 @@ public final class Survey {
         if (node.now() >= nextRoundAt) {
             nextRoundAt = node.now() + ROUND_MICROS;
             for (int peer : node.topology().nodeNumbers()) {
-                node.send(peer, new Poll());
+                node.send(peer, new Poll(node.now() < reportsUntil));
             }
         }
+    }
+
+    /** Has the next few rounds also ask for {@link Vitals#report}. */
+    public void wantReports() {
+        node.timers().refresh();
+        reportsUntil = node.now() + KEPT_MICROS;
+    }
+
+    public void reportWith(Supplier<String> report) {
+        reporter = report;
+    }
+
+    public Vitals answer(Decoder poll, Vitals own) {
+        return poll.bool() ? own.with(own.warnings(), reporter.get()) : own;
     }
 
     /** Calls back with the {@link #answers} once every node has given a new one, or the rest look dead. */

@@ -14,6 +14,7 @@ import java.util.Map;
  * @param stopped whether it leads a group that a final backup has stopped
  * @param calls by service
  * @param failures by code
+ * @param report the JSON of its clients' calls, for admins. It is empty unless it was asked for, and for a seat with no clients
  */
 public record Vitals(
         long atMicros,
@@ -28,7 +29,8 @@ public record Vitals(
         List<Count> calls,
         List<Count> failures,
         List<String> warnings,
-        CodeRoom codeRoom)
+        CodeRoom codeRoom,
+        String report)
         implements LinkMessage {
 
     /** A total with a name. */
@@ -64,12 +66,26 @@ public record Vitals(
                 in.list(Count::read),
                 in.list(Count::read),
                 in.list(Decoder::string),
-                CodeRoom.read(in));
+                CodeRoom.read(in),
+                in.string());
     }
 
-    public Vitals withWarnings(List<String> others) {
+    public Vitals with(List<String> otherWarnings, String otherReport) {
         return new Vitals(
-                atMicros, role, term, height, lagMs, ready, stopped, reads, updates, calls, failures, others, codeRoom);
+                atMicros,
+                role,
+                term,
+                height,
+                lagMs,
+                ready,
+                stopped,
+                reads,
+                updates,
+                calls,
+                failures,
+                otherWarnings,
+                codeRoom,
+                otherReport);
     }
 
     @Override
@@ -89,5 +105,6 @@ public record Vitals(
         out.varint(reads).varint(updates).list(calls, Count::write).list(failures, Count::write);
         out.list(warnings, (warning, to) -> to.string(warning));
         codeRoom.write(out);
+        out.string(report);
     }
 }

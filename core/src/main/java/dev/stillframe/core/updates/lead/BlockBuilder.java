@@ -57,6 +57,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The block that a leader is filling, and all that is to follow from it. It is made on the replica's thread. */
 public final class BlockBuilder {
+    private static final int MOST_TRACES = 4;
+
     private static final int FULL_BYTES = 1 << 20;
     private static final long FULL_STEPS = 4_000_000;
     private static final long FULL_ADDED_BYTES = 1 << 20;
@@ -100,6 +102,8 @@ public final class BlockBuilder {
 
     /** Of its updates' questions, answers and replies, which it keeps until it is logged. */
     private long keptBytes;
+
+    private int traces;
 
     private int updates;
     private long wantedSeal;
@@ -406,10 +410,10 @@ public final class BlockBuilder {
     }
 
     /** Gives the reply that a receipt holds, once every group has sealed the block that it is of. */
-    public void replay(Ticket ticket, Receipt receipt) {
+    public void replay(Ticket ticket, Receipt receipt, @Nullable String trace) {
         Response response = switch (receipt.result()) {
-            case Failure thrown -> thrown;
-            case Result.Value value -> new Answer(value.bytes());
+            case Failure thrown -> thrown.withTrace(trace);
+            case Result.Value value -> new Answer(value.bytes(), trace);
         };
         long mark = LostTime.markAfter(
                 run.catalog().lost(), ticket.forward().after(), ticket.forward().tokenMark());
@@ -417,6 +421,11 @@ public final class BlockBuilder {
         wantSeal(receipt.stamp());
         keptBytes += receipt.result().size();
         whenLogged(() -> leading.replies().hold(ticket, receipt.stamp(), response, place));
+    }
+
+    /** Counts a trace that nobody has asked for. In a crowd every update is slow, so a block has only a few. */
+    public boolean mayTrace() {
+        return ++traces <= MOST_TRACES;
     }
 
     /** Replies with nothing once this block is certified, which shows that this node still led. */

@@ -16,6 +16,7 @@ import dev.stillframe.core.reads.read.Inquiries;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.MethodSums;
 import dev.stillframe.core.runtime.call.Overload;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.node.Node;
@@ -23,6 +24,7 @@ import dev.stillframe.core.updates.block.Execution;
 import dev.stillframe.core.updates.block.ReadFrame;
 import dev.stillframe.core.updates.block.Task;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,6 +155,20 @@ final class Try {
     /** For the replica's thread. */
     boolean mayAwait(IntPredicate groups) {
         return started.values().stream().anyMatch(asked -> asked.mayAwaitSilentGroup(groups));
+    }
+
+    /** Adds the reads that the update has called itself, each with the steps of its own callees. */
+    void addTo(MethodSums sums) {
+        Comparator<Question> order = Comparator.comparing(Question::toString);
+        Stream.concat(answers.keySet().stream(), outstanding.stream())
+                .sorted(order)
+                .forEach(question -> {
+                    MethodSums.Sum sum = sums.of(catalog.serviceNameOf(question.shard()), question.method());
+                    Conclusion answer = answers.get(question);
+                    sum.calls++;
+                    sum.unfinished += answer == null ? 1 : 0;
+                    sum.steps += answer == null ? 0 : answer.spent().steps();
+                });
     }
 
     boolean hasNoAnswerBut(List<Conclusion> used) {

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.lead;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.LostTime;
@@ -13,6 +14,7 @@ import dev.stillframe.core.reads.read.Inquiries;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Heights;
+import dev.stillframe.core.runtime.call.MethodSums;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Result;
 import dev.stillframe.core.runtime.frame.Verdict;
@@ -25,6 +27,7 @@ import dev.stillframe.core.updates.block.ReadFrame;
 import dev.stillframe.core.updates.block.Task;
 import dev.stillframe.core.updates.block.Transaction;
 import dev.stillframe.core.updates.loan.LoanRun;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -70,6 +73,8 @@ public final class UpdateAttempt {
     private Rounds.@Nullable Path earlier;
     private long earliestMicros;
     private int roundsLostToOthers;
+    private int runs;
+    private long steps;
 
     /** Whether its last attempt left it waiting. */
     private boolean waiting;
@@ -130,6 +135,24 @@ public final class UpdateAttempt {
         // Reuse cx.now() only while retries make progress, or a handler would see a stale time after an outage.
         boolean stuck = current != null && !current.rounds.hasGotOn() && isOld(current);
         return path != null && stuck ? path.untimed() : path;
+    }
+
+    /** Those of its last run. */
+    public long steps() {
+        return steps;
+    }
+
+    /** Its part of a trace. */
+    public void writeTrace(JsonGenerator out) throws IOException {
+        out.writeNumberField("steps", steps);
+        out.writeNumberField("runs", runs);
+        out.writeNumberField("rounds", rounds());
+        out.writeBooleanField("conflicted", hasConflicted());
+        var sums = new MethodSums();
+        if (current != null) {
+            current.addTo(sums);
+        }
+        sums.write(false, out);
     }
 
     public long heldBytes() {
@@ -294,6 +317,8 @@ public final class UpdateAttempt {
             return null;
         }
         used = answers.used;
+        runs++;
+        steps = execution.steps();
         return new Ran(task[0], execution, used, answers.missing);
     }
 

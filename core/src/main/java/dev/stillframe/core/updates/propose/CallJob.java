@@ -3,6 +3,7 @@ package dev.stillframe.core.updates.propose;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.cluster.Limit;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Deployment;
@@ -11,6 +12,7 @@ import dev.stillframe.core.group.run.Arguments;
 import dev.stillframe.core.group.work.Subject;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
+import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.core.runtime.call.Refusal;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
@@ -33,6 +35,7 @@ import dev.stillframe.core.updates.lead.UserKeyBytes;
 import dev.stillframe.core.updates.lead.WriteGate.Writer;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Parsed;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -44,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * way, and so finds the same receipt or the same shard, but adds a {@link Tombstone} where a try would run.
  */
 final class CallJob implements Job {
+    private static final long SLOW_MICROS = 10_000;
+    private static final long SLOW_STEPS = 1_000_000;
+
     private final LeaderContext leading;
     private final Node node;
 
@@ -168,7 +174,8 @@ final class CallJob implements Job {
             return over;
         } catch (Refusal e) {
             trial.letGo();
-            builder.refuse(ticket, e.failure());
+            builder.refuse(
+                    ticket, e.failure().withTrace(trace(builder, e.failure().code())));
             return true;
         }
     }
@@ -269,7 +276,7 @@ final class CallJob implements Job {
                         ready.execution(),
                         builder.add(item, ready.execution()).result());
         userKeys.add(receipt, node.now());
-        builder.replay(ticket, receipt);
+        builder.replay(ticket, receipt, trace(builder, null));
         return true;
     }
 
@@ -390,8 +397,32 @@ final class CallJob implements Job {
                         Code.BAD_REQUEST, "this idempotency key was used for another call of " + request.service());
             }
         }
-        builder.replay(ticket, receipt);
+        builder.replay(ticket, receipt, trace(builder, null));
         return true;
+    }
+
+    /** Null unless the client has asked, or the node that took the call may keep it as slow. */
+    private @Nullable String trace(BlockBuilder builder, @Nullable Code refusal) {
+        long nowMicros = node.now();
+        boolean notable = refusal == Code.OVER_BUDGET
+                || (refusal != Code.OVERLOADED
+                        && (nowMicros - arrivedAt >= SLOW_MICROS || trial.steps() >= SLOW_STEPS));
+        if (!request.trace() && !(notable && builder.mayTrace())) {
+            return null;
+        }
+        byte[] json = Json.object(out -> {
+            if (request.traceparent() != null) {
+                out.writeStringField("traceparent", request.traceparent());
+            }
+            out.writeStringField("service", request.service());
+            out.writeStringField("method", request.method());
+            out.writeStringField("group", Topology.groupName(node.group()));
+            out.writeStringField("replica", node.topology().nodeName(node.self()));
+            out.writeNumberField("queued_us", startedAt - arrivedAt);
+            out.writeNumberField("waited_us", nowMicros - startedAt);
+            trial.writeTrace(out);
+        });
+        return new String(json, StandardCharsets.UTF_8);
     }
 
     private Refusal late() {

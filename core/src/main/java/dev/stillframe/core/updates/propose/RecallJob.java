@@ -78,7 +78,7 @@ record RecallJob(
         for (String shard : shards) {
             Receipt receipt = find(builder, shard, key);
             if (receipt != null && receipt.fingerprint().wasTypedAs(request)) {
-                builder.replay(ticket, receipt);
+                builder.replay(ticket, receipt, null);
                 return true;
             }
             alike |= receipt != null && isAlike(receipt.fingerprint());

@@ -84,7 +84,7 @@ public record Settled(
         };
         return switch (response) {
             case Failure thrown -> thrown.at(position);
-            case Answer result -> new Answer(Json.result(result.json(), position));
+            case Answer result -> new Answer(Json.result(result.json(), position), result.trace());
         };
     }
 }
