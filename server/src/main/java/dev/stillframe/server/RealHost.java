@@ -37,6 +37,7 @@ final class RealHost implements Host {
     private final Path scratchFolder;
     private final Worker logWorker;
     private final Worker bulkWorker;
+    private final Worker keepWorker;
     private final Worker proofWorker;
     private final Worker fillWorker;
     private final Worker hashWorker;
@@ -67,6 +68,7 @@ final class RealHost implements Host {
         this.fillWorker =
                 new ThreadWorker("fill", Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, 3), loop);
         this.pageWorker = new ThreadWorker("pages", PAGE_THREADS, loop);
+        this.keepWorker = new ThreadWorker("keep", loop);
         this.proofWorker = new ThreadWorker("proof", loop);
         this.hashWorker = new ThreadWorker("hash", loop);
         this.serviceWorker = serviceWorker;
@@ -189,6 +191,11 @@ final class RealHost implements Host {
     @Override
     public Worker pageWorker() {
         return pageWorker;
+    }
+
+    @Override
+    public Worker keepWorker() {
+        return keepWorker;
     }
 
     @Override

@@ -38,6 +38,7 @@ final class SimulatedHost implements Host {
     private final RandomGenerator replicaRandom;
     private final Worker logWorker;
     private final Worker bulkWorker;
+    private final Worker keepWorker;
     private final Worker proofWorker;
     private final Worker serviceWorker;
     private final Worker hashWorker;
@@ -57,6 +58,8 @@ final class SimulatedHost implements Host {
         replicaRandom = random.split();
         logWorker = new SimulatedWorker(process, machine, random.split(), LOG_JOB_MICROS);
         bulkWorker = SimulatedWorker.withPages(process, machine, random.split(), BULK_JOB_MICROS);
+        keepWorker = SimulatedWorker.withPages(
+                process, machine, new SplittableRandom(machine.clocks().monotonicMicros()), LOG_JOB_MICROS);
         proofWorker = SimulatedWorker.withoutDisk(process, machine, random.split(), PROOF_JOB_MICROS);
         SplittableRandom ofBlocks = random.split();
         serviceWorker = SimulatedWorker.withoutDisk(process, machine, ofBlocks, SERVICE_JOB_MICROS);
@@ -145,6 +148,11 @@ final class SimulatedHost implements Host {
     @Override
     public Worker bulkWorker() {
         return bulkWorker;
+    }
+
+    @Override
+    public Worker keepWorker() {
+        return keepWorker;
     }
 
     @Override

@@ -203,6 +203,11 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
     }
 
     @Override
+    public Worker keepWorker() {
+        return new Watched(host.keepWorker(), false);
+    }
+
+    @Override
     public Worker proofWorker() {
         return new Watched(host.proofWorker(), false);
     }

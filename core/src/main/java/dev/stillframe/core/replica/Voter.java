@@ -30,7 +30,8 @@ final class Voter {
         this.replication = new Replication(node, jobs, leaders, horizon, frames, recovered);
         this.ledger = replication.ledger;
         this.rows = new OwnRows(ledger, replication::isServing, horizon::isInTouch);
-        this.feedServer = new FeedServer(node, ledger, horizon, replication::isServing);
+        this.feedServer =
+                new FeedServer(node, ledger, new LoggedBlocks(replication.raft), horizon, replication::isServing);
         this.tableServer = new TableServer(node, ledger, replication::isServing);
         this.rowServer = new RowServer(node, ledger, horizon, replication::isServing);
         this.exportServer =

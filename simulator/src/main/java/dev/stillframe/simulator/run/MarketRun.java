@@ -92,6 +92,7 @@ public final class MarketRun {
         if (seed % 4 != 0) {
             cluster.machines().forEach(machine -> machine.processor().rehearseAnyLoad());
         }
+        cluster.observe(new KeptRowsDamage(coverage, seed));
         scene = new MarketScene(cluster, new MarketTruth(), coverage, violations::add);
         deals = new MarketDeals(scene.truth, dice.split());
         zones = Zones.of(plan, cluster, zoneDice, violations::add);

@@ -93,6 +93,7 @@ public final class Run {
         watchers = new Watchers(cluster, coverage, seed, violations::add);
         zones = Zones.of(plan, cluster, zoneDice, violations::add);
         archivists = new Archivists(cluster, seed, coverage, violations::add);
+        cluster.observe(new KeptRowsDamage(coverage, seed));
         cluster.observe(new Observer() {
             @Override
             public void stopping(Machine machine) {

@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.feed;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.reads.kept.GroupFiles;
 import dev.stillframe.core.reads.store.GroupRows;
 import dev.stillframe.core.reads.store.Store;
 import dev.stillframe.core.runtime.metrics.Counter;
@@ -39,6 +40,10 @@ final class Feed {
     /** How long other replicas have to close a gap, before every row of the group is given up. */
     private static final long GAP_MICROS = 300_000;
 
+    /** Few replicas may have the blocks that a reader has missed, and it may be too busy to take them at once. */
+    private static final long RESUMED_GAP_MICROS = 1_500_000;
+
+    private static final long CAUGHT_UP_MICROS = 100_000;
     private static final long NEVER = Long.MAX_VALUE;
 
     final int group;
@@ -53,6 +58,7 @@ final class Feed {
     boolean queued;
 
     private final Node node;
+    private final GroupFiles files;
     private final RelayPlan plan;
     private final Sources sources;
     private final ArrayDeque<Blocks.Block> unapplied = new ArrayDeque<>();
@@ -74,16 +80,38 @@ final class Feed {
     private long renewAt;
     private long resendAt;
 
-    Feed(Node node, Store store, int group) {
+    /** The stamp of the rows that it began with, until it has caught up, and otherwise 0. */
+    private long resumedAt;
+
+    /** Begins with no rows, wherever its source tells it to. */
+    static Feed anew(Node node, Store store, GroupFiles files, int group) {
+        Feed feed = new Feed(node, store, files, group, Topology.NO_NODE);
+        feed.sources.tell(new Subscribe(Subscribe.Kind.START, Subscribe.NO_HEIGHT));
+        return feed;
+    }
+
+    /** Goes on from the rows that were restored, whose next block a replica has just sent. */
+    static Feed resumed(Node node, Store store, GroupFiles files, Resumption resumption, int replica) {
+        Feed feed = new Feed(node, store, files, resumption.group, replica);
+        Header kept = resumption.kept;
+        feed.received = kept;
+        feed.applied = kept;
+        feed.digest = kept.digest();
+        feed.resumedAt = kept.stamp();
+        feed.rows.resumeAt(kept.height(), kept.stamp());
+        return feed;
+    }
+
+    private Feed(Node node, Store store, GroupFiles files, int group, int source) {
         this.node = node;
+        this.files = files;
         this.group = group;
         this.rows = store.group(group);
         this.plan = new RelayPlan(group);
-        this.sources = new Sources(node, group, plan);
+        this.sources = new Sources(node, group, plan, source);
         this.filler = new Filler(node, store, this);
         this.heardAt = node.now();
         this.renewAt = node.now() + RENEW_MICROS;
-        sources.tell(new Subscribe(Subscribe.Kind.START, Subscribe.NO_HEIGHT));
     }
 
     /** The reader that is to pass this group's blocks on to this node and its circle, which may be this one. */
@@ -122,6 +150,14 @@ final class Feed {
         return silentMicros() > IDLE_PATIENCE_MICROS;
     }
 
+    /** Whether it began with kept rows, and has yet to come near its group's seal. */
+    boolean isCatchingUp(long seal) {
+        if (seal > resumedAt && applied != null && applied.stamp() >= seal - CAUGHT_UP_MICROS) {
+            resumedAt = 0;
+        }
+        return resumedAt > 0;
+    }
+
     long unappliedBytes() {
         return unappliedBytes;
     }
@@ -132,6 +168,7 @@ final class Feed {
         }
         filler.reset();
         rows.stop();
+        files.startAt(null);
     }
 
     void receive(int relay, RelayedBlocks message) {
@@ -186,6 +223,7 @@ final class Feed {
         rows.forgetBefore(stamp - node.limits().micros(Limit.SNAPSHOT_WINDOW_MS));
         applied = block.header();
         filler.applied(block);
+        files.applied(block.header(), block.changes());
         unappliedBytes -= block.bytes();
         bytesSinceRenewal += block.bytes();
         if (bytesSinceRenewal >= FeedServer.WINDOW_BYTES / 4) {
@@ -274,7 +312,7 @@ final class Feed {
     /** Notes that what has arrived does not continue the chain, and returns whether nothing has for too long. */
     private boolean isStuck() {
         stuckSince = Math.min(stuckSince, node.now());
-        return node.now() - stuckSince >= GAP_MICROS;
+        return node.now() - stuckSince >= (resumedAt > 0 ? RESUMED_GAP_MICROS : GAP_MICROS);
     }
 
     private void startAt(Header base) {
@@ -292,6 +330,8 @@ final class Feed {
         unapplied.clear();
         unappliedBytes = 0;
         rows.startAt(base.height(), base.stamp());
+        files.startAt(base);
+        resumedAt = 0;
         filler.reset();
         if (outlet != null) {
             outlet.restart();

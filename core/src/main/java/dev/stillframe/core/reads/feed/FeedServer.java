@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Pushes this group's certified blocks to the nodes that follow it here, as fast as each applies them. */
 public final class FeedServer {
@@ -24,6 +25,12 @@ public final class FeedServer {
 
     /** What one turn sends to all subscribers together, so that those who are catching up cannot hold up consensus. */
     private static final long TURN_BYTES = 1 << 20;
+
+    /** The blocks from before the window of snapshots. With them, a reader that was away need not copy its rows again. */
+    public interface Past {
+        /** Null if it is gone. */
+        Blocks.@Nullable Block at(long height);
+    }
 
     private static final class Subscription {
         final int subscriber;
@@ -38,13 +45,15 @@ public final class FeedServer {
 
     private final Node node;
     private final Ledger ledger;
+    private final Past past;
     private final Horizon horizon;
     private final BooleanSupplier serving;
 
     /** One for each node at most. */
     private final List<Subscription> subscriptions = new ArrayList<>();
 
-    public FeedServer(Node node, Ledger ledger, Horizon horizon, BooleanSupplier serving) {
+    public FeedServer(Node node, Ledger ledger, Past past, Horizon horizon, BooleanSupplier serving) {
+        this.past = past;
         this.horizon = horizon;
         this.node = node;
         this.ledger = ledger;
@@ -75,11 +84,14 @@ public final class FeedServer {
         horizon.beEager();
         subscription.until = node.now() + LEASE_MICROS;
         subscription.unappliedBytes = 0;
-        long first = Math.max(message.height(), ledger.oldest().height()) + 1;
-        for (long height = first;
-                height <= Math.min(subscription.sentHeight, ledger.certified().height());
-                height++) {
-            subscription.unappliedBytes += blockAt(height).bytes();
+        for (long height = Math.min(subscription.sentHeight, ledger.certified().height());
+                height > message.height() && subscription.unappliedBytes < WINDOW_BYTES;
+                height--) {
+            Blocks.Block block = blockAt(height);
+            if (block == null) {
+                break;
+            }
+            subscription.unappliedBytes += block.bytes();
         }
     }
 
@@ -118,15 +130,18 @@ public final class FeedServer {
             return 0;
         }
         Header base = null;
-        if (subscription.sentHeight < ledger.oldest().height()) {
-            base = ledger.certified().header();
-            subscription.sentHeight = newest;
-        }
         List<Blocks.Block> blocks = new ArrayList<>(2);
         long bytes = 0;
         while (subscription.sentHeight < newest && bytes < MESSAGE_BYTES) {
-            blocks.add(blockAt(++subscription.sentHeight));
-            bytes += blocks.getLast().bytes();
+            Blocks.Block block = blockAt(++subscription.sentHeight);
+            if (block == null) {
+                base = ledger.certified().header();
+                subscription.sentHeight = newest;
+                blocks.clear();
+            } else {
+                blocks.add(block);
+                bytes += block.bytes();
+            }
         }
         subscription.unappliedBytes += bytes;
         node.send(subscription.subscriber, new Blocks(base, blocks));
@@ -137,7 +152,11 @@ public final class FeedServer {
         return bytes;
     }
 
-    private Blocks.Block blockAt(long height) {
+    /** The window's oldest height may have come from a checkpoint, without its changes. */
+    private Blocks.@Nullable Block blockAt(long height) {
+        if (height <= ledger.oldest().height()) {
+            return past.at(height);
+        }
         AppliedBlock block = Objects.requireNonNull(ledger.atHeight(height));
         return new Blocks.Block(block.header(), block.changes());
     }

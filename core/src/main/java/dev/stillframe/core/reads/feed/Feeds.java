@@ -2,10 +2,12 @@ package dev.stillframe.core.reads.feed;
 
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.reads.kept.KeptRows;
 import dev.stillframe.core.reads.store.GroupRows;
 import dev.stillframe.core.reads.store.Store;
 import dev.stillframe.core.reads.store.Table;
 import dev.stillframe.core.runtime.frame.Frames;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,8 +15,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +53,13 @@ public final class Feeds {
 
     private static final long LONG_FILL_BYTES = 1 << 20;
 
-    /** How long a group that is down keeps a new reader from being ready, and how long anything may. */
+    /** How long a group that is down keeps a new reader from being ready, and how long a fill may that gets no further. */
     private static final long SILENT_MICROS = 2_000_000;
 
-    private static final long LONGEST_WARMING_MICROS = 120_000_000;
+    private static final long LONGEST_STALL_MICROS = 120_000_000;
+
+    /** With fewer bytes of blocks between two plans, and no reads, a node has time to spare. */
+    private static final long IDLE_BYTES = 256 << 10;
 
     private final Node node;
     private final Store store;
@@ -63,7 +70,18 @@ public final class Feeds {
     private final @Nullable Interest[] interests;
     private final List<Feed> followed = new ArrayList<>();
     private final ArrayDeque<Feed> unapplied = new ArrayDeque<>();
+    private final KeptRows kept;
+
+    /** By group. It has no feed meanwhile. */
+    private final Map<Integer, Resumption> resumptions = new TreeMap<>();
+
     private final long startedAt;
+
+    /** When a new reader last came further, and the most that it has held. */
+    private long gainedAt;
+
+    private long mostHeldBytes;
+    private long appliedBytes;
     private long plannedAt;
     private long planAt;
     private long watchAt;
@@ -84,7 +102,9 @@ public final class Feeds {
         this.acting = new ActingReader(node);
         this.byGroup = new Feed[node.settings().groupRoom()];
         this.interests = new Interest[byGroup.length];
+        this.kept = new KeptRows(node, store);
         this.startedAt = node.now();
+        this.gainedAt = node.now();
         this.plannedAt = node.now();
     }
 
@@ -98,6 +118,14 @@ public final class Feeds {
     }
 
     public void receive(int from, Blocks blocks) {
+        Resumption resumption = resumptions.isEmpty() || !node.topology().isVoter(from)
+                ? null
+                : resumptions.get(node.topology().groupOf(from));
+        if (resumption != null && resumption.isContinuedBy(from, blocks)) {
+            resumptions.remove(resumption.group);
+            resumption.leaveAllBut(from);
+            follow(Feed.resumed(node, store, kept.of(resumption.group), resumption, from));
+        }
         Feed feed = feedOf(from);
         if (feed != null) {
             feed.receive(from, blocks);
@@ -149,6 +177,9 @@ public final class Feeds {
         boolean heard = !unapplied.isEmpty();
         relay.turn();
         apply();
+        if (kept.isRestoring() || !resumptions.isEmpty()) {
+            resume();
+        }
         if (store.disk().turn(node.now())) {
             node.timers().wakeIn(DISK_MICROS);
         }
@@ -157,6 +188,7 @@ public final class Feeds {
         if (dormant ? node.now() >= planAt : node.timers().isDue(planAt)) {
             plan();
         }
+        kept.turn();
         if (followed.isEmpty()) {
             return;
         }
@@ -186,6 +218,7 @@ public final class Feeds {
         gauge.accept("store_version_bytes", store.versionBytes());
         gauge.accept("store_heap_bytes", store.heapBytes());
         gauge.accept("store_unfilled_bytes", missingBytes);
+        kept.gauges(gauge);
         List<Table> tables =
                 followed.stream().flatMap(feed -> feed.rows.tables().stream()).toList();
         long whole =
@@ -208,13 +241,20 @@ public final class Feeds {
 
     public List<String> warnings() {
         List<String> warnings = new ArrayList<>();
-        if (!isWarm()) {
+        if (!isWarm() && isResuming()) {
+            warnings.add("it is loading the rows that it kept, and catching up");
+        } else if (!isWarm()) {
             warnings.add(
                     "it is filling its store, and has about " + Math.ceilDiv(missingBytes, 1 << 20) + " MiB to go");
         }
         for (Feed feed : followed) {
             if (feed.silentMicros() > SILENT_MICROS && node.settings().isReader()) {
                 warnings.add("no replica of " + Topology.groupName(feed.group) + " is sending it blocks");
+            }
+        }
+        for (Resumption resumption : resumptions.values()) {
+            if (resumption.silentMicros() > SILENT_MICROS) {
+                warnings.add("no replica of " + Topology.groupName(resumption.group) + " is sending it blocks");
             }
         }
         return warnings;
@@ -235,10 +275,45 @@ public final class Feeds {
         }
     }
 
+    private void resume() {
+        if (kept.restore(turnBytes(), (group, last) -> resumptions.put(group, new Resumption(node, group, last)))) {
+            gainedAt = node.now();
+        }
+        for (Resumption resumption : List.copyOf(resumptions.values())) {
+            int group = resumption.group;
+            boolean wanted = node.settings().isReader() && node.topology().hasGroup(group);
+            if (!wanted || !resumption.turn(frames.sealOf(group))) {
+                LOG.info(
+                        "drops the rows that it kept of {}: no replica goes on from their height {}, which is too old or of another history",
+                        Topology.groupName(group),
+                        resumption.kept.height());
+                resumptions.remove(group);
+                resumption.leaveAllBut(Topology.NO_NODE);
+                store.group(group).stop();
+                kept.of(group).startAt(null);
+                planAt = node.now();
+            }
+        }
+    }
+
+    private boolean isResuming() {
+        return kept.isRestoring()
+                || resumptions.values().stream().anyMatch(each -> each.silentMicros() <= SILENT_MICROS)
+                || followed.stream().anyMatch(feed -> isCatchingUp(feed) && feed.silentMicros() <= SILENT_MICROS);
+    }
+
+    private boolean isCatchingUp(Feed feed) {
+        return node.topology().hasGroup(feed.group) && feed.isCatchingUp(frames.sealOf(feed.group));
+    }
+
+    private long turnBytes() {
+        return node.settings().hasGroup() ? TURN_BYTES : VOTELESS_TURN_BYTES;
+    }
+
     /** Groups take turns, so that one which is being loaded delays no other. */
     private void apply() {
         long bytes = 0;
-        long mostBytes = node.settings().hasGroup() ? TURN_BYTES : VOTELESS_TURN_BYTES;
+        long mostBytes = turnBytes();
         while (!unapplied.isEmpty() && bytes < mostBytes) {
             Feed feed = unapplied.removeFirst();
             long blockBytes = feed.applyNext();
@@ -255,6 +330,7 @@ public final class Feeds {
                 frames.followed(feed.group, applied.stamp());
             }
         }
+        appliedBytes += bytes;
         if (!unapplied.isEmpty()) {
             node.timers().wakeIn(0);
         }
@@ -327,9 +403,9 @@ public final class Feeds {
             tables.forEach(table -> table.othersWereRead(elapsedMicros));
         }
         List<Holding> chosen = Share.choose(tables, store, node.settings().isReader() || isActing(), node.now());
-        Set<Holding> kept = new HashSet<>(chosen);
+        Set<Holding> staying = new HashSet<>(chosen);
         tables.stream()
-                .filter(table -> table.isBegun() && !kept.contains(table))
+                .filter(table -> table.isBegun() && !staying.contains(table))
                 .forEach(Holding::drop);
         missingBytes = 0;
         for (Holding table : chosen) {
@@ -339,7 +415,10 @@ public final class Feeds {
             }
         }
         checkWarm();
-        followed.forEach(feed -> relay.review(feed, !warm && missingBytes > LONG_FILL_BYTES));
+        boolean filling = !warm && (missingBytes > LONG_FILL_BYTES || kept.isRestoring());
+        followed.forEach(feed -> relay.review(feed, isCatchingUp(feed) || filling));
+        kept.review(warm, !beingRead && appliedBytes < IDLE_BYTES);
+        appliedBytes = 0;
         if (!followed.isEmpty()) {
             node.timers().wakeAt(planAt);
         }
@@ -347,6 +426,9 @@ public final class Feeds {
 
     /** Returns how many reads the group has had. */
     private long review(int group, long elapsedMicros, List<Holding> tables) {
+        if (kept.isRestoring(group) || resumptions.containsKey(group)) {
+            return 0;
+        }
         GroupRows rows = store.group(group);
         Feed feed = byGroup[group];
         boolean asked = rows.takeAsked();
@@ -365,7 +447,7 @@ public final class Feeds {
                 || (isActing() && (feed != null || followed.size() < mostFollowed))
                 || (room && (asked || feed != null) && interestIn(group).follows(reads, node.now()));
         if (feed == null && follows) {
-            follow(group);
+            follow(Feed.anew(node, store, kept.of(group), group));
         } else if (feed != null && !follows) {
             unfollow(feed);
         } else if (feed != null && feed.filler.isListed()) {
@@ -374,9 +456,8 @@ public final class Feeds {
         return reads;
     }
 
-    private void follow(int group) {
-        Feed feed = new Feed(node, store, group);
-        byGroup[group] = feed;
+    private void follow(Feed feed) {
+        byGroup[feed.group] = feed;
         followed.add(feed);
         watchAt = node.now();
     }
@@ -403,15 +484,23 @@ public final class Feeds {
         if (warm || !node.settings().isReader()) {
             return;
         }
-        boolean filled =
-                followed.stream().allMatch(feed -> feed.silentMicros() > SILENT_MICROS || feed.filler.isFull());
+        long heldBytes = store.usedBytes() + store.disk().usedBytes();
+        if (heldBytes > mostHeldBytes + mostHeldBytes / 100) {
+            mostHeldBytes = heldBytes;
+            gainedAt = node.now();
+        }
+        boolean filled = !isResuming()
+                && followed.size() + resumptions.size()
+                        >= node.topology().groupNumbers().size()
+                && followed.stream().allMatch(feed -> feed.silentMicros() > SILENT_MICROS || feed.filler.isFull());
         if ((filled && followed.stream().anyMatch(feed -> feed.filler.isFull()))
-                || node.now() - startedAt > LONGEST_WARMING_MICROS) {
+                || node.now() - gainedAt > LONGEST_STALL_MICROS) {
             warm = true;
             LOG.info(
-                    "holds {} MiB of rows after {} ms",
-                    (store.usedBytes() + store.disk().usedBytes()) >> 20,
-                    (node.now() - startedAt) / 1000);
+                    "holds {} MiB of rows after {} ms, and took {} MiB from its disk",
+                    heldBytes >> 20,
+                    (node.now() - startedAt) / 1000,
+                    node.counters().get(Counter.STORE_RESTORED_BYTES) >> 20);
         }
     }
 }

@@ -36,11 +36,13 @@ final class Sources {
     private long rivalUntil;
     private long returnAt;
 
-    Sources(Node node, int group, RelayPlan plan) {
+    /** {@code first} is a replica that is already sending, or no node. */
+    Sources(Node node, int group, RelayPlan plan, int first) {
         this.plan = plan;
         this.node = node;
         this.group = group;
-        this.source = home();
+        this.source = first == NONE ? home() : first;
+        this.returnAt = first == NONE ? 0 : node.now() + FIRST_RETURN_MICROS;
     }
 
     int source() {

@@ -99,6 +99,11 @@ public final class DiskTier {
         return pages.usedBytes();
     }
 
+    /** False if the folder has no room at all, or lies in memory. */
+    public boolean exists() {
+        return pages.roomBytes() > 0;
+    }
+
     /** Whether new tables should not be copied just now, since the disk has yet to make room for them. */
     public boolean isBehind() {
         return trouble.allowsWrites() && pages.unwrittenBytes() > mostUnwrittenBytes / 2;

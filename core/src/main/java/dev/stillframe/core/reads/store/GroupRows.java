@@ -56,6 +56,45 @@ public final class GroupRows {
     /** Forgets every row, and follows the group from a height on. */
     public void startAt(long height, long stamp) {
         stop();
+        showAt(height, stamp);
+    }
+
+    /** Adds the next piece of a table, to a group that has never been followed. Returns false if it has no place or no room. */
+    public boolean restore(Piece piece) {
+        checkHidden();
+        Table table = table(piece.table);
+        return table != null && Arrays.equals(piece.from, table.unfilledFrom()) && fill(piece, now, List.of());
+    }
+
+    /** Changes the rows that have been restored. No lane sees them yet, so they need no versions. */
+    public void restore(Changes changes) {
+        checkHidden();
+        Changes.Cursor ahead = changes.cursor();
+        int count = 0;
+        for (Changes.Cursor row = changes.cursor(); row.next(); ) {
+            if (count++ % Lookahead.ROWS == 0) {
+                store.lookahead.load(tables, ahead, count == 1);
+            }
+            byte[] key = store.keyOf(row);
+            Table table = tables.get(Table.idOf(key, row.keyLength()));
+            Index whole = table == null ? null : table.whole;
+            if (whole != null && whole.covers(key, row.keyLength())) {
+                change(whole, now, key, row);
+            }
+        }
+        editor.flush();
+        removeEmptyLeaves(now);
+        store.makeRoom();
+    }
+
+    /** Follows the group from a height on. The rows that have been restored must be that height's. */
+    public void resumeAt(long height, long stamp) {
+        checkHidden();
+        noteGap();
+        showAt(height, stamp);
+    }
+
+    private void showAt(long height, long stamp) {
         followedSince = stamp;
         now = stamp;
         window = Window.at(height, stamp);
@@ -71,6 +110,10 @@ public final class GroupRows {
             dropHot(table);
         }
         freeVersions(Long.MAX_VALUE);
+        noteGap();
+    }
+
+    private void noteGap() {
         store.stamps().stop(number);
         ChangeQueue.stopped(store, number);
     }
@@ -263,6 +306,12 @@ public final class GroupRows {
         }
         if (hot.leaves() == 1) {
             dropHot(table);
+        }
+    }
+
+    private void checkHidden() {
+        if (isFollowed()) {
+            throw new IllegalStateException("rows that lanes can see were about to be restored");
         }
     }
 

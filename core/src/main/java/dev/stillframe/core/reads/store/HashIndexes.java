@@ -110,7 +110,8 @@ public final class HashIndexes {
     private void choose(double leastWorth, int lookupsPerChange) {
         wanted.clear();
         for (GroupRows group : store.groups()) {
-            for (Table table : group.tables()) {
+            // Rows that are still being restored have no stamps for an index to go by.
+            for (Table table : group.isFollowed() ? group.tables() : List.<Table>of()) {
                 Index leaves = table.whole;
                 double least = leaves == null ? 0 : -leastWorth * leaves.leaves();
                 table.recentLookups = Math.max(least, table.recentLookups * DECAY)

@@ -15,9 +15,17 @@ final class Packer {
     private static final int ROW_OVERHEAD_BYTES = Leaf.SLOT_BYTES + 2;
     private static final byte[] BLANK = new byte[Leaf.HEADER_BYTES + Leaf.SLOT_BYTES * Leaf.MOST_ROWS];
 
-    private final Encoder out = new Encoder(512);
+    private final Encoder out;
     private final List<byte[]> fences = new ArrayList<>();
     private int[] starts = new int[4];
+
+    Packer() {
+        this(MOST_ROW_BYTES);
+    }
+
+    Packer(int expectedBytes) {
+        this.out = new Encoder(expectedBytes);
+    }
 
     /**
      * @param skip the length of the table's prefix
@@ -40,6 +48,13 @@ final class Packer {
             write(rows, first, end, skip, base, differsFromBase);
             first = end;
         } while (first < rows.count());
+    }
+
+    /** Adds a leaf that has no base, as it is. */
+    void add(Leaf leaf, byte[] prefix) {
+        noteStart();
+        fences.add(leaf.fence(prefix));
+        out.raw(leaf.bytes(), 0, leaf.sizeBytes());
     }
 
     int count() {
@@ -74,6 +89,13 @@ final class Packer {
         return stored;
     }
 
+    private void noteStart() {
+        if (count() == starts.length) {
+            starts = Arrays.copyOf(starts, 2 * starts.length);
+        }
+        starts[count()] = out.size();
+    }
+
     private int endOf(int leaf) {
         return leaf + 1 < count() ? starts[leaf + 1] : out.size();
     }
@@ -97,11 +119,8 @@ final class Packer {
     }
 
     private void write(RowList rows, int first, int end, int skip, long base, boolean differsFromBase) {
-        if (count() == starts.length) {
-            starts = Arrays.copyOf(starts, 2 * starts.length);
-        }
         int start = out.size();
-        starts[count()] = start;
+        noteStart();
         // A later leaf's fence is the shortest key that is above the row before it and not above its own first.
         byte[] fence = first == 0
                 ? rows.key(RowList.FENCE)

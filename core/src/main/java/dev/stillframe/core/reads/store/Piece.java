@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class Piece implements RangeProof.Sink {
     final long table;
     final byte[] from;
-    final Packer leaves = new Packer();
+    final Packer leaves;
 
     private final int mostValueBytes;
     private final RowList rows = new RowList();
@@ -19,7 +19,17 @@ public final class Piece implements RangeProof.Sink {
         this.table = table;
         this.from = from;
         this.mostValueBytes = mostValueBytes;
+        this.leaves = new Packer();
         rows.start(from);
+    }
+
+    /** One that is finished. */
+    Piece(long table, byte[] from, byte @Nullable [] to, Packer leaves) {
+        this.table = table;
+        this.from = from;
+        this.to = to;
+        this.leaves = leaves;
+        this.mostValueBytes = 0;
     }
 
     /** About what these first rows of a table would take in a store. */
@@ -50,6 +60,10 @@ public final class Piece implements RangeProof.Sink {
     /** The first key after the piece, or null if it ends its table. */
     public byte @Nullable [] to() {
         return to;
+    }
+
+    public long table() {
+        return table;
     }
 
     public int rowCount() {

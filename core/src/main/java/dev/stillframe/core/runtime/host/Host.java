@@ -70,6 +70,11 @@ public interface Host {
     /** For long jobs: checkpoints, state transfer and loading applications. */
     Worker bulkWorker();
 
+    /** For writing the rows that a reader keeps over a restart, which may wait long for the disk. */
+    default Worker keepWorker() {
+        return bulkWorker();
+    }
+
     /** For making proofs, which have deadlines. A real host keeps them from queueing behind long jobs. */
     default Worker proofWorker() {
         return bulkWorker();

@@ -39,6 +39,8 @@ public enum Counter {
     ROWS_READIED("rows that were sought in the store all at once, ahead of the calls that were likely to read them"),
     ROWS_COPIED("rows that came as part of a whole table"),
     ROWS_SERVED("rows and ranges sent to other nodes"),
+    STORE_SAVED_BYTES("bytes of rows that this reader wrote to its disk, to have them after a restart"),
+    STORE_RESTORED_BYTES("bytes of rows that this reader took from its disk at its start"),
     STORE_DISK_READS("pages of rows that this reader read from its disk"),
     STORE_DISK_WRITES("pages of rows that this reader wrote to its disk"),
     STORE_DISK_BYPASSES("times that a read went without this reader's disk, because that was too busy or too slow"),
