@@ -42,6 +42,7 @@ class ScriptedBugsTest {
                     IndexBugs.ALL,
                     AdminRowBugs.ALL,
                     JournalBugs.ALL,
+                    KeptRowsBugs.ALL,
                     KeyBugs.ALL,
                     LeaderBugs.ALL,
                     LegacyBugs.ALL,
