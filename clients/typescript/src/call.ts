@@ -43,6 +43,8 @@ export interface Sender {
   readonly requestBytes: number;
   /** A node goes on with a request for a table that its client has given up, so to ask again would only add to its work. */
   readonly patient?: boolean;
+  /** What picks the reader of a read's first attempt, if anything does. */
+  readonly readerKey?: string | undefined;
   /** An answer that keeps arriving may take `mostMs`. */
   send(url: string, waitMs: number, mostMs: number, abandon: AbortSignal): Promise<Attempt>;
   /** Hears an answer or a service's refusal. */
@@ -95,7 +97,10 @@ export async function call(sender: Sender, isUpdate: boolean, deadlineMs: number
     const mostMs = sender.patient ? Number.POSITIVE_INFINITY : end - now();
     // A retry has been rationed already.
     const isNewRead = !isUpdate && !sender.patient && tried === undefined;
-    tried = sender.nodes.pickAfter(tried, stalledOn);
+    tried =
+      isNewRead && sender.readerKey !== undefined
+        ? sender.nodes.pickFor(sender.readerKey)
+        : sender.nodes.pickAfter(tried, stalledOn);
     const { node, attempt }: Ended =
       isNewRead && !sender.nodes.admitsRead(tried)
         ? { node: tried, attempt: HELD_BACK }

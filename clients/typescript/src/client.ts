@@ -316,7 +316,7 @@ export class Client {
     const settle = (whole: boolean) => this.#sender(this.#pace, `/v1/settle/${target}`, named, whole ? text : "");
     const { token, body, json } = await this.#run(key, () =>
       key === undefined
-        ? call(sender, false, deadlineMs)
+        ? call({ ...sender, readerKey: this.#nodes.keyOf(`${service}/${method}`, text) }, false, deadlineMs)
         : this.#settlement.run(service, { tries, check, settle, barCoversAll: () => !wasDatedAhead }, deadlineMs),
     );
     const { heights = {}, read_heights: readHeights = {}, trace } = body;

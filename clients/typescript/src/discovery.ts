@@ -1,3 +1,4 @@
+import type { ReaderKeys } from "./affinity.js";
 import type { Listed, Nodes } from "./nodes.js";
 
 const PERIOD_MS = 5_000;
@@ -35,10 +36,11 @@ export class Discovery {
 
   /** A URL that the cluster does not list is a gateway's, and a client must not go round its gateway. */
   async #ask(url: string): Promise<void> {
-    const answer = (await this.get(url)) as { cluster?: string; nodes: Listed[] };
+    const answer = (await this.get(url)) as { cluster?: string; nodes: Listed[]; reader_keys?: ReaderKeys };
     const listed = answer.nodes.map((node) => ({ ...node, url: nodeUrl(node.url) }));
     if (listed.some((node) => node.url === url)) {
       this.nodes.learn(listed, answer.cluster);
+      this.nodes.learnKeys(answer.reader_keys);
     }
   }
 }

@@ -1,3 +1,4 @@
+import { Affinity, keyOf, type ReaderKeys } from "./affinity.js";
 import { Ramp } from "./ramp.js";
 import { Throttle } from "./throttle.js";
 
@@ -6,6 +7,7 @@ const MAX_PENALTY_MS = 16_000;
 const MOST_WEIGHT = 256;
 const FIRST_STAND_INS = 3;
 const DOUBLING_MS = 5_000;
+const KEYS_MS = 60_000;
 
 export interface Node {
   /** With no final slash. */
@@ -26,7 +28,7 @@ export interface Listed {
 }
 
 /**
- * Takes the readers in turn, or the other nodes if no reader will do, and passes over those that have lately failed.
+ * Takes the readers in turn or by a key, or other nodes if no reader will do, and passes over those that have failed.
  * When such a node's time is up, one call tries it, while the others keep away until that call has succeeded.
  *
  * Only the first few other nodes stand in for the readers, and more only if those stay away. All of them beginning to
@@ -42,6 +44,9 @@ export class Nodes {
   /** Those of them in the client's zone, which come first. */
   #nearReaders: Node[] = [];
   #others: Node[] = [];
+  #affinity = new Affinity<Node>(new Map());
+  #keys: ReaderKeys | undefined;
+  #keysHeardAt = 0;
   #turn: number;
   #covers = 0;
   /** When the first other node was needed, since a reader last served. */
@@ -74,6 +79,33 @@ export class Nodes {
     ).flat();
     const near = listed.filter(({ zone }) => zone !== undefined && zone === this.#zone).map(({ url }) => url);
     this.#nearReaders = this.#readers.filter((node) => near.includes(node.url));
+    this.#affinity = new Affinity(new Map(this.#readers.map((node) => [node, weights.get(node.url) ?? 1])));
+  }
+
+  /** Only a reader that lacks memory lists them, so they outlast the lists of other nodes for a while. */
+  learnKeys(listed: ReaderKeys | undefined): void {
+    if (listed || this.#clockMs() - this.#keysHeardAt > KEYS_MS) {
+      this.#keys = listed;
+      this.#keysHeardAt = this.#clockMs();
+    }
+  }
+
+  keyOf(read: string, argument: string): string | undefined {
+    return this.#keys && keyOf(this.#keys, read, argument);
+  }
+
+  /** For the first attempt of a read that has a key. */
+  pickFor(key: string): Node {
+    const now = this.#clockMs();
+    const near = new Set(this.#preferred().filter((node) => mayTry(node, [], now)));
+    const first = this.#affinity.pick(key, (node) =>
+      near.size > 0 ? near.has(node) : mayTry(node, [], now) && !node.throttle.isFull(now),
+    );
+    if (!first) {
+      return this.pick();
+    }
+    this.#avoid(first, Math.min(2 * first.penaltyMs, MAX_PENALTY_MS));
+    return first.ramp.admits(now) ? first : (this.#affinity.pick(key, (node) => canCover(node, now)) ?? first);
   }
 
   /** The cluster that a node must be of. One that the client was given may be of any, as after a restore. */
@@ -154,18 +186,19 @@ export class Nodes {
   }
 
   /** While a near reader is full, all zones share the reads. */
+  #preferred(): readonly Node[] {
+    return this.#nearReaders.some((node) => node.throttle.isFull(this.#clockMs())) ? [] : this.#nearReaders;
+  }
+
   #nextReader(passedOver: readonly Node[]): Node | undefined {
-    const full = this.#nearReaders.some((node) => node.throttle.isFull(this.#clockMs()));
-    const reader = this.#next(full ? [] : this.#nearReaders, passedOver) ?? this.#next(this.#readers, passedOver);
+    const reader = this.#next(this.#preferred(), passedOver) ?? this.#next(this.#readers, passedOver);
     return !reader || reader.ramp.admits(this.#clockMs()) ? reader : this.#coverFor(reader, passedOver);
   }
 
   /** A reader that can take a call of one whose share is still rising, or else that one itself. */
   #coverFor(rising: Node, passedOver: readonly Node[]): Node {
     const now = this.#clockMs();
-    const able = this.#readers
-      .filter((node) => node.penaltyMs === 0 && !passedOver.includes(node))
-      .filter((node) => !node.ramp.isRising(now) && !node.throttle.isFull(now));
+    const able = this.#readers.filter((node) => canCover(node, now) && !passedOver.includes(node));
     return able[this.#covers++ % able.length] ?? rising;
   }
 
@@ -196,6 +229,10 @@ export class Nodes {
     node.penaltyMs = penaltyMs;
     node.avoidedUntil = this.#clockMs() + penaltyMs;
   }
+}
+
+function canCover(node: Node, now: number): boolean {
+  return node.penaltyMs === 0 && !node.ramp.isRising(now) && !node.throttle.isFull(now);
 }
 
 function mayTry(node: Node, passedOver: readonly Node[], now: number): boolean {

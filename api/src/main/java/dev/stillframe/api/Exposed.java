@@ -16,4 +16,10 @@ public @interface Exposed {
 
     /** Whether end users may call it too. Any of them can send any argument, so decide what it may touch by {@link Caller#user}. */
     boolean users() default false;
+
+    /**
+     * For a read, the component of its argument on which most of its rows depend. While readers lack memory, clients send calls that
+     * agree in it to one reader. By default that is the {@link ShardKey}, or else the whole argument. It changes no answer.
+     */
+    String readerKey() default "";
 }

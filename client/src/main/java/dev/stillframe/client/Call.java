@@ -66,6 +66,7 @@ final class Call {
     private long patienceMs = FIRST_PATIENCE_MS;
     private long pauseMs = FIRST_PAUSE_MS;
     private boolean patient;
+    private @Nullable String readerKey;
 
     /** Whether an attempt may have run, or may still. Only the service's own verdict can undo that. */
     private boolean inDoubt;
@@ -93,6 +94,12 @@ final class Call {
         patienceMs = MAX_PATIENCE_MS;
         patient = true;
         return run();
+    }
+
+    /** For a read whose first attempt goes to the reader that a key picks, if it has one. */
+    Call keyedBy(@Nullable String key) {
+        readerKey = key;
+        return this;
     }
 
     Attempt.Answered run() {
@@ -161,7 +168,7 @@ final class Call {
 
     /** Asks one node. A read that it keeps for unusually long goes to a second too, and the first answer stands. */
     private Ended attempt() {
-        Nodes.Node node = nodes.pickAfter(lastTried, stalledOn);
+        Nodes.Node node = readerKey != null && lastTried == null ? nodes.pickFor(readerKey) : nodes.pickAfter(lastTried, stalledOn);
         // A retry has been rationed already.
         boolean newRead = idempotencyKey == null && !patient && lastTried == null;
         lastTried = node;

@@ -1,5 +1,6 @@
 package dev.stillframe.client;
 
+import dev.stillframe.client.throttle.ReaderKeys;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class Discovery {
         if (listed.stream().anyMatch(node -> node.url().equals(asked))) {
             nodes.belongTo(answer.path("cluster").textValue());
             nodes.learn(listed);
+            nodes.learn(ReaderKeys.of(answer));
         }
     }
 }

@@ -1,5 +1,8 @@
 package dev.stillframe.client;
 
+import java.util.function.Predicate;
+import dev.stillframe.client.throttle.ReaderKeys;
+import dev.stillframe.client.throttle.Affinity;
 import dev.stillframe.client.throttle.Ramp;
 import dev.stillframe.client.throttle.Throttle;
 import java.net.URI;
@@ -17,7 +20,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the readers in turn, or the other nodes if no reader will do, and passes over those that have lately failed. When
+ * Takes the readers in turn or by a read's key, or the other nodes if no reader will do, and passes over those that have lately failed. When
  * such a node's time is up, one call tries it, while the others keep away until that call has succeeded.
  *
  * <p>Only the first few other nodes stand in for the readers, and more only if those stay away. Each that begins to take calls must
@@ -28,6 +31,7 @@ final class Nodes {
     private static final long MAX_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(16);
     private static final int MOST_WEIGHT = 256;
     private static final long FIRST_STAND_INS = 3;
+    private static final long KEYS_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long DOUBLING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** A node as the cluster lists it. It is near if it is in the client's zone. */
@@ -46,6 +50,7 @@ final class Nodes {
         private long penaltyNanos;
 
         private long avoidedUntil;
+        private boolean near;
 
         private Node(URI url, long nowNanos) {
             this.throttle = new Throttle(nowNanos);
@@ -64,6 +69,12 @@ final class Nodes {
     private List<Node> nearReaders = List.of();
 
     private List<Node> others = List.of();
+    /** Each reader once, in the order that {@link #affinity} has them. */
+    private List<Node> ranked = List.of();
+
+    private Affinity affinity = new Affinity(List.of(), List.of());
+    private volatile ReaderKeys keys = ReaderKeys.NONE;
+    private long keysHeardAt;
     private long turn;
     private long covers;
 
@@ -98,9 +109,41 @@ final class Nodes {
             }
         }
         Set<URI> near = listed.stream().filter(Listed::near).map(Listed::url).collect(Collectors.toSet());
-        nearReaders = readers.stream()
-                .filter(node -> near.contains(node.address.url()))
-                .toList();
+        known.forEach((url, node) -> node.near = near.contains(url));
+        nearReaders = readers.stream().filter(node -> node.near).toList();
+        ranked = readers.stream().distinct().toList();
+        affinity = new Affinity(
+                ranked.stream().map(node -> node.address.url().toString()).toList(),
+                ranked.stream().map(node -> weights.get(node.address.url())).toList());
+    }
+
+    /** Only a reader that lacks memory lists them, so they outlast the lists of other nodes for a while. */
+    synchronized void learn(ReaderKeys listed) {
+        if (!listed.isEmpty() || nanoClock.getAsLong() - keysHeardAt > KEYS_NANOS) {
+            keys = listed;
+            keysHeardAt = nanoClock.getAsLong();
+        }
+    }
+
+    ReaderKeys keys() {
+        return keys;
+    }
+
+    /** For the first attempt of a read that has a key. */
+    synchronized Node pickFor(String key) {
+        long now = nanoClock.getAsLong();
+        boolean keepsNear = keepsNear() && nearReaders.stream().anyMatch(node -> mayTry(node, List.of(), now));
+        Predicate<Node> able = node -> mayTry(node, List.of(), now) && !node.throttle.isFull(now);
+        Node first = ranking(key, node -> able.test(node) && (node.near || !keepsNear));
+        if (first == null) {
+            return pick();
+        }
+        avoid(first, Math.min(2 * first.penaltyNanos, MAX_PENALTY_NANOS));
+        if (first.ramp.admits(now)) {
+            return first;
+        }
+        Node cover = ranking(key, node -> canCover(node, now));
+        return cover == null ? first : cover;
     }
 
     /** Takes the name of the cluster whose list it has. Nodes of 0.2.0 give none. */
@@ -195,10 +238,22 @@ final class Nodes {
     }
 
     /** While a near reader is full, all zones share the reads. */
-    private @Nullable Node nextReader(List<Node> passedOver) {
-        boolean keepsNear = !nearReaders.isEmpty()
+    private boolean keepsNear() {
+        return !nearReaders.isEmpty()
                 && nearReaders.stream().noneMatch(node -> node.throttle.isFull(nanoClock.getAsLong()));
-        Node near = keepsNear ? next(nearReaders, passedOver) : null;
+    }
+
+    private @Nullable Node ranking(String key, Predicate<Node> mayTake) {
+        int place = affinity.pick(key, each -> mayTake.test(ranked.get(each)));
+        return place == Affinity.NONE ? null : ranked.get(place);
+    }
+
+    private static boolean canCover(Node node, long now) {
+        return node.penaltyNanos == 0 && !node.ramp.isRising(now) && !node.throttle.isFull(now);
+    }
+
+    private @Nullable Node nextReader(List<Node> passedOver) {
+        Node near = keepsNear() ? next(nearReaders, passedOver) : null;
         Node reader = near != null ? near : next(readers, passedOver);
         return reader == null || reader.ramp.admits(nanoClock.getAsLong()) ? reader : coverFor(reader, passedOver);
     }
@@ -207,8 +262,7 @@ final class Nodes {
     private Node coverFor(Node rising, List<Node> passedOver) {
         long now = nanoClock.getAsLong();
         List<Node> able = readers.stream()
-                .filter(node -> node.penaltyNanos == 0 && !passedOver.contains(node))
-                .filter(node -> !node.ramp.isRising(now) && !node.throttle.isFull(now))
+                .filter(node -> canCover(node, now) && !passedOver.contains(node))
                 .toList();
         return able.isEmpty() ? rising : able.get((int) (covers++ % able.size()));
     }

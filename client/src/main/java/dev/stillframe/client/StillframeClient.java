@@ -1,5 +1,6 @@
 package dev.stillframe.client;
 
+import dev.stillframe.client.throttle.ReaderKeys;
 import com.fasterxml.jackson.core.type.TypeReference;
 import java.io.IOException;
 import java.net.URI;
@@ -214,7 +215,9 @@ public final class StillframeClient implements AutoCloseable {
             // A proxy may drop the header, and a node of release 0.5.0 would not say so.
             String query = options.consistency() == Consistency.FRESH ? "?fresh=1" : "";
             Call.Sender read = sender(head, "/v1/read/" + target + query, body, sent, _ -> {});
-            return underWay.during(new Call(nodes, pace, read, null, options.deadline())::run);
+            ReaderKeys keys = nodes.keys();
+            String key = keys.isEmpty() ? null : keys.keyOf(service + "/" + method, new String(body, StandardCharsets.UTF_8));
+            return underWay.during(new Call(nodes, pace, read, null, options.deadline()).keyedBy(key)::run);
         }
         String idempotencyKey = Objects.requireNonNullElseGet(
                 options.idempotencyKey(), () -> UUID.randomUUID().toString());

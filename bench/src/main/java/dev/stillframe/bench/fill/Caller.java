@@ -1,5 +1,6 @@
 package dev.stillframe.bench.fill;
 
+import dev.stillframe.client.throttle.ReaderKeys;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.stillframe.bench.load.Reply;
@@ -54,6 +55,11 @@ public final class Caller {
             }
         }
         return weights;
+    }
+
+    /** What a client that asked one of these nodes would pick readers by. */
+    public ReaderKeys readerKeys() {
+        return ReaderKeys.of(send("/v1/nodes", request -> request));
     }
 
     void update(String serviceAndMethod, String argument, String key) {

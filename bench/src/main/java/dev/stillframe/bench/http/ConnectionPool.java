@@ -53,6 +53,10 @@ final class ConnectionPool {
     }
 
     /** Whether the exchange would leave at once. */
+    boolean isFull(long now) {
+        return throttle.isFull(now);
+    }
+
     boolean hasRoomFor(Exchange exchange) {
         return !idle.isEmpty() || sharedFor(exchange) != null;
     }

@@ -1,5 +1,6 @@
 package dev.stillframe.bench.http;
 
+import dev.stillframe.client.throttle.ReaderKeys;
 import dev.stillframe.client.throttle.Sharing;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,11 @@ public interface Exchange {
 
     /** Names the server that it goes to, by its place among the target's. */
     default void routed(int server) {}
+
+    /** What picks its reader, or null if nothing does. */
+    default @Nullable String keyBy(ReaderKeys keys) {
+        return null;
+    }
 
     /** The request line, with its line end. */
     String requestLine();

@@ -1,5 +1,8 @@
 package dev.stillframe.bench.http;
 
+import java.net.URI;
+import dev.stillframe.client.throttle.Affinity;
+import dev.stillframe.client.throttle.ReaderKeys;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -66,6 +69,8 @@ public final class Fleet {
 
     private final List<ConnectionPool> preferred;
     private final boolean prefersReaders;
+    private final ReaderKeys readerKeys;
+    private final Affinity affinity;
     private final SplittableRandom random = new SplittableRandom();
     private byte[] body = new byte[1 << 16];
     private long preferredAt = System.nanoTime();
@@ -88,6 +93,8 @@ public final class Fleet {
                 .toArray();
         this.preferred = IntStream.of(line).distinct().mapToObj(nodes::get).toList();
         this.prefersReaders = target.ofReaders();
+        this.readerKeys = target.readerKeys();
+        this.affinity = new Affinity(target.urls().stream().map(URI::toString).toList(), target.weights());
     }
 
     /** Event loops of the kind that {@link Fleet} connects with. */
@@ -121,7 +128,8 @@ public final class Fleet {
     }
 
     private int pick(Exchange exchange, long now) {
-        int server = withinShare(draw(this::lessBusyOfTwo, exchange, now), now);
+        int keyed = readerKeys.isEmpty() ? Affinity.NONE : byKey(exchange, now);
+        int server = keyed != Affinity.NONE ? keyed : withinShare(draw(this::lessBusyOfTwo, exchange, now), now);
         boolean allShunned = nodes.get(server).standing().isShunned() && shunnedPreferred() == preferred.size();
         if (!allShunned || nodes.get(server).isServing(now)) {
             preferredAt = now;
@@ -132,6 +140,20 @@ public final class Fleet {
                 .limit((long) FIRST_STAND_INS << Math.min((now - preferredAt) / DOUBLING_NANOS, 16))
                 .toArray();
         return standIns.length == 0 ? server : draw(() -> standIns[random.nextInt(standIns.length)], exchange, now);
+    }
+
+    /** As in the clients, while readers lack memory. */
+    private int byKey(Exchange exchange, long now) {
+        String key = exchange.keyBy(readerKeys);
+        if (key == null) {
+            return Affinity.NONE;
+        }
+        int first = affinity.pick(key, server -> doubt(nodes.get(server), exchange, now) == 0 && !nodes.get(server).isFull(now));
+        if (first == Affinity.NONE || nodes.get(first).standing().ramp.admits(now)) {
+            return first;
+        }
+        int cover = affinity.pick(key, server -> nodes.get(server).standing().canCover(now));
+        return cover == Affinity.NONE ? first : cover;
     }
 
     /** As in the clients, a reader that has returned gets its share by degrees. */

@@ -1,5 +1,6 @@
 package dev.stillframe.bench.http;
 
+import dev.stillframe.client.throttle.ReaderKeys;
 import dev.stillframe.cluster.ClusterException;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
@@ -27,17 +28,18 @@ public record Target(
         List<URI> urls,
         List<Integer> weights,
         boolean ofReaders,
+        ReaderKeys readerKeys,
         @Nullable SslContext tls,
         @Nullable SslContext sharedTls,
         @Nullable String key,
         boolean sharesConnections) {
     private Target(List<URI> urls, @Nullable SslContext tls, @Nullable SslContext sharedTls, @Nullable String key) {
-        this(urls, Collections.nCopies(urls.size(), 1), false, tls, sharedTls, key, true);
+        this(urls, Collections.nCopies(urls.size(), 1), false, ReaderKeys.NONE, tls, sharedTls, key, true);
     }
 
     /** Without sharing, each connection carries one call at a time. */
     public Target sharingConnections(boolean shares) {
-        return new Target(urls, weights, ofReaders, tls, sharedTls, key, shares);
+        return new Target(urls, weights, ofReaders, readerKeys, tls, sharedTls, key, shares);
     }
 
     /** The same servers, of which only some readers take requests, unless none is among them. */
@@ -48,14 +50,19 @@ public record Target(
                         urls,
                         urls.stream().map(url -> readers.getOrDefault(url, 0)).toList(),
                         true,
+                        readerKeys,
                         tls,
                         sharedTls,
                         key,
                         sharesConnections);
     }
 
+    public Target routedBy(ReaderKeys keys) {
+        return new Target(urls, weights, ofReaders, keys, tls, sharedTls, key, sharesConnections);
+    }
+
     public Target withKey(String clientKey) {
-        return new Target(urls, weights, ofReaders, tls, sharedTls, clientKey, sharesConnections);
+        return new Target(urls, weights, ofReaders, readerKeys, tls, sharedTls, clientKey, sharesConnections);
     }
 
     public static Target plain(List<URI> urls) {

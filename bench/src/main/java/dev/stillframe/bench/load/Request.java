@@ -1,5 +1,7 @@
 package dev.stillframe.bench.load;
 
+import org.jspecify.annotations.Nullable;
+import dev.stillframe.client.throttle.ReaderKeys;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.stillframe.bench.http.Exchange;
@@ -18,6 +20,7 @@ final class Request implements Exchange {
 
     private static final long UPDATE_PATIENCE_NANOS = 6_000_000_000L;
 
+    private static final String READS = "/v1/read/";
     private static final Reply HELD_BACK = new Reply.Failure("overloaded", "");
 
     private final Lane lane;
@@ -50,6 +53,11 @@ final class Request implements Exchange {
     @Override
     public void routed(int server) {
         this.server = server;
+    }
+
+    @Override
+    public @Nullable String keyBy(ReaderKeys keys) {
+        return call instanceof Call.Update ? null : keys.keyOf(call.path().substring(READS.length()), call.argument());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.stillframe.bench.run;
 
+import java.util.Comparator;
 import dev.stillframe.bench.check.Checked;
 import dev.stillframe.bench.check.ClusterCheck;
 import dev.stillframe.bench.fault.Schedule;
@@ -153,7 +154,15 @@ public record ClusterRun(
         Target all = config.tls()
                 ? Target.secure(urls, folder.authorityCertificate(), folder.clientKey())
                 : config.needsKeys() ? Target.plain(urls).withKey(folder.clientKey()) : Target.plain(urls);
-        return footprint.anyNode() ? all : all.preferring(new Caller(admin, config.members()).readers());
+        if (footprint.anyNode()) {
+            return all;
+        }
+        // Clients ask the nodes that they call.
+        var readersFirst = config.members().stream()
+                .sorted(Comparator.comparing(member -> !config.topology().isReader(member.node())))
+                .toList();
+        return all.preferring(new Caller(admin, config.members()).readers())
+                .routedBy(new Caller(admin, readersFirst).readerKeys());
     }
 
     /** A group's replicas go to one generator, which compares their digests. */

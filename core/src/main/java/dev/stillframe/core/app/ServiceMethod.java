@@ -68,6 +68,7 @@ public final class ServiceMethod {
     private final @Nullable Key key;
     private final @Nullable RowList rowList;
     private final KeptKey keptKey;
+    private final String readerKey;
 
     ServiceMethod(ServiceType service, Signature signature, Entry entry, boolean linked, int number)
             throws UnsupportedTypeException {
@@ -101,6 +102,7 @@ public final class ServiceMethod {
                         service.program().assignsTo(component, keyType));
         this.rowList = kind == Kind.UPDATE ? RowList.of(service, signature.argument()) : null;
         this.keptKey = service.isSharded() ? keptKeyOf(argument, key, rowList) : KeptKey.NONE;
+        this.readerKey = signature.readerKey();
         entry.attachment = this;
     }
 
@@ -148,6 +150,7 @@ public final class ServiceMethod {
                 traits.keyedByHash() ? new Key("", service.program().codecs().keyOf(Long.class), false, false) : null;
         this.rowList = null;
         this.keptKey = KeptKey.NONE;
+        this.readerKey = "";
         entry.attachment = this;
     }
 
@@ -290,6 +293,11 @@ public final class ServiceMethod {
     /** Null unless it is an update that can take a bulk load. */
     public @Nullable RowList rowList() {
         return rowList;
+    }
+
+    /** The component of the argument by which clients pick a reader, or the empty text for the whole argument. */
+    public String readerKey() {
+        return readerKey;
     }
 
     public boolean hasShardKey() {

@@ -26,6 +26,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a Java method's declaration says about it as a service method. */
@@ -146,13 +147,30 @@ record Signature(Method method, Kind kind) {
         return parameters.length > 1 && parameters[1].isAnnotationPresent(ShardKey.class);
     }
 
-    private List<RecordComponent> markedComponents() {
-        if (method.getParameterCount() < 2 || !method.getParameterTypes()[1].isRecord()) {
-            return List.of();
+    /** The name of a component of the argument, or the empty text for all of it. */
+    String readerKey() {
+        Exposed exposure = method.getAnnotation(Exposed.class);
+        if (exposure != null && !exposure.readerKey().isEmpty()) {
+            return exposure.readerKey();
         }
-        return Arrays.stream(method.getParameterTypes()[1].getRecordComponents())
+        RecordComponent component = keyComponent();
+        return component == null ? "" : component.getName();
+    }
+
+    private List<RecordComponent> markedComponents() {
+        return components()
                 .filter(component -> component.isAnnotationPresent(ShardKey.class))
                 .toList();
+    }
+
+    private boolean hasComponent(String name) {
+        return components().anyMatch(component -> component.getName().equals(name));
+    }
+
+    private Stream<RecordComponent> components() {
+        return method.getParameterCount() < 2 || !method.getParameterTypes()[1].isRecord()
+                ? Stream.of()
+                : Arrays.stream(method.getParameterTypes()[1].getRecordComponents());
     }
 
     private @Nullable String problem() {
@@ -170,6 +188,10 @@ record Signature(Method method, Kind kind) {
             return "is a callback, which cannot be @Exposed";
         } else if (exposure != null && exposure.admin() && exposure.users()) {
             return "cannot both need the admin key and be for users";
+        } else if (exposure != null && !exposure.readerKey().isEmpty() && kind != Kind.READ) {
+            return "is not a read, so it cannot have a readerKey";
+        } else if (exposure != null && !exposure.readerKey().isEmpty() && !hasComponent(exposure.readerKey())) {
+            return "has the readerKey " + exposure.readerKey() + ", which is no component of its argument's record";
         } else if (kind == Kind.READ && method.getReturnType() == void.class) {
             return "is a read, so it must return something";
         } else if (kind != Kind.READ && method.isAnnotationPresent(Recursive.class)) {

@@ -1,5 +1,9 @@
 package dev.stillframe.server.routes;
 
+import dev.stillframe.core.group.catalog.Catalog;
+import dev.stillframe.core.app.ServiceMethod;
+import java.util.List;
+import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.core.base.cluster.Topology;
@@ -13,8 +17,8 @@ final class NodesJson {
 
     private NodesJson() {}
 
-    /** A node's weight is its number of lanes. */
-    static Reply render(String cluster, ClusterConfig config, String id, int lanes) {
+    /** A node's weight is its number of lanes. The reads of {@code keyed} that the caller may make are listed with their keys. */
+    static Reply render(String cluster, ClusterConfig config, String id, int lanes, Catalog keyed, ClientKey caller) {
         int self = config.member(id).node();
         Topology topology = config.topology();
         return Reply.json(Json.object(out -> {
@@ -37,7 +41,24 @@ final class NodesJson {
                 out.writeEndObject();
             }
             out.writeEndArray();
+            if (!keyed.shards().isEmpty()) {
+                out.writeObjectFieldStart("reader_keys");
+                for (ServiceMethod read : readsOf(keyed, caller)) {
+                    out.writeStringField(read.service().name() + "/" + read.name(), read.readerKey());
+                }
+                out.writeEndObject();
+            }
         }));
+    }
+
+    private static List<ServiceMethod> readsOf(Catalog catalog, ClientKey caller) {
+        return catalog.placements().stream()
+                .flatMap(placement -> placement.program().services().stream())
+                .filter(service -> caller.mayCall(service.name()))
+                .flatMap(service -> service.methods().stream())
+                .filter(method -> method.kind() == ServiceMethod.Kind.READ && method.exposed())
+                .filter(method -> caller.admin() || !method.adminOnly())
+                .toList();
     }
 
     private static boolean areAlike(Topology topology, int one, int other) {

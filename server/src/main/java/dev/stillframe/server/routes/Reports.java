@@ -1,5 +1,6 @@
 package dev.stillframe.server.routes;
 
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.KeyReport;
@@ -116,9 +117,13 @@ public final class Reports {
         });
     }
 
-    void nodes(String cluster, Consumer<Reply> done) {
+    void nodes(String cluster, ClientKey caller, Consumer<Reply> done) {
         int lanes = calls.get().lanes();
-        aside.reply(() -> NodesJson.render(cluster, config.get(), id, lanes), done);
+        replica.run(it -> {
+            // While rows fit in memory, clients had better take the readers in turn, which loads them evenly.
+            Catalog keyed = it.counters().get(Counter.STORE_DISK_WRITES) > 0 ? it.catalog() : Catalog.EMPTY;
+            aside.reply(() -> NodesJson.render(cluster, config.get(), id, lanes, keyed, caller), done);
+        });
     }
 
     void keys(Access access, boolean admin, Consumer<Reply> done) {

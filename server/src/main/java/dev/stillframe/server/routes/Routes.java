@@ -168,8 +168,8 @@ public final class Routes implements Function<HttpRequest, Route> {
     }
 
     private Route nodes(Head head) {
-        access.caller(head.headers());
-        return head.get((_, done) -> reports.nodes(access.cluster(), done));
+        ClientKey caller = access.caller(head.headers());
+        return head.get((_, done) -> reports.nodes(access.cluster(), caller, done));
     }
 
     private Route keys(Head head) {

@@ -61,7 +61,7 @@ public final class Storefront {
 
     private Storefront() {}
 
-    @Exposed
+    @Exposed(readerKey = "product")
     public static ProductPage product(Read cx, ProductVisit visit) {
         var session = Session.of(visit.user(), visit.session());
         var visitor = cx.ask(Auth::session, session);
@@ -70,7 +70,7 @@ public final class Storefront {
         return new ProductPage(visitor.get(), listing, related.get());
     }
 
-    @Exposed
+    @Exposed(readerKey = "term")
     public static SearchPage search(Read cx, SearchVisit visit) {
         int items = Checks.within("items", visit.items(), 0, MOST_ITEMS);
         var session = Session.of(visit.user(), visit.session());
@@ -91,7 +91,7 @@ public final class Storefront {
                 listings.stream().mapToLong(listing -> listing.quote().total()).sum());
     }
 
-    @Exposed
+    @Exposed(readerKey = "seller")
     public static SellerPage seller(Read cx, SellerVisit visit) {
         int items = Checks.within("items", visit.items(), 0, MOST_ITEMS);
         var session = Session.of(visit.user(), visit.session());
