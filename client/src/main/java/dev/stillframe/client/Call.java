@@ -168,7 +168,9 @@ final class Call {
 
     /** Asks one node. A read that it keeps for unusually long goes to a second too, and the first answer stands. */
     private Ended attempt() {
-        Nodes.Node node = readerKey != null && lastTried == null ? nodes.pickFor(readerKey) : nodes.pickAfter(lastTried, stalledOn);
+        Nodes.Node node = readerKey != null && lastTried == null
+                ? nodes.pickFor(readerKey)
+                : nodes.pickAfter(lastTried, stalledOn);
         // A retry has been rationed already.
         boolean newRead = idempotencyKey == null && !patient && lastTried == null;
         lastTried = node;

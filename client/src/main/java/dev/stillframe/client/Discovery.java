@@ -1,7 +1,7 @@
 package dev.stillframe.client;
 
-import dev.stillframe.client.throttle.ReaderKeys;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.stillframe.client.throttle.ReaderKeys;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;

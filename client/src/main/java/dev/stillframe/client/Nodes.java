@@ -1,9 +1,8 @@
 package dev.stillframe.client;
 
-import java.util.function.Predicate;
-import dev.stillframe.client.throttle.ReaderKeys;
 import dev.stillframe.client.throttle.Affinity;
 import dev.stillframe.client.throttle.Ramp;
+import dev.stillframe.client.throttle.ReaderKeys;
 import dev.stillframe.client.throttle.Throttle;
 import java.net.URI;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.stillframe.client;
 
-import dev.stillframe.client.throttle.ReaderKeys;
 import com.fasterxml.jackson.core.type.TypeReference;
+import dev.stillframe.client.throttle.ReaderKeys;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -216,7 +216,9 @@ public final class StillframeClient implements AutoCloseable {
             String query = options.consistency() == Consistency.FRESH ? "?fresh=1" : "";
             Call.Sender read = sender(head, "/v1/read/" + target + query, body, sent, _ -> {});
             ReaderKeys keys = nodes.keys();
-            String key = keys.isEmpty() ? null : keys.keyOf(service + "/" + method, new String(body, StandardCharsets.UTF_8));
+            String key = keys.isEmpty()
+                    ? null
+                    : keys.keyOf(service + "/" + method, new String(body, StandardCharsets.UTF_8));
             return underWay.during(new Call(nodes, pace, read, null, options.deadline()).keyedBy(key)::run);
         }
         String idempotencyKey = Objects.requireNonNullElseGet(

@@ -1,9 +1,9 @@
 package dev.stillframe.bench.fill;
 
-import dev.stillframe.client.throttle.ReaderKeys;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.stillframe.bench.load.Reply;
+import dev.stillframe.client.throttle.ReaderKeys;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;

@@ -1,6 +1,5 @@
 package dev.stillframe.bench.http;
 
-import java.net.URI;
 import dev.stillframe.client.throttle.Affinity;
 import dev.stillframe.client.throttle.ReaderKeys;
 import io.netty.bootstrap.Bootstrap;
@@ -26,6 +25,7 @@ import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -148,7 +148,10 @@ public final class Fleet {
         if (key == null) {
             return Affinity.NONE;
         }
-        int first = affinity.pick(key, server -> doubt(nodes.get(server), exchange, now) == 0 && !nodes.get(server).isFull(now));
+        int first = affinity.pick(
+                key,
+                server -> doubt(nodes.get(server), exchange, now) == 0
+                        && !nodes.get(server).isFull(now));
         if (first == Affinity.NONE || nodes.get(first).standing().ramp.admits(now)) {
             return first;
         }

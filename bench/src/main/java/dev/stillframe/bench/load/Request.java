@@ -1,15 +1,15 @@
 package dev.stillframe.bench.load;
 
-import org.jspecify.annotations.Nullable;
-import dev.stillframe.client.throttle.ReaderKeys;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.stillframe.bench.http.Exchange;
 import dev.stillframe.bench.market.Call;
+import dev.stillframe.client.throttle.ReaderKeys;
 import dev.stillframe.client.throttle.Sharing;
 import dev.stillframe.core.runtime.call.Consistency;
 import io.netty.buffer.ByteBuf;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** A call on its way. */
 final class Request implements Exchange {

@@ -46,7 +46,8 @@ public final class Affinity {
         double bestRank = Double.NEGATIVE_INFINITY;
         for (int reader = 0; reader < seeds.length; reader++) {
             if (able[reader] && sent[reader] < MOST_LOAD * reads * weights[reader] / weight + FREE_READS) {
-                double rank = Math.log((Integer.toUnsignedLong(mix(hash ^ seeds[reader])) + 0.5) / 0x1p32) / weights[reader];
+                double rank =
+                        Math.log((Integer.toUnsignedLong(mix(hash ^ seeds[reader])) + 0.5) / 0x1p32) / weights[reader];
                 best = rank > bestRank ? reader : best;
                 bestRank = Math.max(rank, bestRank);
             }

@@ -22,7 +22,9 @@ public record ReaderKeys(Map<String, String> fields) {
     /** From the answer of {@code /v1/nodes}. */
     public static ReaderKeys of(JsonNode answer) {
         Map<String, String> fields = new HashMap<>();
-        answer.path("reader_keys").properties().forEach(read -> fields.put(read.getKey(), read.getValue().asText()));
+        answer.path("reader_keys")
+                .properties()
+                .forEach(read -> fields.put(read.getKey(), read.getValue().asText()));
         return new ReaderKeys(Map.copyOf(fields));
     }
 

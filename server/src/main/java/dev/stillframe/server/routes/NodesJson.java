@@ -1,14 +1,14 @@
 package dev.stillframe.server.routes;
 
-import dev.stillframe.core.group.catalog.Catalog;
-import dev.stillframe.core.app.ServiceMethod;
-import java.util.List;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.Member;
+import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.runtime.call.Json;
 import dev.stillframe.server.http.Reply;
+import java.util.List;
 
 /** The body of {@code /v1/nodes}, from which clients learn where to send their calls. */
 final class NodesJson {

@@ -1,6 +1,5 @@
 package dev.stillframe.server.routes;
 
-import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.cluster.ClientKey;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.KeyReport;
@@ -8,6 +7,7 @@ import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.replica.HostedReplica;
 import dev.stillframe.core.replica.Replica;
 import dev.stillframe.core.runtime.call.Code;
+import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.survey.Vitals;
 import dev.stillframe.server.http.Reply;
 import dev.stillframe.server.lane.CallStats;

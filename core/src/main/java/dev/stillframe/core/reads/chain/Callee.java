@@ -122,12 +122,22 @@ final class Callee extends Run implements Read {
     protected Pending<?> start(Shard named, ServiceMethod read, @Nullable Object argument, boolean isNamed) {
         Object admitted = compiledOf(read).admit(run, argument);
         Callee callee = code.calleeOf(read, named);
-        return new Answer(
-                this,
-                callee.compiled,
-                run.foreseen
-                        ? callee.compiled.call(callee, admitted, isNamed)
-                        : run.seekAndCall(callee, admitted, isNamed));
+        if (isNamed) {
+            callee.experience.onDisk.named(run.serial, named.index());
+        }
+        try {
+            return new Answer(
+                    this,
+                    callee.compiled,
+                    run.foreseen
+                            ? callee.compiled.call(callee, admitted, isNamed)
+                            : run.seekAndCall(callee, admitted, isNamed));
+        } catch (Error stop) {
+            if (isNamed) {
+                run.seekInNextShards(code.calleesOf(read), callee, admitted);
+            }
+            throw stop;
+        }
     }
 
     /** Together, so that their rows are sought ahead. */

@@ -31,8 +31,10 @@ import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.sandbox.Meter;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +98,10 @@ final class CompiledRun {
     private @Nullable Shard firstShard;
     private @Nullable CallTree tree;
     private @Nullable Lesson lesson;
+
+    /** The lesson, if it is to see the rows beneath kept results. */
+    private @Nullable Lesson deepLesson;
+
     private Fallback fallback = Fallback.LIMIT;
     private long frame;
     private int mostDepth;
@@ -150,6 +156,7 @@ final class CompiledRun {
             answer = null;
             recording = null;
             lesson = null;
+            deepLesson = null;
             firstCalls = NO_CALLS;
             stack.clear();
             spending.end();
@@ -344,12 +351,36 @@ final class CompiledRun {
                 soughtWithOthers = false;
             } else {
                 boolean sought = seek(callees[0], stride, calls, done);
-                for (Invocation call : stride) {
-                    results.add(watch(callees[call.shard().index()], call, sought, false));
+                try {
+                    for (Invocation call : stride) {
+                        results.add(watch(callees[call.shard().index()], call, sought, false));
+                    }
+                } catch (Error stop) {
+                    seekOnDisk(callees[0], calls.stream().skip(results.size()));
+                    throw stop;
                 }
             }
         }
         return results;
+    }
+
+    /** For a call that named its shard, and has been stopped. */
+    void seekInNextShards(Callee[] shards, Callee stopped, @Nullable Object argument) {
+        seekOnDisk(
+                stopped,
+                Arrays.stream(shards)
+                        .skip(stopped.home().index() + 1L)
+                        .limit(stopped.experience.onDisk.shardsAhead())
+                        .map(next -> new Invocation(next.home(), stopped.method(), argument, true)));
+    }
+
+    /** If a call was stopped for rows on disk, those of the calls that would have followed it come in the same round. */
+    private void seekOnDisk(Callee stopped, Stream<Invocation> later) {
+        if (cursor != null && cursor.lacksPages() && !Boolean.getBoolean("lab.noseek")) {
+            Plan plan = stopped.experience.onDisk.plan(stopped.experience.compiledHabit.plan());
+            var _ = host.prefetcher.seek(
+                    plan, later.limit(MOST_CALLS_AHEAD).toArray(Invocation[]::new), tree().lookups);
+        }
     }
 
     private boolean seek(Callee callee, Invocation call) {
@@ -374,6 +405,10 @@ final class CompiledRun {
         boolean outerForeseen = foreseen;
         Lesson outer = lesson;
         Lesson own = callee.experience.compiledHabit.watch(call);
+        if (own == null && outer == null) {
+            own = callee.experience.onDisk.watch(call);
+            deepLesson = own;
+        }
         lesson = own;
         foreseen = sought || own != null;
         Object result = announced
@@ -440,7 +475,12 @@ final class CompiledRun {
     /** Null if the call must run, as it must while a lesson is to see the rows that it usually reads. */
     @Nullable
     Reuser reuserFor(Reusable reusable) {
-        return reusing && depth > 0 && (lesson == null || reusable.gains().keepsAll()) ? reuser : null;
+        return reusing
+                        && depth > 0
+                        && (lesson == null
+                                || (lesson != deepLesson && reusable.gains().keepsAll()))
+                ? reuser
+                : null;
     }
 
     private boolean isLikelyKept(Callee callee) {

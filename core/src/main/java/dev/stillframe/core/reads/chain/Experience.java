@@ -17,6 +17,7 @@ final class Experience {
 
     final ServiceMethod method;
     final Habit habit = new Habit();
+    final DiskHabit onDisk = new DiskHabit();
 
     // Null where its results cannot be kept.
     final @Nullable Reusable asValue;

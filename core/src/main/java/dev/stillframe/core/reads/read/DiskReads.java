@@ -78,6 +78,7 @@ final class DiskReads {
         Round round = new Round(pages, lane.clock() + PATIENCE_MICROS, done);
         rounds.add(round);
         heldBytes += round.bytes;
+        counters.increment(Counter.STORE_DISK_ROUNDS);
         counters.add(Counter.STORE_DISK_READS, pages.lacking());
         pages.beginRound(() -> lane.post(() -> ended(round)));
         return true;

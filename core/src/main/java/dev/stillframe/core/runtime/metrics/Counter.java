@@ -42,6 +42,7 @@ public enum Counter {
     STORE_SAVED_BYTES("bytes of rows that this reader wrote to its disk, to have them after a restart"),
     STORE_RESTORED_BYTES("bytes of rows that this reader took from its disk at its start"),
     STORE_DISK_READS("pages of rows that this reader read from its disk"),
+    STORE_DISK_ROUNDS("times that a read waited for this reader's disk"),
     STORE_DISK_WRITES("pages of rows that this reader wrote to its disk"),
     STORE_DISK_BYPASSES("times that a read went without this reader's disk, because that was too busy or too slow"),
     STORE_DISK_FAILURES("tables that this reader dropped because its disk had lost or damaged their rows"),
