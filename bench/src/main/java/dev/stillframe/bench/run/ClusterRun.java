@@ -1,6 +1,5 @@
 package dev.stillframe.bench.run;
 
-import java.util.Comparator;
 import dev.stillframe.bench.check.Checked;
 import dev.stillframe.bench.check.ClusterCheck;
 import dev.stillframe.bench.fault.Schedule;
@@ -31,6 +30,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;

@@ -95,6 +95,25 @@ class InvalidApplicationTest {
     }
 
     @Test
+    void aReaderKeyIsAComponentOfAReadsArgument() {
+        assertThat(problems(TestJars.compile("""
+                @Application(name = "shop", services = A.class) class Shop {}
+                record Visit(int user, int item) {}
+                @Service(name = "a") class A {
+                    @Exposed(readerKey = "item") public static int page(Read cx, Visit visit) { return 1; }
+                    @Exposed(readerKey = "itme") public static int typo(Read cx, Visit visit) { return 1; }
+                    @Exposed(readerKey = "item") public static int bare(Read cx, int item) { return 1; }
+                    @Exposed(readerKey = "item") public static void buy(Update cx, Visit visit) {}
+                }
+                """)))
+                .map(problem -> problem.split("[;,]", 2)[0])
+                .containsExactlyInAnyOrder(
+                        "shop.A.typo: has the readerKey itme",
+                        "shop.A.bare: has the readerKey item",
+                        "shop.A.buy: is not a read");
+    }
+
+    @Test
     void typesAndTablesAreChecked() {
         assertThat(problems(TestJars.service("""
                 static final Table<Long, String> A = Table.of("rows", Long.class, String.class).perShard();

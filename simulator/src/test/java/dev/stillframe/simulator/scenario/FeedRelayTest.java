@@ -150,8 +150,8 @@ class FeedRelayTest {
         for (int thousand = 0; thousand < 8; thousand++) {
             stage.update(WRITER, "notes.load", thousand).result();
         }
-        relay.kill();
-        reader.kill();
+        Stage.killWithItsRows(relay);
+        Stage.killWithItsRows(reader);
         stage.cluster.network().add(LinkFault.lag(stage.cluster.nodes(node -> node < RELAY), Set.of(RELAY), 300_000));
         relay.start();
         stage.runFor(2_000);
@@ -172,7 +172,7 @@ class FeedRelayTest {
         longestStallMs(5_000);
         Set<Integer> sources =
                 stage.cluster.nodes(node -> node < RELAY && gauge(stage.cluster.machine(node), "feed_subscribers") > 0);
-        reader.kill();
+        Stage.killWithItsRows(reader);
         stage.cluster.network().add(LinkFault.cut(sources, Set.of(READER)));
         reader.start();
         stage.runFor(3_000);

@@ -75,7 +75,7 @@ class FeedTest {
     @Test
     void aReaderThatStartsIsReadyOnlyOnceItHoldsEveryTable() {
         stage.update(WRITER, "rates.fill", ROWS).result();
-        reader.kill();
+        Stage.killWithItsRows(reader);
         reader.start();
         stage.cluster.awaitReady();
 
@@ -202,7 +202,7 @@ class FeedTest {
     }
 
     @Test
-    void aReaderThatHasMissedMoreThanTheWindowFillsAgain() {
+    void aReaderThatHasMissedMoreThanTheWindowCatchesUpFromTheLog() {
         stage.update(WRITER, "rates.fill", ROWS).result();
         stage.runFor(1_000);
         long copied = count(Counter.ROWS_COPIED);
@@ -210,6 +210,25 @@ class FeedTest {
         stage.runFor(2_000);
         stage.update(WRITER, "rates.raise", 7).result();
         stage.runFor(2 * WINDOW_MS);
+        reader.resume();
+        stage.runFor(3_000);
+
+        assertThat(count(Counter.FEED_RESTARTS)).isZero();
+        assertThat(count(Counter.ROWS_COPIED)).isEqualTo(copied);
+        assertThat(gauge("feed_lag_ms")).isLessThan(500);
+        assertThat(stage.read(READER, "front.rate", 7).outcome()).isEqualTo("2");
+    }
+
+    @Test
+    void aReaderThatHasMissedMoreThanTheWindowAndTheLogFillsAgain() {
+        stage.shortenLogs();
+        stage.update(WRITER, "rates.fill", ROWS).result();
+        stage.runFor(1_000);
+        long copied = count(Counter.ROWS_COPIED);
+        reader.pause();
+        stage.runFor(2_000);
+        stage.update(WRITER, "rates.raise", 7).result();
+        stage.runFor(10 * WINDOW_MS);
         reader.resume();
         stage.runFor(3_000);
 

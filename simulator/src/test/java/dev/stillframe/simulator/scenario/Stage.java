@@ -116,6 +116,25 @@ final class Stage {
         return consentingToLosses();
     }
 
+    /** Kills a reader, which must then copy its rows as a new one would. */
+    static void killWithItsRows(Machine reader) {
+        reader.kill();
+        MemoryDisk disk = reader.drive().disk();
+        disk.list().stream().filter(name -> name.startsWith("kept-rows-")).forEach(disk::delete);
+    }
+
+    /** Restarts the voters with logs so short that a few seconds outrun them, even of an idle group. */
+    void shortenLogs() {
+        for (Machine machine : cluster.machines()) {
+            if (machine.settings().hasGroup()) {
+                machine.setLimits(machine.settings().limits().with(Limit.CHECKPOINT_BYTES, 2 << 10));
+                machine.kill();
+                machine.start();
+            }
+        }
+        cluster.awaitReady();
+    }
+
     /** Runs for a while, after which an operator lets the groups that still wait for witnesses go on without them. */
     void forgoWitnessesAfter(long millis) {
         runFor(millis);

@@ -195,6 +195,7 @@ class WatchTest {
 
     @Test
     void aChangeThatTheFeedMissedIsNotMissedByAWatch() {
+        stage.shortenLogs();
         Client client = settled(READER, "front.page 1");
         client.ready = false;
         long restarts = stage.count(Counter.FEED_RESTARTS);

@@ -376,7 +376,7 @@ final class CompiledRun {
 
     /** If a call was stopped for rows on disk, those of the calls that would have followed it come in the same round. */
     private void seekOnDisk(Callee stopped, Stream<Invocation> later) {
-        if (cursor != null && cursor.lacksPages() && !Boolean.getBoolean("lab.noseek")) {
+        if (cursor != null && cursor.lacksPages()) {
             Plan plan = stopped.experience.onDisk.plan(stopped.experience.compiledHabit.plan());
             var _ = host.prefetcher.seek(
                     plan, later.limit(MOST_CALLS_AHEAD).toArray(Invocation[]::new), tree().lookups);

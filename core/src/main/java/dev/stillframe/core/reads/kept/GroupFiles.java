@@ -59,6 +59,7 @@ public final class GroupFiles {
         if (current != null) {
             var block = new Entry.Block(header, changes);
             current.add(block);
+            writes.expect(block.bytes());
             if (draft != null) {
                 draft.add(block);
             }

@@ -127,7 +127,11 @@ public final class KeptRows {
     }
 
     public void turn() {
-        if (writes.isBusy() || (!flushDue && saving == null && unvisited.isEmpty())) {
+        if (writes.isBusy()) {
+            return;
+        }
+        boolean flushes = writes.takeUrgency() || flushDue;
+        if (!flushes && saving == null && unvisited.isEmpty()) {
             return;
         }
         Saving now = nextSaving();
@@ -140,10 +144,10 @@ public final class KeptRows {
             now.group.addSteps(steps, over ? now.file : null);
             saving = over ? null : now;
         }
-        if (flushDue) {
+        if (flushes) {
             groups.values().forEach(group -> group.addSteps(steps, null));
         }
-        if (flushDue || over || savedBytes > 0) {
+        if (flushes || over || savedBytes > 0) {
             boolean measures = flushDue;
             flushDue = false;
             writes.submit(steps, measures, this::written);

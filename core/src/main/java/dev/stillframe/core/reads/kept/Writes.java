@@ -12,7 +12,8 @@ import java.util.function.Consumer;
 
 /** Gathers what is to be done to the files, and has a worker do it, one job at a time. No failure of theirs stops the node. */
 final class Writes {
-    private static final int MOST_KEPT_BUFFER_BYTES = 1 << 20;
+    private static final int MOST_KEPT_BUFFER_BYTES = 2 << 20;
+    private static final long MOST_WAITING_BYTES = 256 << 10;
 
     interface Step {
         void run(Encoder buffer) throws IOException;
@@ -35,6 +36,7 @@ final class Writes {
 
     private Encoder buffer = new Encoder();
     private boolean busy;
+    private long expectedBytes;
 
     Writes(Node node) {
         this.node = node;
@@ -47,6 +49,18 @@ final class Writes {
 
     boolean hasDeletions() {
         return !condemned.isEmpty();
+    }
+
+    /** Hears of a block that waits to be written. */
+    void expect(long bytes) {
+        expectedBytes += bytes;
+    }
+
+    /** Whether so much has come since this last returned true that it should not wait for the usual time. */
+    boolean takeUrgency() {
+        boolean urgent = expectedBytes >= MOST_WAITING_BYTES;
+        expectedBytes = urgent ? 0 : expectedBytes;
+        return urgent;
     }
 
     /** The next job does it before any of its steps. */
