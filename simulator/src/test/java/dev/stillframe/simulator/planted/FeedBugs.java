@@ -54,8 +54,8 @@ final class FeedBugs {
                     new PlantedBug(
                             "Late group: a feed is blamed for its group's slowness",
                             "reads/feed/Feeds.java",
-                            "frames.sealOf(feed.group)",
-                            "node.clock().now()"),
+                            "beingRead ? frames.sealOf(feed.group)",
+                            "beingRead ? node.clock().now()"),
                     "LateGroupTest",
                     "noOtherReplicaIsTriedWhileTheWholeGroupIsSlow"),
             new ScriptedBug(

@@ -180,8 +180,8 @@ class PlantedBugsTest {
             new PlantedBug(
                     "The feed keeps its rows across a gap",
                     "reads/store/GroupRows.java",
-                    "stop(); followedSince = stamp;",
-                    "followedSince = stamp;"),
+                    "stop(); showAt(height, stamp);",
+                    "showAt(height, stamp);"),
             new PlantedBug(
                     "The feed sends blocks that are not certified",
                     "reads/feed/FeedServer.java",

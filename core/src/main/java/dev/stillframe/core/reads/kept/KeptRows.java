@@ -1,6 +1,7 @@
 package dev.stillframe.core.reads.kept;
 
 import dev.stillframe.core.group.ledger.Header;
+import dev.stillframe.core.reads.store.Excerpt;
 import dev.stillframe.core.reads.store.Store;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
@@ -22,7 +23,9 @@ public final class KeptRows {
     /** One for each thread that may read. */
     private static final int MOST_REPLAYS = 3;
 
-    // How fast rows are saved, while the node has other work and while it has none.
+    // How fast rows are saved, while the node has other work and while it has none. Rows on disk compete with the
+    // lanes' reads of it.
+    private static final long BUSY_PAGE_BYTES_PER_MICRO = 4;
     private static final long BUSY_BYTES_PER_MICRO = 24;
     private static final long IDLE_BYTES_PER_MICRO = 400;
 
@@ -113,9 +116,9 @@ public final class KeptRows {
      */
     public void review(boolean filled, boolean isIdle) {
         idle = isIdle;
-        if (!node.settings().isReader() || !store.disk().exists()) {
+        if (!node.settings().isReader() || !store.disk().exists() || !hasRoom || node.now() < pausedUntil) {
             deleteAll();
-        } else if (filled && hasRoom && node.now() >= pausedUntil && saving == null && unvisited.isEmpty()) {
+        } else if (filled && saving == null && unvisited.isEmpty()) {
             unvisited.addAll(groups.values());
         }
         long unwritten =
@@ -135,19 +138,22 @@ public final class KeptRows {
             return;
         }
         Saving now = nextSaving();
-        long savedBytes = now != null && node.timers().isDue(saveAt) ? now.step() : 0;
+        Excerpt saved = now != null && node.timers().isDue(saveAt) ? now.step() : null;
         boolean over = now != null && now.isOver();
         List<Writes.Step> steps = new ArrayList<>();
-        if (now != null && (savedBytes > 0 || over)) {
-            saveAt = node.now() + savedBytes / (idle ? IDLE_BYTES_PER_MICRO : BUSY_BYTES_PER_MICRO);
-            node.counters().add(Counter.STORE_SAVED_BYTES, savedBytes);
+        if (saved != null) {
+            long busyPace = saved.hasPages() ? BUSY_PAGE_BYTES_PER_MICRO : BUSY_BYTES_PER_MICRO;
+            saveAt = node.now() + saved.bytes() / (idle ? IDLE_BYTES_PER_MICRO : busyPace);
+            node.counters().add(Counter.STORE_SAVED_BYTES, saved.bytes());
+        }
+        if (now != null && (saved != null || over)) {
             now.group.addSteps(steps, over ? now.file : null);
             saving = over ? null : now;
         }
         if (flushes) {
             groups.values().forEach(group -> group.addSteps(steps, null));
         }
-        if (flushes || over || savedBytes > 0) {
+        if (flushes || over || saved != null) {
             boolean measures = flushDue;
             flushDue = false;
             writes.submit(steps, measures, this::written);

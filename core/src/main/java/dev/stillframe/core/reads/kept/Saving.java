@@ -35,8 +35,9 @@ final class Saving {
         return tables.isEmpty();
     }
 
-    /** Returns the bytes of an excerpt that must now be written, before the next call, or else 0. */
-    long step() {
+    /** Returns an excerpt that must now be written, before the next call, if it has one. */
+    @Nullable
+    Excerpt step() {
         while (taken == null && !tables.isEmpty()) {
             Table table = tables.getFirst();
             byte[] from = file.lackedFrom(table);
@@ -50,12 +51,12 @@ final class Saving {
         }
         Entry.Rows rows = taken;
         if (rows == null) {
-            return 0;
+            return null;
         }
         Excerpt.State state = rows.excerpt().state();
         if (state == Excerpt.State.READY) {
             taken = null;
-            return rows.bytes();
+            return rows.excerpt();
         }
         if (state == Excerpt.State.FAILED || node.now() - takenAt > PATIENCE_MICROS) {
             taken = null;
@@ -63,6 +64,6 @@ final class Saving {
             tables.removeFirst();
         }
         node.timers().wakeIn(POLL_MICROS);
-        return 0;
+        return null;
     }
 }

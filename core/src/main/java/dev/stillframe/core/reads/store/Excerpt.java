@@ -124,6 +124,10 @@ public final class Excerpt {
         return bytes;
     }
 
+    public boolean hasPages() {
+        return !pages.isEmpty();
+    }
+
     public void write(Encoder out) {
         if (state != State.READY) {
             throw new IllegalStateException("an excerpt lacks some of its pages");
