@@ -13,11 +13,11 @@ import org.junit.jupiter.api.Test;
 
 class ReaderOptionsTest {
     /** A generated class is named after the one that it extends. */
-    private static final Pattern NAMED = Pattern.compile("dontinline,([\\w.]+?\\w)(?:Impl)?\\*?::(\\S+)");
+    private static final Pattern NAMED = Pattern.compile("inline,([\\w.$]+?\\w)(?:Impl)?\\*?::(\\S+)");
 
     /** The JVM says nothing of a name that matches no method, so a renaming would only make readers slower to warm. */
     @Test
-    void everyMethodThatMustNotBeInlinedExists() throws IOException, ClassNotFoundException {
+    void everyMethodThatTheCompilerIsToldOfExists() throws IOException, ClassNotFoundException {
         List<MatchResult> named = NAMED.matcher(Files.readString(Path.of("src/main/dist/reader.options")))
                 .results()
                 .toList();

@@ -294,7 +294,9 @@ final class RecordCodec extends Codec {
             }
         }
         Object value = complete(components, given, Walk.inside(0));
-        keptKey.check(this, components, value);
+        if (hasOwnConstructor) {
+            keptKey.check(this, components, value);
+        }
         return countParsed(value);
     }
 

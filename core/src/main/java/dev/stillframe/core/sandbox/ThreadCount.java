@@ -1,5 +1,7 @@
 package dev.stillframe.core.sandbox;
 
+import java.util.stream.Stream;
+
 /**
  * A count for statistics, which the threads that run service code raise many times in each request. Each has a cache
  * line of its own, and takes no lock and makes no atomic step. Threads beyond the number of lines share one, and may then
@@ -7,21 +9,26 @@ package dev.stillframe.core.sandbox;
  */
 public final class ThreadCount {
     private static final int LINES = 16;
-    private static final int LONGS_PER_LINE = 8;
 
-    /** The first line holds the array's length, which every thread reads. */
-    private final long[] counts = new long[(1 + LINES) * LONGS_PER_LINE];
+    /** One thread's part. The last fields keep its neighbours out of its cache line. */
+    @SuppressWarnings("unused")
+    public static final class Line {
+        private long count;
+        private long first, second, third, fourth, fifth;
+
+        public void increment() {
+            count++;
+        }
+    }
+
+    private final Line[] lines = Stream.generate(Line::new).limit(LINES).toArray(Line[]::new);
 
     /** {@code meter} is the calling thread's. */
-    public void increment(Meter meter) {
-        counts[(1 + (meter.number & (LINES - 1))) * LONGS_PER_LINE]++;
+    public Line lineOf(Meter meter) {
+        return lines[meter.number & (LINES - 1)];
     }
 
     public long sum() {
-        long sum = 0;
-        for (int i = LONGS_PER_LINE; i < counts.length; i += LONGS_PER_LINE) {
-            sum += counts[i];
-        }
-        return sum;
+        return Stream.of(lines).mapToLong(line -> line.count).sum();
     }
 }

@@ -28,6 +28,22 @@ final class CompiledBugs {
                     "CompiledRun",
                     "cursor.find(table, word, frame)",
                     "cursor.find(table, word, cursor.sealed(table.group()))")),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Compiled: a handle outlives its hash index",
+                            "reads/store/TableHandle.java",
+                            "&& drops == dropsNow",
+                            ""),
+                    "dev.stillframe.core.reads.store.HashIndexTest",
+                    "aHandleServesOnlyTheFramesOfAnIndexThatIsStillThere"),
+            new ScriptedBug(
+                    new PlantedBug(
+                            "Compiled: a handle serves a frame that the feed has not brought",
+                            "reads/store/TableHandle.java",
+                            "frame <= lastFrame &&",
+                            ""),
+                    "dev.stillframe.core.reads.store.HashIndexTest",
+                    "aHandleServesOnlyTheFramesOfAnIndexThatIsStillThere"),
             onStore(bug("a path may be one call too deep", "CompiledRun", "depth >= mostDepth", "depth > mostDepth")),
             onStore(bug(
                     "a call repeats one with another argument",

@@ -225,7 +225,7 @@ final class ReadBugs {
                     new PlantedBug(
                             "Reads that had begun on a stalled lane are lost",
                             "reads/read/Intake.java",
-                            "begun.reversed().forEach(this::requeue);",
+                            "requeue(last);",
                             ""),
                     "StalledReadsTest",
                     "aReadThatWasWaitingOnTheStalledLaneBeginsAgain"),

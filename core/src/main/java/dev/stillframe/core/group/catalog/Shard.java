@@ -120,7 +120,12 @@ public final class Shard {
     }
 
     public void countCall(Meter meter) {
-        calls.increment(meter);
+        callsBy(meter).increment();
+    }
+
+    /** Where the thread with this meter counts its calls. */
+    public ThreadCount.Line callsBy(Meter meter) {
+        return calls.lineOf(meter);
     }
 
     /** How many calls of this shard this node has run. */

@@ -20,6 +20,7 @@ import dev.stillframe.core.reads.reuse.CallKey;
 import dev.stillframe.core.reads.store.TableHandle;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.sandbox.Entry;
+import dev.stillframe.core.sandbox.ThreadCount;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +50,7 @@ final class Callee extends Run implements Read {
     final long resultPrefix;
 
     final int group;
+    final ThreadCount.Line callCount;
 
     /** What stands for it in a {@link CallStack}. */
     final long place;
@@ -70,6 +72,7 @@ final class Callee extends Run implements Read {
         this.reusable = experience.asValue;
         this.resultPrefix = CallKey.prefixOf(method, shard);
         this.group = shard.group();
+        this.callCount = shard.callsBy(run.meter);
         this.place = CallStack.placeOf(method, shard);
     }
 

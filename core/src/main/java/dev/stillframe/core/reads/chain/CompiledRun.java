@@ -26,6 +26,7 @@ import dev.stillframe.core.reads.reuse.Dependencies;
 import dev.stillframe.core.reads.reuse.Prices;
 import dev.stillframe.core.reads.reuse.Reuse;
 import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.HashedRow;
 import dev.stillframe.core.reads.store.TableHandle;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.sandbox.Meter;
@@ -240,7 +241,7 @@ final class CompiledRun {
             enter(callee.home());
         }
         if (depth > 0) {
-            callee.home().countCall(meter);
+            callee.callCount.increment();
         }
         if (recording != null && reuser != null) {
             reuser.called(callee, depth);
@@ -513,27 +514,26 @@ final class CompiledRun {
 
     // Rows
 
-    /** Finds a row by its {@link KeyWord}, pays for it, and returns the cursor that has it. Null if it must be sought by its bytes. */
+    /** Finds a row by its {@link KeyWord}, and pays for it. Null if it must be sought by its bytes. */
     @Nullable
-    Cursor find(TableHandle table, long word) {
-        if (word == KeyWord.NONE
-                || lesson != null
-                || cursor == null
-                || cursor.find(table, word, frame) != Cursor.Found.FOUND) {
+    HashedRow find(TableHandle table, long word) {
+        HashedRow row =
+                word == KeyWord.NONE || lesson != null || cursor == null ? null : cursor.find(table, word, frame);
+        if (row == null) {
             return null;
         }
         if (recording != null) {
             recording.addRow(table, word);
         }
         lookups++;
-        spending.row(Range.ROW_OVERHEAD_BYTES + cursor.length());
-        return cursor;
+        spending.row(Range.ROW_OVERHEAD_BYTES + row.length());
+        return row;
     }
 
     /** The same in a table whose rows may be lent. A result that is kept depends on the row's mark too. */
     @Nullable
-    Cursor findUnlent(TableHandle table, long word) {
-        Cursor found = word != KeyWord.NONE && cursor != null && unlent.has(cursor, table, word, frame)
+    HashedRow findUnlent(TableHandle table, long word) {
+        HashedRow found = word != KeyWord.NONE && cursor != null && unlent.has(cursor, table, word, frame)
                 ? find(table, word)
                 : null;
         if (found != null && recording != null) {

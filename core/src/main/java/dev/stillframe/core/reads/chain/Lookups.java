@@ -6,6 +6,7 @@ import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.reads.prefetch.Guesser;
 import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.HashedRow;
 import dev.stillframe.core.reads.store.TableHandle;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Heights;
@@ -161,12 +162,13 @@ final class Lookups implements Guesser.Rows {
 
     @Override
     public @Nullable Decoder peek(TableHandle table, long word) {
-        return cursor == null ? null : Source.rowOf(cursor, cursor.find(table, word, frame));
+        HashedRow row = cursor == null ? null : cursor.find(table, word, frame);
+        return row == null ? null : new Decoder(row.buffer(), row.offset(), row.length());
     }
 
     @Override
     public boolean expect(TableHandle table, long word) {
-        boolean expected = cursor != null && cursor.expect(table, word);
+        boolean expected = cursor != null && cursor.expect(table, word, frame);
         rowsExpected += expected ? 1 : 0;
         return expected;
     }

@@ -21,6 +21,7 @@ import dev.stillframe.core.reads.store.ChangeStamps;
 import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.ResultReader;
 import dev.stillframe.core.reads.store.ResultRing;
+import dev.stillframe.core.reads.store.ResultRings;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.metrics.OwnCounts;
@@ -42,8 +43,9 @@ final class Reuser {
     private final Spending spending;
     private final Source source;
     private final OwnCounts counters;
-    private final ResultRing ring;
+    private final ResultRings rings;
     private final ResultReader results;
+    private final ResultReader answers;
     private final ExpectedResults expected;
     private final Dependencies dependencies;
     private final Freshness freshness;
@@ -68,8 +70,9 @@ final class Reuser {
         this.source = host.source;
         this.counters = host.counters;
         this.seen = reuse.seen();
-        this.ring = reuse.ring();
-        this.results = new ResultReader(ring);
+        this.rings = reuse.rings();
+        this.results = new ResultReader(rings.values());
+        this.answers = new ResultReader(rings.answers());
         this.expected = new ExpectedResults(results);
         this.dependencies = new Dependencies(reuse.stamps());
         this.freshness = new Freshness(reuse.stamps(), cursor);
@@ -82,7 +85,7 @@ final class Reuser {
         expected.clear();
         updatingGroup = updating;
         reusedCalls = 0;
-        return ring.hasRoom();
+        return rings.answers().hasRoom();
     }
 
     /** Records all that the read which has just begun depends on. */
@@ -193,7 +196,7 @@ final class Reuser {
             run.teach(callee, key);
             expected.seen(key.prefix(), key.word());
         }
-        byte[] kept = results.find(key.hash());
+        byte[] kept = (reusable.form() == Form.JSON ? answers : results).find(key.hash());
         if (kept != null && KeptResult.isOf(kept, reusable.scopeOf(byNumber), key) && adopt(kept, reusable)) {
             return reusable.form() == Form.JSON ? answerOf(kept) : decode(callee, kept);
         }
@@ -312,7 +315,7 @@ final class Reuser {
         }
         CallKey key = reusable.key();
         if (reusable.form() == Form.JSON) {
-            Encoder head = new Encoder(ring.mostEntryBytes() / 32);
+            Encoder head = new Encoder(rings.answers().mostEntryBytes() / 32);
             long at = key.hash();
             KeptResult.begin(head, reusable.scopeOf(byNumber), key, freshness, own, dependencies, marks);
             run.answer = new KeptAnswer.Unfinished(head, whole -> keep(reusable, at, head, whole));
@@ -327,6 +330,7 @@ final class Reuser {
     }
 
     private void keep(Reusable reusable, long at, Encoder written, boolean whole) {
+        ResultRing ring = reusable.form() == Form.JSON ? rings.answers() : rings.values();
         if (!whole || written.size() > ring.mostEntryBytes()) {
             giveUpOn(reusable, written.size());
             return;

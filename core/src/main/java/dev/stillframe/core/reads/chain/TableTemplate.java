@@ -7,7 +7,7 @@ import dev.stillframe.core.codec.FlatReader;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.codec.Template;
-import dev.stillframe.core.reads.store.Cursor;
+import dev.stillframe.core.reads.store.HashedRow;
 import dev.stillframe.core.reads.store.TableHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.Objects;
@@ -27,10 +27,14 @@ final class TableTemplate extends CompiledTable {
     Object get(Callee reader, TableHandle table, Object key) {
         CompiledRun run = reader.run;
         long word = BY_INTEGER && key instanceof Integer number ? KeyWord.of(number) : KEY.word(key);
-        Cursor found = LENDS_ROWS ? run.findUnlent(table, word) : run.find(table, word);
+        HashedRow found = LENDS_ROWS ? run.findUnlent(table, word) : run.find(table, word);
         if (found != null) {
             return VALUE.fromBytes(found.buffer(), found.offset(), found.length());
         }
+        return getByBytes(reader, key);
+    }
+
+    private static @Nullable Object getByBytes(Callee reader, Object key) {
         Decoder row = reader.rowByBytes(TABLE, key);
         return row == Source.NO_ROW ? null : VALUE.fromBytes(row.buffer(), row.position(), row.remaining());
     }

@@ -1,6 +1,5 @@
 package dev.stillframe.core.reads.prefetch;
 
-import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.KeyWord;
@@ -76,8 +75,9 @@ public final class Guesser {
         for (Plan.Guess[] level : plan.levels) {
             for (Plan.Guess guess : level) {
                 TableHandle[] tables = handlesOf(guess, call);
-                locate(guess, calls, tables.length, 0);
-                TableHandle table = words[0] == ClueValues.UNKNOWN ? null : tables[shards[0]];
+                TableHandle table = wordOf(guess, 0, 1) == ClueValues.UNKNOWN
+                        ? null
+                        : tables[shardOf(guess, calls, 0, tables.length)];
                 boolean named = table != null && writeKey(guess, table, 0, 1);
                 Decoder row = table != null && named ? rows.peek(table.group(), key) : null;
                 for (int clue : guess.yields()) {
@@ -101,49 +101,28 @@ public final class Guesser {
         }
     }
 
-    /** Works out {@link #words} and {@link #shards} for one guess, from {@code first} on. */
-    private void locate(Plan.Guess guess, Invocation[] calls, int shardCount, int first) {
-        int count = calls.length;
+    /** The {@link KeyWord} of a guess's key for one call, or {@link ClueValues#UNKNOWN} if a clue is missing. */
+    private long wordOf(Plan.Guess guess, int call, int count) {
         int[] parts = guess.key();
         long[] clues = values.words;
-        long[] located = words;
-        long last = ClueValues.UNKNOWN;
-        for (int call = 0, clue = parts[0] * count; call < count; call++) {
-            long word = parts.length == 1 ? clues[clue + call] : wordOf(parts, call, count);
-            boolean repeated = word == last && word >= 0 && (word != KeyWord.NONE || repeats(parts, call, count));
-            located[first + call] = repeated ? REPEATED : word;
-            last = word;
-        }
-        int[] picked = shards;
-        if (guess.shard() == Plan.NO_CLUE || shardCount == 1) {
-            for (int call = 0; call < count; call++) {
-                int index =
-                        guess.index() == Plan.OWN_SHARD ? calls[call].shard().index() : guess.index();
-                // The service may have had more shards when this was learnt.
-                picked[first + call] = Math.min(index, shardCount - 1);
-            }
-            return;
-        }
-        ServiceType service = guess.service();
-        long[] hashes = values.shardHashes;
-        for (int call = 0, clue = guess.shard() * count; call < count; call++) {
-            picked[first + call] = service.shardOf(hashes[clue + call], shardCount);
-        }
-        for (int call = 0, clue = guess.shard() * count; guess.shard() != parts[0] && call < count; call++) {
-            if (clues[clue + call] == ClueValues.UNKNOWN) {
-                located[first + call] = ClueValues.UNKNOWN;
-            }
-        }
-    }
-
-    /** The {@link KeyWord} of some clues, or {@link ClueValues#UNKNOWN} if one is missing. */
-    private long wordOf(int[] parts, int call, int count) {
-        long word = values.words[parts[0] * count + call];
+        long word = clues[parts[0] * count + call];
         for (int part = 1; part < parts.length; part++) {
-            long next = values.words[parts[part] * count + call];
+            long next = clues[parts[part] * count + call];
             word = (word | next) == ClueValues.UNKNOWN ? ClueValues.UNKNOWN : KeyWord.concat(word, next);
         }
-        return word;
+        boolean byOtherClue = guess.shard() != Plan.NO_CLUE && guess.shard() != parts[0];
+        return byOtherClue && clues[guess.shard() * count + call] == ClueValues.UNKNOWN ? ClueValues.UNKNOWN : word;
+    }
+
+    private int shardOf(Plan.Guess guess, Invocation[] calls, int call, int shardCount) {
+        if (shardCount == 1) {
+            return 0;
+        }
+        if (guess.shard() != Plan.NO_CLUE) {
+            return guess.service().shardOf(values.shardHashes[guess.shard() * calls.length + call], shardCount);
+        }
+        // The service may have had more shards when this was learnt.
+        return Math.min(guess.index() == Plan.OWN_SHARD ? calls[call].shard().index() : guess.index(), shardCount - 1);
     }
 
     /** For a key that has no word. */
@@ -158,13 +137,19 @@ public final class Guesser {
 
     private void expect(Plan.Guess guess, Invocation[] calls, int first, Rows rows) {
         TableHandle[] tables = handlesOf(guess, calls[0]);
-        locate(guess, calls, tables.length, first);
         boolean ofResults = guess.sought() instanceof Sought.Results;
+        long last = ClueValues.UNKNOWN;
+        // Lists are short, so one loop does it all.
         for (int call = 0; call < calls.length; call++) {
-            long word = words[first + call];
-            if (word < 0) {
+            long word = wordOf(guess, call, calls.length);
+            if (word < 0 || (word == last && (word != KeyWord.NONE || repeats(guess.key(), call, calls.length)))) {
+                words[first + call] = word < 0 ? word : REPEATED;
+                last = word;
                 continue;
             }
+            last = word;
+            words[first + call] = word;
+            shards[first + call] = shardOf(guess, calls, call, tables.length);
             TableHandle table = tables[shards[first + call]];
             if (ofResults && (word != KeyWord.NONE || guess.endsOpen())) {
                 rows.expectResult(table.id(), word, guess.endsOpen());

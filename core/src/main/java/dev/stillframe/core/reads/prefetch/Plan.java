@@ -54,12 +54,14 @@ public final class Plan {
         private TableHandle[] byShard = {};
 
         TableHandle[] in(Placement wanted, Sought sought) {
-            if (placement != wanted) {
-                placement = wanted;
-                byShard = wanted.shardsOf(sought.service()).stream()
-                        .map(shard -> new TableHandle(shard.group(), sought.prefixIn(shard)))
-                        .toArray(TableHandle[]::new);
-            }
+            return placement == wanted ? byShard : link(wanted, sought);
+        }
+
+        private TableHandle[] link(Placement wanted, Sought sought) {
+            placement = wanted;
+            byShard = wanted.shardsOf(sought.service()).stream()
+                    .map(shard -> new TableHandle(shard.group(), sought.prefixIn(shard)))
+                    .toArray(TableHandle[]::new);
             return byShard;
         }
     }

@@ -11,10 +11,8 @@ import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.call.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -60,7 +58,7 @@ public final class Intake {
     /** Updates' reads go before pages. Each round of them would otherwise wait out the queue, with its leader's memory and claims held. */
     private final ArrayDeque<OpenRead> ofUpdates = new ArrayDeque<>();
 
-    private final SequencedSet<OpenRead> begun = new LinkedHashSet<>();
+    private final BegunReads begun = new BegunReads();
 
     /** Those that are held, or alone. */
     private final List<OpenRead> aside = new ArrayList<>();
@@ -164,8 +162,9 @@ public final class Intake {
             stalled.state = State.ALONE;
             aside.add(stalled);
         }
-        begun.reversed().forEach(this::requeue);
-        begun.clear();
+        for (OpenRead last; (last = begun.removeLast()) != null; ) {
+            requeue(last);
+        }
         requeuedAt = reads.node.now();
         Lane next = new Lane(reads, this, threads);
         lane = next;

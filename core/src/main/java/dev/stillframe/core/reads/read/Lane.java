@@ -6,6 +6,7 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.frame.Tokens;
+import dev.stillframe.core.runtime.metrics.OwnCounts;
 import dev.stillframe.core.runtime.node.Node;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -28,6 +29,7 @@ public final class Lane {
     final Intake intake;
     final Chains chains;
     final Tokens tokens;
+    final OwnCounts counts;
     final LaneSource source;
     final SwitchWatch switches;
 
@@ -67,6 +69,7 @@ public final class Lane {
         this.slow = intake.slow;
         this.outgoing = new Letters(reads);
         this.tokens = new Tokens(node.settings()::secrets);
+        this.counts = intake.context.counters().newPart();
         this.source = new LaneSource(this, reads.store.cursor());
         this.switches = new SwitchWatch(reads, source);
         this.chains = new Chains(

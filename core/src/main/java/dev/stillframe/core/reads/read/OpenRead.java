@@ -33,6 +33,13 @@ final class OpenRead {
     /** Tells a peer that has sent it what it waits for. The replica's thread owns this. */
     Runnable report = () -> {};
 
+    // Its neighbours among the {@link BegunReads}, if it is one.
+    @Nullable
+    OpenRead earlier;
+
+    @Nullable
+    OpenRead later;
+
     /** Its latest run. */
     volatile @Nullable Task task;
 

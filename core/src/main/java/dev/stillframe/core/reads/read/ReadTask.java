@@ -52,6 +52,8 @@ final class ReadTask extends Task {
 
     private static final int SMALL_ARGUMENT_BYTES = 1024;
 
+    private static final JsonOutput.Literal BEFORE_SUB_READS = JsonOutput.Literal.of(",\"sub_reads\":");
+
     private static final Failure NO_TIME_TO_FETCH = Overload.FETCHES.failure(
             "this node lacks the read's rows, and is fetching as many as it can: try a reader that is ready");
 
@@ -399,7 +401,7 @@ final class ReadTask extends Task {
         traceDigest = trace != null && request.proof() ? TraceDigest.of(trace) : null;
         byte[] json = ran.toJson(out -> {
             position.write(out);
-            out.bare(",\"sub_reads\":");
+            out.write(BEFORE_SUB_READS);
             out.number(ran.subReads());
             if (trace != null) {
                 out.bare(",\"trace\":");
@@ -422,7 +424,7 @@ final class ReadTask extends Task {
         Outcome.Replied replied = new Outcome.Replied(
                 Objects.requireNonNull(response), ran.heights().onlyGroup());
         if (replied.response() instanceof Answer) {
-            lane.intake.context.counters().add(Counter.SUB_READS, ran.subReads());
+            lane.counts.add(Counter.SUB_READS, ran.subReads());
             lane.learn(request, replied);
         }
         if (request.proof() && replied.response() instanceof Answer answer) {

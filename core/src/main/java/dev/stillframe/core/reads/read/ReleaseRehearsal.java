@@ -7,7 +7,7 @@ import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.reads.reuse.Reuse;
 import dev.stillframe.core.reads.store.Cursor;
-import dev.stillframe.core.reads.store.ResultRing;
+import dev.stillframe.core.reads.store.ResultRings;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
@@ -78,7 +78,7 @@ public final class ReleaseRehearsal {
 
     private final Reads reads;
     private final Node node;
-    private final ResultRing results = new ResultRing(4 * RESULT_BYTES);
+    private final ResultRings results = new ResultRings(4 * RESULT_BYTES);
     private final LaneContext context;
     private volatile long switchesBy;
     private @Nullable Intake intake;

@@ -23,6 +23,9 @@ public final class Dependencies {
     private final ChangeStamps stamps;
     private long[] marks = new long[64];
     private int count;
+    /** A hash table, for {@link #dropRepeats}. */
+    private long[] met = {};
+
     /** Where each open part's marks start, the innermost last. */
     private int[] starts = new int[4];
 
@@ -156,13 +159,36 @@ public final class Dependencies {
 
     /** Any mark names its group, so the group's own is a repeat too. */
     private void dropRepeats(int start) {
-        Arrays.sort(marks, start, count);
         int end = count;
-        count = start;
+        int slots = Integer.highestOneBit(4 * (end - start) + 1) << 1;
+        met = met.length < slots ? new long[slots] : met;
+        Arrays.fill(met, 0, slots, 0);
         for (int i = start; i < end; i++) {
-            if (count == start || marks[i] != marks[count - 1]) {
-                add(marks[i]);
+            long ofGroup = ChangeStamps.markOfGroup(ChangeStamps.groupOf(marks[i]));
+            if (marks[i] != ofGroup) {
+                var _ = meet(ofGroup, slots);
             }
         }
+        count = start;
+        for (int i = start; i < end; i++) {
+            if (meet(marks[i], slots)) {
+                marks[count++] = marks[i];
+            }
+        }
+    }
+
+    /** Returns whether a mark is new to the first slots of {@link #met}. */
+    private boolean meet(long mark, int slots) {
+        // No mark is all ones.
+        long entry = ~mark;
+        int slot = (int) ((mark * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(slots - 1));
+        while (met[slot] != 0) {
+            if (met[slot] == entry) {
+                return false;
+            }
+            slot = (slot + 1) & (slots - 1);
+        }
+        met[slot] = entry;
+        return true;
     }
 }

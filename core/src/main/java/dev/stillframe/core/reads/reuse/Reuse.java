@@ -3,7 +3,7 @@ package dev.stillframe.core.reads.reuse;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.reads.store.ChangeStamps;
-import dev.stillframe.core.reads.store.ResultRing;
+import dev.stillframe.core.reads.store.ResultRings;
 import dev.stillframe.core.reads.store.Store;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -33,7 +33,7 @@ public final class Reuse {
     }
 
     private final Store store;
-    private final ResultRing ring;
+    private final ResultRings rings;
     private final int callsPerReport;
     /** A scope refers to no code, so a release that was replaced can be unloaded. */
     private final Map<Placement, Scope> scopes = new WeakHashMap<>();
@@ -51,13 +51,13 @@ public final class Reuse {
     }
 
     /** One whose results lie apart from the store's own. */
-    public Reuse(Store store, ResultRing ring) {
-        this(store, ring, CALLS_PER_REPORT);
+    public Reuse(Store store, ResultRings rings) {
+        this(store, rings, CALLS_PER_REPORT);
     }
 
-    private Reuse(Store store, ResultRing ring, int callsPerReport) {
+    private Reuse(Store store, ResultRings rings, int callsPerReport) {
         this.store = store;
-        this.ring = ring;
+        this.rings = rings;
         this.callsPerReport = callsPerReport;
     }
 
@@ -65,8 +65,8 @@ public final class Reuse {
         return store.stamps();
     }
 
-    public ResultRing ring() {
-        return ring;
+    public ResultRings rings() {
+        return rings;
     }
 
     /** Code that is linked from now on finds no result that is kept already, and learns anew which repay keeping. */
@@ -76,7 +76,7 @@ public final class Reuse {
 
     public synchronized SeenCalls seen() {
         if (seen == null) {
-            seen = new SeenCalls((int) (ring().mostBytes() / RING_BYTES_PER_SEEN_CALL));
+            seen = new SeenCalls((int) (rings.answers().mostBytes() / RING_BYTES_PER_SEEN_CALL));
         }
         return seen;
     }

@@ -62,6 +62,7 @@ final class Cells {
     private long count;
     private boolean freed;
     private final AtomicInteger generation = new AtomicInteger();
+    private final AtomicInteger drops = new AtomicInteger();
 
     Cells(long bytes) {
         int slabBytes = Integer.highestOneBit(Math.clamp(bytes / 512, LEAST_SLAB_BYTES, MOST_SLAB_BYTES));
@@ -138,6 +139,16 @@ final class Cells {
         freed = false;
         generation.incrementAndGet();
         VarHandle.storeStoreFence();
+    }
+
+    /** How many hash indexes have been dropped. Take it after the {@link #generation}. */
+    int drops() {
+        return drops.get();
+    }
+
+    /** For an index that says it is dropped, and whose cells are about to be freed. */
+    void countDrop() {
+        drops.incrementAndGet();
     }
 
     /** Any number will do for a cell. */

@@ -83,21 +83,34 @@ public final class Cursor {
             return found;
         }
         GroupRows rows = ask(group);
-        Table table = rows == null ? null : table(rows, key, keyLength, false, hashed);
+        Table table = rows == null ? null : table(rows, Table.idOf(key, keyLength), false, hashed);
         return hashed || rows == null || table == null
                 ? found
                 : findInLeaves(group, rows, table, key, keyLength, frame);
     }
 
-    /** A quicker way to a row whose key is a {@link KeyWord}. If this does not know it, the search by its bytes still may. */
-    public Found find(TableHandle table, long keyWord, long frame) {
-        HashIndex hash = untilSample > 0 ? hashOf(table) : null;
-        Found found = hash == null ? Found.UNKNOWN : hashes.find(hash, keyWord, frame);
-        if (found != Found.UNKNOWN) {
-            hashed = true;
+    /** A quicker way to a row whose key is a {@link KeyWord}. After a null, the search by its bytes may still find it. */
+    public @Nullable HashedRow find(TableHandle table, long keyWord, long frame) {
+        if (untilSample > 0 && hashes.isAtHome(table, keyWord, frame)) {
             untilSample--;
+            return hashes.row;
         }
-        return found;
+        return findAnew(table, keyWord, frame);
+    }
+
+    /** For a handle that is out of date, a row that is not in its first bucket, or a lookup that is the sample. */
+    private @Nullable HashedRow findAnew(TableHandle table, long keyWord, long frame) {
+        HashIndex hash = open(table, frame);
+        if (hash == null || hashes.find(hash, keyWord, frame) != Found.FOUND) {
+            return null;
+        }
+        GroupRows rows = untilSample > 0 ? null : ask(table.group());
+        if (rows == null) {
+            untilSample--;
+        } else {
+            var _ = table(rows, table.id(), false, true);
+        }
+        return hashes.row;
     }
 
     /** Until {@link #closePages}, finds rows in the pages that a read has had from disk, and notes those that it lacks at its frame. */
@@ -153,7 +166,7 @@ public final class Cursor {
         if (rows != null && range.isEmpty()) {
             return rows.window.covers(frame);
         }
-        Table table = rows == null ? null : table(rows, range.from(), range.from().length, true, false);
+        Table table = rows == null ? null : table(rows, Table.idOf(range.from(), range.from().length), true, false);
         return rows != null && table != null && scan.run(rows, table, range, frame, maxBytes, sink);
     }
 
@@ -171,12 +184,11 @@ public final class Cursor {
     }
 
     /** The same by a {@link KeyWord}. Returns false if the row must be named by its bytes. */
-    public boolean expect(TableHandle table, long keyWord) {
-        HashIndex hash = hashOf(table);
-        if (hash == null || hash.partial) {
+    public boolean expect(TableHandle table, long keyWord, long frame) {
+        if ((!table.serves(frame, cells.drops()) && open(table, frame) == null) || table.partial) {
             return false;
         }
-        hashes.expect(hash, keyWord);
+        hashes.expect(table, keyWord);
         return true;
     }
 
@@ -204,11 +216,10 @@ public final class Cursor {
         }
     }
 
-    private @Nullable HashIndex hashOf(TableHandle table) {
-        if (table.hash == null || table.hash.isDropped()) {
-            table.hash = hashOf(table.group(), table.id());
-        }
-        return table.hash;
+    /** Null unless the table has a hash index that serves the frame. */
+    private @Nullable HashIndex open(TableHandle table, long frame) {
+        HashIndex hash = hashOf(table.group(), table.id());
+        return hash != null && hash.open(table, frame) ? hash : null;
     }
 
     private @Nullable HashIndex hashOf(int group, long id) {
@@ -330,8 +341,7 @@ public final class Cursor {
      *
      * @param skipped whether such lookups come here only when they are the sample
      */
-    private @Nullable Table table(GroupRows rows, byte[] key, int keyLength, boolean scans, boolean skipped) {
-        long id = Table.idOf(key, keyLength);
+    private @Nullable Table table(GroupRows rows, long id, boolean scans, boolean skipped) {
         Table table = rows.tables.get(id);
         if (table == null) {
             rows.missedTable = id;

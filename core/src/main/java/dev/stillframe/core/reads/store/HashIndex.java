@@ -56,12 +56,31 @@ final class HashIndex {
         return rows.window.covers(frame) && frame >= since && !dropped;
     }
 
+    /** Gives a handle all that it needs for a frame, or returns false if the index does not serve that. */
+    boolean open(TableHandle handle, long frame) {
+        int drops = cells.drops();
+        Window window = rows.window;
+        if (!window.covers(frame) || !serves(frame)) {
+            return false;
+        }
+        handle.address = address;
+        handle.buckets = buckets;
+        handle.hasPointers = hasPointers;
+        handle.partial = partial;
+        handle.open(Math.max(since, window.oldest()), window.newest(), drops);
+        return true;
+    }
+
     int homeOf(int form, long word) {
         return homeOf(form <= Long.BYTES ? word | 1L << (Byte.SIZE * (form - 1)) : word);
     }
 
     /** The same by a {@link KeyWord}. */
     int homeOf(long keyWord) {
+        return homeAmong(buckets, keyWord);
+    }
+
+    static int homeAmong(int buckets, long keyWord) {
         long hash = (keyWord ^ (keyWord >>> 23)) * 0x9E3779B97F4A7C15L;
         return (int) (((hash >>> Integer.SIZE) * buckets) >>> Integer.SIZE);
     }
@@ -107,6 +126,7 @@ final class HashIndex {
     /** Frees its memory. */
     void drop() {
         dropped = true;
+        cells.countDrop();
         cells.free(Cells.cellAt(address), sizeBytes());
     }
 }

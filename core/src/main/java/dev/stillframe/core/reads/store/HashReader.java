@@ -1,6 +1,5 @@
 package dev.stillframe.core.reads.store;
 
-import dev.stillframe.core.codec.FlatReader;
 import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.reads.store.Cursor.Found;
 import java.lang.invoke.VarHandle;
@@ -17,7 +16,7 @@ final class HashReader {
     private final Region memory;
     private final Leaf leaf;
     private final Lines lines;
-    private final byte[] value = new byte[Bucket.WHOLE_LEAF + FlatReader.PADDING];
+    final HashedRow row = new HashedRow();
 
     // The expected rows whose buckets may point to more lines.
     private final long[] addresses = new long[MOST_EXPECTED];
@@ -26,8 +25,6 @@ final class HashReader {
     private int pointing;
 
     private boolean inLeaf;
-    private int offset;
-    private int length;
 
     HashReader(Cells cells, Leaf leaf, Lines lines) {
         this.cells = cells;
@@ -48,18 +45,16 @@ final class HashReader {
 
     /** By a {@link KeyWord}. A row that only a search of its leaf would find is unknown. */
     Found find(HashIndex index, long keyWord, long frame) {
-        return isAtHome(index, keyWord, frame)
-                ? Found.FOUND
-                : probe(index, KeyWord.length(keyWord) + 1, KeyWord.bytes(keyWord), null, 0, frame);
+        return probe(index, KeyWord.length(keyWord) + 1, KeyWord.bytes(keyWord), null, 0, frame);
     }
 
     /** Finds a row in its first bucket, where 24 in 25 are. False says nothing. */
-    private boolean isAtHome(HashIndex index, long keyWord, long frame) {
+    boolean isAtHome(TableHandle table, long keyWord, long frame) {
         int generation = cells.generation();
-        if (!index.serves(frame)) {
+        if (!table.serves(frame, cells.drops())) {
             return false;
         }
-        long line = memory.line(index.addressOf(index.homeOf(keyWord)));
+        long line = memory.line(table.homeOf(keyWord));
         int entry = Bucket.search(memory, line, keyWord);
         return entry != Bucket.NO_ENTRY && take(line, entry, null, 0, frame, generation);
     }
@@ -93,9 +88,9 @@ final class HashReader {
             long pointer = Bucket.pointer(memory, line, entry);
             return !isDisturbed(line, frame, generation) && follow(pointer, key, keyLength, generation);
         }
-        Bucket.copyValue(memory, line, entry, value);
-        length = Bucket.valueLength(entry);
-        offset = Bucket.VALUE_END - length;
+        Bucket.copyValue(memory, line, entry, row.bytes);
+        row.length = Bucket.valueLength(entry);
+        row.offset = Bucket.VALUE_END - row.length;
         return !isDisturbed(line, frame, generation);
     }
 
@@ -106,31 +101,30 @@ final class HashReader {
     }
 
     byte[] buffer() {
-        return inLeaf ? leaf.bytes() : value;
+        return inLeaf ? leaf.bytes() : row.bytes;
     }
 
     int offset() {
-        return offset;
+        return row.offset;
     }
 
     int length() {
-        return length;
+        return row.length;
     }
 
     void expect(HashIndex index, byte[] key, int keyLength) {
         int form = Bucket.formOf(keyLength, index.skip);
         long word = Bucket.wordOf(key, keyLength, index.skip);
-        expect(index, index.homeOf(form, word), form, word);
+        expect(index.addressOf(index.homeOf(form, word)), index.hasPointers, form, word);
     }
 
-    void expect(HashIndex index, long keyWord) {
-        expect(index, index.homeOf(keyWord), BY_KEY_WORD, keyWord);
+    void expect(TableHandle table, long keyWord) {
+        expect(table.homeOf(keyWord), table.hasPointers, BY_KEY_WORD, keyWord);
     }
 
-    private void expect(HashIndex index, int home, int form, long word) {
-        long address = index.addressOf(home);
+    private void expect(long address, boolean mayPoint, int form, long word) {
         lines.add(address);
-        if (index.hasPointers) {
+        if (mayPoint) {
             addresses[pointing] = address;
             words[pointing] = word;
             forms[pointing] = form;
@@ -143,12 +137,12 @@ final class HashReader {
     /** What it reads may be garbage, which only makes it load the wrong lines. */
     void prefetch() {
         lines.load();
-        for (int row = 0; row < pointing; row++) {
-            long bucket = memory.line(addresses[row]);
-            int entry = searchExpected(bucket, row);
+        for (int at = 0; at < pointing; at++) {
+            long bucket = memory.line(addresses[at]);
+            int entry = searchExpected(bucket, at);
             if (entry == Bucket.NO_ENTRY && Bucket.hasSpilled(Bucket.state(memory, bucket))) {
-                bucket = memory.line(addresses[row] ^ Bucket.BYTES);
-                entry = searchExpected(bucket, row);
+                bucket = memory.line(addresses[at] ^ Bucket.BYTES);
+                entry = searchExpected(bucket, at);
             }
             if (Bucket.isPointer(entry)) {
                 long pointer = Bucket.pointer(memory, bucket, entry);
@@ -163,17 +157,17 @@ final class HashReader {
         lines.load();
     }
 
-    private int searchExpected(long line, int row) {
-        return forms[row] == BY_KEY_WORD
-                ? Bucket.search(memory, line, words[row])
-                : Bucket.search(memory, line, forms[row], words[row]);
+    private int searchExpected(long line, int at) {
+        return forms[at] == BY_KEY_WORD
+                ? Bucket.search(memory, line, words[at])
+                : Bucket.search(memory, line, forms[at], words[at]);
     }
 
     private boolean follow(long pointer, byte @Nullable [] key, int keyLength, int generation) {
-        length = Bucket.lengthOf(pointer);
-        if (length != Bucket.WHOLE_LEAF) {
-            offset = 0;
-            cells.read(Bucket.targetOf(pointer), value, 0, length);
+        row.length = Bucket.lengthOf(pointer);
+        if (row.length != Bucket.WHOLE_LEAF) {
+            row.offset = 0;
+            cells.read(Bucket.targetOf(pointer), row.bytes, 0, row.length);
             return cells.isStill(generation);
         }
         if (key == null) {
@@ -183,8 +177,8 @@ final class HashReader {
         int skip = Table.prefixLength(Table.idOf(key, keyLength));
         int cell = Cells.cellAt(Bucket.targetOf(pointer));
         int mark = cell != Cells.NONE && leaf.load(cell, generation) ? leaf.search(key, keyLength, skip) : Leaf.NO_ROW;
-        offset = leaf.valueStart();
-        length = Leaf.valueLength(mark);
+        row.offset = leaf.valueStart();
+        row.length = Leaf.valueLength(mark);
         return mark >= Leaf.FIRST_LENGTH;
     }
 }

@@ -27,7 +27,7 @@ public final class ResultRing {
     private static final long MOST_RING_BYTES = 512 << 20;
     private static final long LEAST_RING_BYTES = 256 << 10;
     private static final int SEGMENTS = 64;
-    private static final int RING_BYTES_PER_INDEX_BYTE = 16;
+
     private static final int UNIT_SHIFT = 5;
     private static final int LENGTH_SHIFT = 24;
     private static final int LAP_SHIFT = 34;
@@ -56,9 +56,9 @@ public final class ResultRing {
     }
 
     /** It has no room until it is given a {@link #limit}, and never more than a quarter of so many bytes. */
-    public ResultRing(long storeBytes) {
+    ResultRing(long storeBytes, int ringBytesPerIndexByte) {
         long ringBytes = Long.highestOneBit(Math.clamp(storeBytes / 4, LEAST_RING_BYTES, MOST_RING_BYTES));
-        this.indexBytes = ringBytes / RING_BYTES_PER_INDEX_BYTE;
+        this.indexBytes = ringBytes / ringBytesPerIndexByte;
         this.bucketShift = Long.SIZE - Long.numberOfTrailingZeros(indexBytes / BUCKET_BYTES);
         this.segmentShift = Long.numberOfTrailingZeros(ringBytes / SEGMENTS);
     }

@@ -80,7 +80,7 @@ public final class Store {
     /** One for each lane that has watches. Those lanes add and remove them. */
     final List<ChangeQueue> queues = new CopyOnWriteArrayList<>();
 
-    private final ResultRing results;
+    private final ResultRings results;
     private final long mostHeapBytes;
     private final byte[] key = new byte[Rows.MAX_KEY_BYTES];
     private volatile GroupRows[] groups = {};
@@ -107,7 +107,7 @@ public final class Store {
         this.mostHeapBytes = heapBytes;
         this.disk = new DiskTier(this, counters, heapBytes);
         this.stamps = new ChangeStamps(bytes, heapBytes);
-        this.results = new ResultRing(bytes);
+        this.results = new ResultRings(bytes);
     }
 
     /** A node with no group has little else to keep on its heap. */
@@ -137,7 +137,7 @@ public final class Store {
         return stamps;
     }
 
-    public ResultRing results() {
+    public ResultRings results() {
         return results;
     }
 

@@ -1,5 +1,7 @@
 package dev.stillframe.core.runtime.frame;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -24,6 +26,8 @@ public final class Tokens {
     private static final int TOKEN_BYTES = 24;
     private static final int SLOTS = 1 << 13;
 
+    private static final JsonOutput.Literal BEFORE_HEIGHTS = JsonOutput.Literal.of(",\"heights\":");
+
     private final Supplier<Secrets> secrets;
     private Secrets keyed;
     private Mac mac;
@@ -34,6 +38,11 @@ public final class Tokens {
     private int signatures;
     private long lastFrame = -1;
     private String lastToken = "";
+
+    /** How answers end that give the token of their own frame. Those that follow one another mostly share that. */
+    private byte[] ending = {};
+
+    private long endingFrame = -1;
 
     public Tokens(Supplier<Secrets> secrets) {
         this.secrets = secrets;
@@ -105,13 +114,21 @@ public final class Tokens {
 
     /** The same, for a caller that has seen a frame which may be later, and whose token must not go back, and keep its mark. */
     public void writeJson(Heights heights, long frame, long seen, long mark, JsonOutput out) {
-        out.bare(",\"heights\":");
+        out.write(BEFORE_HEIGHTS);
         heights.writeJson(out);
-        out.bare(",\"frame\":\"");
-        out.number(frame);
-        out.bare("\",\"token\":\"");
-        out.bare(issue(Math.max(frame, seen), mark));
-        out.write('"');
+        if (seen > frame || mark != TokenMark.NONE) {
+            out.write(endingOf(frame, issue(Math.max(frame, seen), mark)));
+            return;
+        }
+        if (frame != endingFrame) {
+            endingFrame = frame;
+            ending = endingOf(frame, issue(frame));
+        }
+        out.write(ending);
+    }
+
+    private static byte[] endingOf(long frame, String token) {
+        return (",\"frame\":\"" + frame + "\",\"token\":\"" + token + "\"").getBytes(ISO_8859_1);
     }
 
     private boolean isOfAnotherSecret(byte[] token, long frame, long mark) {

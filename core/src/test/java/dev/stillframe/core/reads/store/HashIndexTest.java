@@ -55,6 +55,26 @@ class HashIndexTest {
     }
 
     @Test
+    void aHandleServesOnlyTheFramesOfAnIndexThatIsStillThere() {
+        StoreModel model = new StoreModel(1 << 20, 1, 0);
+        model.fillAll();
+        byte[] key = StoreModel.key(0, 1);
+        long word = StoreModel.wordOf(key);
+        model.group.apply(20, new Changes.Builder().put(key, new byte[] {7}).build());
+        Cursor cursor = model.store.cursor();
+        assertThat(cursor.find(0, key, key.length, 20)).isEqualTo(Found.FOUND);
+        model.store.hashIndexes().buildAll();
+        var handle = new TableHandle(0, StoreModel.TABLES[0]);
+
+        for (int read = 0; read < 3; read++) {
+            assertThat(cursor.find(handle, word, 20)).isNotNull();
+        }
+        assertThat(cursor.find(handle, word, 21)).isNull();
+        tableOf(model, key).dropHash();
+        assertThat(cursor.find(handle, word, 20)).isNull();
+    }
+
+    @Test
     void longKeysWithOneHashAreToldApartAndOutliveEachOther() {
         Map<Long, Integer> seen = new HashMap<>();
         Integer earlier = null;

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class ResultRingTest {
     private static final long STORE_BYTES = 1 << 20;
 
-    private final ResultRing ring = new ResultRing(STORE_BYTES);
+    private final ResultRing ring = new ResultRings(STORE_BYTES).values();
     private final ResultReader reader = new ResultReader(ring);
 
     @Test

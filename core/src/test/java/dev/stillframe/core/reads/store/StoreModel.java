@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.base.wire.Encoder;
+import dev.stillframe.core.codec.KeyWord;
 import dev.stillframe.core.group.ledger.Changes;
 import dev.stillframe.core.group.ledger.Range;
 import dev.stillframe.core.group.ledger.StateKeys;
@@ -13,12 +14,18 @@ import dev.stillframe.core.runtime.host.ScratchFile;
 import dev.stillframe.core.runtime.metrics.Counters;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 
 /** One group's history, kept plainly beside a store that follows it. */
 final class StoreModel {
+    private static final ThreadLocal<Map<Cursor, Map<Long, TableHandle>>> HANDLES =
+            ThreadLocal.withInitial(WeakHashMap::new);
+
     static final long[] TABLES = {Long.MIN_VALUE + 0x11, -2, Long.MIN_VALUE + 0x1FF};
 
     final Store store;
@@ -154,7 +161,24 @@ final class StoreModel {
                     : Arrays.copyOfRange(cursor.buffer(), cursor.offset(), cursor.offset() + cursor.length());
             assertThat(value).isEqualTo(state.get(key));
         }
+        long word = wordOf(key);
+        HashedRow row = word == KeyWord.NONE ? null : cursor.find(handleOf(cursor, key), word, frame);
+        if (row != null) {
+            assertThat(Arrays.copyOfRange(row.buffer(), row.offset(), row.offset() + row.length()))
+                    .isEqualTo(state.get(key));
+        }
         return found != Cursor.Found.UNKNOWN;
+    }
+
+    static long wordOf(byte[] key) {
+        return KeyWord.ofHighBytes(Keys.word(key, key.length, Long.BYTES), key.length - Long.BYTES);
+    }
+
+    /** It lasts as long as the cursor, as a lane's does. */
+    private static TableHandle handleOf(Cursor cursor, byte[] key) {
+        return HANDLES.get()
+                .computeIfAbsent(cursor, _ -> new HashMap<>())
+                .computeIfAbsent(Table.idOf(key, key.length), id -> new TableHandle(0, id));
     }
 
     /** Checks a scan of any range, and returns whether the store knew the answer. */
