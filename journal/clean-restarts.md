@@ -57,8 +57,24 @@ the holder's disk would last, and is the second design above. Two such disks fro
 ## What was checked
 
 `CleanRestartTest` and `CleanRestartsTest` have a story for each rule, and each of 13 planted bugs fails one (`-Dplanted='Batons.*'`). In random and market seeds,
-half of the clean stops come while a minority is cut off, and half of the ambushes put back the disks of a clean stop. `cluster-looks-after-itself` plays a lost zone,
-two dead machines and a restart between them on real processes.
+half of the clean stops come while a minority is cut off, and half of the ambushes put back the disks of a clean stop. 150 random and 60 market seeds passed, and so did
+the 28 among the first 5,000 whose groups of 3 meet ambushes and at most one other fault. A baton that is never spent failed one of 17 of those (seed 1662).
+
+`cluster-looks-after-itself` ran once on 8 cores: three groups of 3 on shared nodes in three zones, two spares, a repair after 20 s, and the checked mix at 100 pages
+and 10 updates a second. None of 12,286 pages was wrong, and no update was lost.
+
+| Step | Until every group served on the nodes that should run | Failed calls |
+|---|--:|--:|
+| A zone is lost | 2 s | 0 |
+| It returns | 6 s | 0 |
+| A machine dies | 2 s | With the next step |
+| Another is restarted before the repair | 7 s | 350, since no majority ran |
+| The first repair | 26 s more | 0 |
+| A third machine dies | 2 s | 0 |
+| The second repair | 26 s more | 0 |
+
+In `restart-after-lost-machine-stops-all`, on 5 cores at 300 pages a second, updates paused for 6.2 s, and nothing failed 30 s later.
+On two busy cores neither script could finish: a node took up to 49 s to start.
 
 ## What remains
 
