@@ -2,7 +2,7 @@
 import { nodesOf } from "./api.js";
 import { bar, byId, count, el, grid, show, time } from "./dom.js";
 import { openPage } from "./pages.js";
-import { traceRead } from "./tracer.js";
+import { isListed, traceRead } from "./tracer.js";
 import { sums } from "./waterfall.js";
 
 const MOST_METHODS = 30;
@@ -110,7 +110,7 @@ function slowCall(node, call) {
     el("pre", "", call.argument),
     el("pre", "bad", call.message ?? ""),
     ...(call.trace ? sums(call.trace) : []),
-    ...(call.repeatable ? [again] : []),
+    ...(call.repeatable && isListed(call.name) ? [again] : []),
   );
 }
 

@@ -4,7 +4,7 @@ import { byId, el, grid, show } from "./dom.js";
 import { asAdmin } from "./signin.js";
 
 const PAGE_ROWS = 50;
-const MOST_CHARS = 200;
+const MOST_CHARS = 48;
 
 const choice = byId("table", HTMLSelectElement);
 const order = byId("order", HTMLSelectElement);
@@ -35,7 +35,7 @@ function listOrders() {
 function hint() {
   const table = known[choice.selectedIndex];
   const fields = (table?.indexes[order.selectedIndex - 1] ?? table)?.key ?? [];
-  prefix.placeholder = fields.length > 0 ? `The first of [${fields.join(", ")}], as JSON` : "A key, as JSON";
+  prefix.placeholder = fields.length > 0 ? `[${fields.join(", ")}], or its first few, as JSON` : "A key, as JSON";
 }
 
 /** @param {Table} table @param {object} query @param {string | null} after */

@@ -30,6 +30,9 @@ function choose(given) {
   argument.value = given ?? read?.example ?? "";
 }
 
+/** @param {string} name */
+export const isListed = (name) => reads.some((read) => read.name === name);
+
 /**
  * @param {string} name
  * @param {string} called the service or the shard that a client named

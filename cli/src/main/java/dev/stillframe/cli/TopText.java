@@ -13,7 +13,7 @@ final class TopText {
 
     static String ofMethods(List<? extends JsonNode> methods) {
         if (methods.isEmpty()) {
-            return "No such method has been called.\n";
+            return "No calls were counted.\n";
         }
         String line = "%-"
                 + widthOf(methods.stream()

@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.stillframe.core.app.ApplicationJar;
+import dev.stillframe.core.reads.watch.WatchEvent;
+import dev.stillframe.core.reads.watch.WatchRequest;
+import dev.stillframe.core.reads.watch.Watcher;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Request;
+import dev.stillframe.simulator.SimulatedWatch;
 import dev.stillframe.simulator.clinic.Clinic;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +70,42 @@ class AdminRowsTest {
         assertThat(keysOf("patients", "'index':'by_age','start':31,'end':32")).containsExactly("a1");
         assertThat(stage.read(2, "patients.count", "'a'").outcome()).isEqualTo("1");
         stage.assertUnharmed();
+    }
+
+    @Test
+    void followersAndWatchersSeeAChange() {
+        List<String> shown = new ArrayList<>();
+        var count = Request.read("patients", "count", "\"a\"".getBytes(UTF_8), null);
+        var _ = SimulatedWatch.open(stage.cluster, 1, new WatchRequest(List.of(count), null, false), new Watcher() {
+            @Override
+            public boolean isReady() {
+                return true;
+            }
+
+            @Override
+            public void show(WatchEvent event) {
+                event.changes().forEach(change -> shown.add(new String(((Answer) change.response()).json(), UTF_8)));
+            }
+
+            @Override
+            public void end(Failure why) {
+                shown.add(why.toString());
+            }
+        });
+        stage.runFor(500);
+        String token = stage.export(0, (it, done) -> it.changes("patients", "patients", null, done))
+                .body()
+                .get("token")
+                .asText();
+        change("'value':" + ANN).body();
+        stage.runFor(500);
+
+        assertThat(shown).map(answer -> answer.split(",", 2)[0]).containsExactly("{\"result\":0", "{\"result\":1");
+        assertThat(stage.export(0, (it, done) -> it.changes("patients", "patients", token, done))
+                        .body()
+                        .at("/changes/0/value/name")
+                        .asText())
+                .isEqualTo("Ann");
     }
 
     @Test
