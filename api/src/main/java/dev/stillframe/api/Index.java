@@ -18,21 +18,38 @@ public final class Index<I, K, V> {
     private final Class<I> keyType;
     private final BiFunction<K, V, @Nullable I> function;
     private final boolean unique;
+    private final boolean local;
 
-    Index(Table<K, V> table, String name, Class<I> keyType, BiFunction<K, V, @Nullable I> function, boolean unique) {
+    Index(
+            Table<K, V> table,
+            String name,
+            Class<I> keyType,
+            BiFunction<K, V, @Nullable I> function,
+            boolean unique,
+            boolean local) {
         this.table = table;
         this.name = name;
         this.keyType = keyType;
         this.function = function;
         this.unique = unique;
+        this.local = local;
     }
 
     /**
      * The index, with at most one row for each key in all shards. A {@code put} of a second throws {@link Rejected}. In a sharded
-     * service, an update that gives a row a new key must be {@link Atomic}.
+     * service, an update that gives a row a new key must be {@link Atomic}, unless the index is {@link #local}.
      */
     public Index<I, K, V> unique() {
-        return new Index<>(table, name, keyType, function, true);
+        return new Index<>(table, name, keyType, function, true, local);
+    }
+
+    /**
+     * The index, whose every key begins with the shard key of its row: it is that shard key, or a record with that as its first component.
+     * A {@code put} that would break this throws. A scan within one shard key then needs only that key's shard, and so does a
+     * {@link #unique} key. If the table is {@link Table#perShard}, any key will do, and each shard has an index of its own rows.
+     */
+    public Index<I, K, V> local() {
+        return new Index<>(table, name, keyType, function, unique, true);
     }
 
     /** The rows with this key. */
@@ -72,6 +89,10 @@ public final class Index<I, K, V> {
 
     public boolean isUnique() {
         return unique;
+    }
+
+    public boolean isLocal() {
+        return local;
     }
 
     @Override

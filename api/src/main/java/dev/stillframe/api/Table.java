@@ -121,12 +121,12 @@ public final class Table<K, V> {
      * gives for stored rows, give the index a new name.
      */
     public <I> Index<I, K, V> index(String indexName, Class<I> indexKeyType, Function<V, @Nullable I> function) {
-        return new Index<>(this, indexName, indexKeyType, new OfValue<>(function), false);
+        return new Index<>(this, indexName, indexKeyType, new OfValue<>(function), false, false);
     }
 
     /** The same, by a function of each row's key and value. */
     public <I> Index<I, K, V> index(String indexName, Class<I> indexKeyType, BiFunction<K, V, @Nullable I> function) {
-        return new Index<>(this, indexName, indexKeyType, function, false);
+        return new Index<>(this, indexName, indexKeyType, function, false, false);
     }
 
     /** It is a record, so that a deployment can see whether the function holds anything that could change. */

@@ -24,9 +24,13 @@ class CursorProofTest {
             @Service(name = "people") class People {
                 static final Table<Integer, String> ALL = Table.of("all", Integer.class, String.class);
                 static final Index<String, Integer, String> BY_NAME = ALL.index("by_name", String.class, name -> name);
-                static final Index<Integer, Integer, String> BY_LENGTH = ALL.index("by_length", Integer.class, name -> name.length());
+                static final Index<Integer, Integer, String> BY_LENGTH = ALL.index("by_length", Integer.class, name -> name.length()).local();
 
                 @Exposed public static void fill(Update cx) { for (int id = 0; id < 4; id++) { cx.put(ALL, id, "n" + id); } }
+
+                @Exposed public static IndexPage<Integer, String> local(Read cx, Ask ask) {
+                    return cx.scan(BY_LENGTH.at(2).after(ask.after().orElse(null)), ask.limit());
+                }
 
                 @Exposed public static IndexPage<Integer, String> page(Read cx, Ask ask) {
                     return cx.scan(BY_NAME.all().after(ask.after().orElse(null)), ask.limit());
@@ -49,6 +53,15 @@ class CursorProofTest {
 
         assertThat(verify(first)).contains(cursor);
         assertThat(verify(page(2, cursor))).contains("n2", "n3").doesNotContain("n1");
+    }
+
+    @Test
+    void soDoThoseOfALocalIndex() throws InvalidProof, IOException {
+        ObjectNode first = SHOP.prove(0, "people", "local", "{\"limit\": 2}");
+        String after = "{\"limit\": 2, \"after\": " + first.at("/result/next") + "}";
+
+        assertThat(verify(first)).contains("n0", "n1").doesNotContain("\"n2\"");
+        assertThat(verify(SHOP.prove(0, "people", "local", after))).contains("n2", "n3");
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.stillframe.core.app;
 
 import dev.stillframe.api.Context;
 import dev.stillframe.api.Index;
+import dev.stillframe.api.IndexRange;
 import dev.stillframe.api.Table;
 import dev.stillframe.core.app.ServiceMethod.Kind;
 import dev.stillframe.core.base.wire.Decoder;
@@ -16,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -51,6 +53,7 @@ public final class IndexType {
 
     private final TableType table;
     private final KeyCodec key;
+    private final @Nullable LocalKeys localKeys;
     private final TableType entries;
     private final TableType fills;
     private final ServiceMethod entriesRead;
@@ -68,6 +71,8 @@ public final class IndexType {
         this.declared = declared;
         this.table = table;
         this.key = codecs.keyOf(declared.keyType());
+        RowOwner owner = table.owner();
+        this.localKeys = declared.isLocal() && owner != null ? new LocalKeys(owner, declared.keyType(), key) : null;
         this.entries = hidden(firstTable, declared.toString(), Integer.class, number);
         this.fills = hidden(firstTable + 1, declared + SEPARATOR + "fill", byte[].class, bytes);
         var code = new IndexReads(this);
@@ -120,6 +125,29 @@ public final class IndexType {
         return declared.isUnique();
     }
 
+    /** Whether two rows with one key always lie in one shard, or else each shard has an index of its own. */
+    public boolean isLocal() {
+        return declared.isLocal();
+    }
+
+    /** Whether only an atomic update may give a row a new key. */
+    public boolean needsAtomicClaims() {
+        return isUnique() && !isLocal() && table.service().isSharded();
+    }
+
+    /** The only shard that a scan must ask, if there is one. It runs in shard {@code own}, and these are the bytes of its bounds. */
+    public OptionalInt onlyShardOf(IndexRange.Keys keys, byte[] low, byte @Nullable [] high, int own, int shards) {
+        if (localKeys != null) {
+            return localKeys.shardOf(keys, low, high, shards);
+        }
+        return isLocal() ? OptionalInt.of(own) : OptionalInt.empty();
+    }
+
+    /** Whether a shard keeps the row of {@link #cipherRead}. */
+    public boolean hasCipherIn(int shard) {
+        return shard == 0 || isLocal();
+    }
+
     /** The table of its {@link IndexEntry}s, each of which lies in the shard of its row. */
     public TableType entries() {
         return entries;
@@ -145,7 +173,7 @@ public final class IndexType {
         return rivalRead;
     }
 
-    /** Gives the key of the index's {@link Cursors}, which only the first shard has. It is empty until an older index has been given one. */
+    /** Gives the key of the index's {@link Cursors}. It is empty until an older index has been given one. */
     public ServiceMethod cipherRead() {
         return cipherRead;
     }
@@ -173,8 +201,8 @@ public final class IndexType {
     @SuppressWarnings("unchecked")
     public @Nullable IndexEntry entryOf(byte[] row, byte[] value) {
         var function = (BiFunction<Object, @Nullable Object, @Nullable Object>) declared.function();
-        Object found = function.apply(
-                table.key().read(withoutPrefix(row)), table.value().fromBytes(value));
+        Object rowKey = table.key().read(withoutPrefix(row));
+        Object found = function.apply(rowKey, table.value().fromBytes(value));
         var out = new Encoder(row.length + 32);
         if (found != null) {
             key.write(found, out);
@@ -182,6 +210,11 @@ public final class IndexType {
         Meter.current().proceed();
         if (found == null) {
             return null;
+        }
+        if (localKeys != null && !localKeys.isOwnedBy(rowKey, out)) {
+            Meter.current().proceed();
+            throw new IllegalArgumentException(
+                    this + " is local, but its function gives a key that does not begin with the row's shard key");
         }
         int split = out.size();
         if (out.raw(row, Long.BYTES, row.length - Long.BYTES).size() > MOST_ENTRY_BYTES) {

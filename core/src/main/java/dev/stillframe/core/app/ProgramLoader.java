@@ -262,7 +262,7 @@ final class ProgramLoader {
                 try {
                     indexes.add(new IndexType(table, index, own.size() + 2 * indexes.size(), () -> reads++));
                     table.add(indexes.getLast());
-                } catch (UnsupportedTypeException e) {
+                } catch (UnsupportedTypeException | IllegalArgumentException e) {
                     problems.add(where, String.valueOf(e.getMessage()));
                 }
             }

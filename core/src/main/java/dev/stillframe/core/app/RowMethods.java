@@ -82,7 +82,7 @@ public final class RowMethods {
         String name = table.name();
         var hidden = new Traits(false, false, false);
         var anywhere = new Traits(true, true, false);
-        boolean claimsKeys = service.isSharded() && table.indexes().stream().anyMatch(IndexType::isUnique);
+        boolean claimsKeys = table.indexes().stream().anyMatch(IndexType::needsAtomicClaims);
         var atTheRow = new Traits(true, table.owner() != null, claimsKeys);
         return List.of(
                 new ServiceMethod(service, name + PART, Kind.READ, reads.getAsInt(), bytes, TEXT, part, hidden),

@@ -131,7 +131,21 @@ public final class RowOwner {
     }
 
     public long hashOf(Object key) {
-        return codec.shardHash(field.isEmpty() ? key : table.key().asValue().field(key, field));
+        return codec.shardHash(shardKeyOf(key));
+    }
+
+    @Nullable
+    Object shardKeyOf(Object key) {
+        return field.isEmpty() ? key : table.key().asValue().field(key, field);
+    }
+
+    Class<?> type() {
+        return type;
+    }
+
+    /** Which of so many shards has a shard key's rows. */
+    int shardOfOwner(@Nullable Object shardKey, int shards) {
+        return table.service().shardOf(codec.shardHash(shardKey), shards);
     }
 
     /** Which of so many shards a row belongs in. */

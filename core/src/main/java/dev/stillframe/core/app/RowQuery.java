@@ -70,6 +70,9 @@ public final class RowQuery implements Document {
         this.after = given.text("after");
         require(index == null || shard == null, "an index is scanned in all shards, so name none");
         require(
+                index == null || !index.isLocal() || !table.service().isSharded() || table.owner() != null,
+                "each shard has an index of this name for itself, so ask for the table's rows");
+        require(
                 index == null || prefix == null || (start == null && end == null),
                 "an index takes a prefix, or a start and an end, and not both");
     }

@@ -93,6 +93,9 @@ final class Upgrade {
             refuse(next, "has another type of key; " + IndexType.RENAME);
         } else if (old != null && old.isUnique() != next.isUnique()) {
             refuse(next, "is unique in only one of the two versions; " + IndexType.RENAME);
+        } else if (old != null && old.isUnique() && old.isLocal() != next.isLocal()) {
+            // While the groups switch, one would claim keys without a look at those that another has given out.
+            refuse(next, "is unique, and local in only one of the two versions; " + IndexType.RENAME);
         }
     }
 

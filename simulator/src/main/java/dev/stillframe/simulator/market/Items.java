@@ -23,7 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A table with an expiry, two indexes and a backfill, which plain and atomic updates, messages and timers all write. */
+/** A table with an expiry, four indexes and a backfill, which plain and atomic updates, messages and timers all write. */
 @Service(name = "items", shards = 4)
 public final class Items {
     public static final int LIFETIME_MS = 400;
@@ -49,7 +49,20 @@ public final class Items {
     static final Index<Integer, Place, Item> BY_SHELF =
             ITEMS.index("by_shelf_" + Naming.number(), Integer.class, item -> keyOf(item.shelf()));
     static final Index<Integer, Place, Item> BY_CODE = ITEMS.index(
-                    "by_code_" + Naming.number(), Integer.class, item -> keyOf(item.code()))
+                    "by_code_" + Naming.number(), Integer.class, item -> keyOf(Math.max(0, item.code())))
+            .unique();
+
+    /** A key of the local indexes. */
+    public record Own(int owner, int number) {}
+
+    static final Index<Own, Place, Item> OWN_SHELF = ITEMS.index(
+                    "own_shelf_" + Naming.number(), Own.class, (place, item) -> ownKeyOf(place, item.shelf()))
+            .local();
+    static final Index<Own, Place, Item> OWN_CODE = ITEMS.index(
+                    "own_code_" + Naming.number(),
+                    Own.class,
+                    (place, item) -> ownKeyOf(place, Math.min(0, item.code())))
+            .local()
             .unique();
 
     /** One jar lacks this table, and every method with "label" in its name. */
@@ -214,6 +227,10 @@ public final class Items {
         return number == 0 ? null : number;
     }
 
+    private static @Nullable Own ownKeyOf(Place place, int number) {
+        return number == 0 ? null : new Own(place.owner(), number);
+    }
+
     private static List<Found> tryToPut(Update cx, Place place, Item item) {
         try {
             cx.put(ITEMS, place, item);
@@ -244,19 +261,21 @@ public final class Items {
 
     private static Seen lookAnywhere(Context cx, Step step) {
         List<Found> found = switch (step.verb()) {
-            case BY_SHELF -> scan(cx, step.shelf() == 0 ? BY_SHELF.all() : BY_SHELF.at(step.shelf()));
-            case BY_CODE -> scan(cx, step.code() == 0 ? BY_CODE.all() : BY_CODE.at(step.code()));
+            case BY_SHELF -> scan(cx, step.shelf() == 0 ? BY_SHELF.all() : BY_SHELF.at(step.shelf()), 3);
+            case BY_CODE -> scan(cx, step.code() == 0 ? BY_CODE.all() : BY_CODE.at(step.code()), 3);
+            case OWN_SHELF, OWN_CODE ->
+                step.slot() == 1 || step.owner() == Step.ANY_OWNER ? find(cx, step) : cx.call(Items::look, step);
             case ALL -> joined(cx.askAll(Items::all, true).get());
             default -> cx.call(Items::look, step);
         };
         return new Seen(found, List.of(), 0);
     }
 
-    private static List<Found> scan(Context cx, IndexRange<Place, Item> range) {
+    private static List<Found> scan(Context cx, IndexRange<Place, Item> range, int firstRows) {
         List<Found> found = new ArrayList<>();
         String next = null;
         do {
-            IndexPage<Place, Item> page = cx.scan(range.after(next), 3 + 100 * found.size());
+            IndexPage<Place, Item> page = cx.scan(range.after(next), firstRows + 100 * found.size());
             found.addAll(describe(page.rows()));
             next = page.next();
         } while (next != null);
@@ -266,7 +285,20 @@ public final class Items {
                 : found.stream().map(item -> item.withMark(Found.NO_FIELD)).toList();
     }
 
+    private static IndexRange<Place, Item> ownRange(Step step) {
+        Index<Own, Place, Item> index = step.verb() == Step.Verb.OWN_SHELF ? OWN_SHELF : OWN_CODE;
+        if (step.owner() == Step.ANY_OWNER) {
+            return index.all();
+        }
+        return step.verb() == Step.Verb.OWN_CODE || step.shelf() == 0
+                ? index.withPrefix(step.owner())
+                : index.between(new Own(step.owner(), 0), new Own(step.owner(), step.shelf() + 1));
+    }
+
     private static List<Found> find(Context cx, Step step) {
+        if (step.verb() == Step.Verb.OWN_SHELF || step.verb() == Step.Verb.OWN_CODE) {
+            return scan(cx, ownRange(step), 1);
+        }
         if (step.verb() == Step.Verb.LIST) {
             return describe(cx.scanPrefix(ITEMS, 100, step.owner()));
         }

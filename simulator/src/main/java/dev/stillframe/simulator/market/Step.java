@@ -6,12 +6,15 @@ import dev.stillframe.api.ShardKey;
  * One use of the items.
  *
  * @param shelf the key in the ordinary index. A put with 0 leaves the item out, and a scan with 0 covers all keys
- * @param code the same for the unique index. A put may also have {@link #SAME_CODE}
+ * @param code the same for the unique index. A put may also have {@link #SAME_CODE}, or a lower one, which is unique for each owner
  * @param leastVersion if the item is older than this, the step never ends
  */
 public record Step(
         @ShardKey int owner, int slot, Verb verb, int writer, int shelf, int code, boolean expires, int leastVersion) {
     public static final int SAME_CODE = -1;
+
+    /** The owner of a scan of a local index that covers all. */
+    public static final int ANY_OWNER = -1;
 
     /** What a step does. */
     public enum Verb {
@@ -20,6 +23,10 @@ public record Step(
         LIST,
         BY_SHELF,
         BY_CODE,
+        /** Scans the local index by shelves, for the owner's items up to a shelf. */
+        OWN_SHELF,
+        /** The same in the local index of the codes that are unique for each owner. */
+        OWN_CODE,
         /** Scans the table in every shard. */
         ALL,
         PUT,

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class MarketDeals {
     static final int SHELVES = 4;
     static final int CODES = 16;
+    private static final int OWN_CODES = 2;
     private static final int SLOTS = 3;
 
     private record Known(int version, long stamp) {}
@@ -121,6 +122,7 @@ final class MarketDeals {
                 slot > 0 ? Verb.DELETE : Verb.PUT,
                 atomic && dice.chance(0.4) ? Verb.FUMBLE : Verb.PUT));
         int code = atomic && dice.chance(indexShare) ? dice.between(1, CODES) : dice.chance(0.1) ? 0 : Step.SAME_CODE;
+        code = dice.chance(indexShare) ? Step.SAME_CODE - dice.between(1, OWN_CODES) : code;
         Known known = acknowledged.get(new Place(owner, slot));
         int least = known == null || truth.mayBeLost(known.stamp()) ? 0 : known.version();
         return new Step(owner, slot, verb, writer, dice.between(0, SHELVES), code, slot > 0 && dice.chance(0.4), least);
@@ -130,7 +132,9 @@ final class MarketDeals {
         Verb verb = dice.pick(
                 anywhere && dice.chance(indexShare)
                         ? List.of(Verb.BY_SHELF, Verb.BY_CODE)
-                        : List.of(Verb.GET, Verb.LIST));
+                        : dice.chance(indexShare)
+                                ? List.of(Verb.OWN_SHELF, Verb.OWN_CODE)
+                                : List.of(Verb.GET, Verb.LIST));
         return new Step(
                 owner, dice.between(0, SLOTS - 1), verb, 0, dice.between(1, SHELVES), dice.between(1, CODES), false, 0);
     }

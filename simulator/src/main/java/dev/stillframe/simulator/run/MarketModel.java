@@ -66,21 +66,38 @@ final class MarketModel {
 
     /** Those of some items that a step must find, in its order. */
     static List<Found> select(Step step, Stream<Found> items) {
+        boolean local = step.verb() == Step.Verb.OWN_SHELF || step.verb() == Step.Verb.OWN_CODE;
         return items.filter(item -> switch (step.verb()) {
                     case GET, PUT, DELETE -> item.place().equals(step.place());
                     case LIST -> item.place().owner() == step.owner();
                     case BY_SHELF -> item.shelf() != 0 && (step.shelf() == 0 || step.shelf() == item.shelf());
-                    case BY_CODE -> item.code() != 0 && (step.code() == 0 || step.code() == item.code());
+                    case BY_CODE -> item.code() > 0 && (step.code() == 0 || step.code() == item.code());
+                    case OWN_SHELF ->
+                        isOwners(step, item)
+                                && item.shelf() != 0
+                                && (step.shelf() == 0 || item.shelf() <= step.shelf());
+                    case OWN_CODE -> isOwners(step, item) && item.code() < 0;
                     case ALL -> true;
                     case FUMBLE -> false;
                 })
-                .sorted(Comparator.<Found>comparingInt(item -> switch (step.verb()) {
-                            case BY_SHELF -> item.shelf();
-                            case BY_CODE -> item.code();
+                .sorted(Comparator.<Found>comparingInt(
+                                item -> local ? item.place().owner() : 0)
+                        .thenComparingInt(item -> switch (step.verb()) {
+                            case BY_SHELF, OWN_SHELF -> item.shelf();
+                            case BY_CODE, OWN_CODE -> item.code();
                             default -> 0;
                         })
                         .thenComparing(Found::place, BY_KEY))
                 .toList();
+    }
+
+    private static boolean isOwners(Step step, Found item) {
+        return step.owner() == Step.ANY_OWNER || step.owner() == item.place().owner();
+    }
+
+    /** What no two items may have in common, unless the code is 0. */
+    static List<Integer> claimOf(int owner, int code) {
+        return code < 0 ? List.of(owner, code) : List.of(code);
     }
 
     static @Nullable String difference(List<Found> found, List<Found> wanted) {
@@ -132,9 +149,12 @@ final class MarketModel {
         if (step.verb() == Step.Verb.DELETE) {
             rows.remove(step.place());
         } else if (step.verb() == Step.Verb.PUT) {
-            boolean isNew = step.code() > 0 && seen.found().stream().noneMatch(old -> old.code() == step.code());
-            List<Found> holders =
-                    items().filter(item -> isNew && item.code() == step.code()).toList();
+            boolean isNew = step.code() != 0
+                    && step.code() != Step.SAME_CODE
+                    && seen.found().stream().noneMatch(old -> old.code() == step.code());
+            List<Found> holders = items().filter(item -> isNew
+                            && claimOf(item.place().owner(), item.code()).equals(claimOf(step.owner(), step.code())))
+                    .toList();
             if (seen.put().isEmpty()) {
                 return holders.isEmpty() ? "was refused a free code" : null;
             }

@@ -27,10 +27,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Clients who read, watch and follow the items, and now and then compare both indexes with the whole table. */
+/** Clients who read, watch and follow the items, and now and then compare the indexes with the whole table. */
 final class MarketOnlookers implements Observer {
     static final Request CENSUS = survey(Consistency.FRESH, Verb.ALL);
-    static final Request AUDIT = survey(Consistency.FRESH, Verb.ALL, Verb.BY_SHELF, Verb.BY_CODE);
+    static final Request AUDIT =
+            survey(Consistency.FRESH, Verb.ALL, Verb.BY_SHELF, Verb.BY_CODE, Verb.OWN_SHELF, Verb.OWN_CODE);
 
     /** By how much the manual lets a group's time of day be wrong. */
     private static final long TIME_ERROR_MS = 250;
@@ -107,7 +108,7 @@ final class MarketOnlookers implements Observer {
             String fault = MarketModel.difference(
                     found, MarketModel.select(scan, unmarked(deed.seen().getFirst()).stream()));
             if (fault == null
-                    && scan.verb() == Verb.BY_CODE
+                    && (scan.verb() == Verb.BY_CODE || scan.verb() == Verb.OWN_CODE)
                     && !sharingCodes(found).isEmpty()) {
                 fault = "was served though others had the codes of " + sharingCodes(found);
             }
@@ -121,9 +122,10 @@ final class MarketOnlookers implements Observer {
 
     /** All but the first holder of each code. */
     static List<Found> sharingCodes(List<Found> items) {
-        Set<Integer> codes = new HashSet<>();
+        Set<List<Integer>> codes = new HashSet<>();
         return items.stream()
-                .filter(item -> item.code() != 0 && !codes.add(item.code()))
+                .filter(item -> item.code() != 0
+                        && !codes.add(MarketModel.claimOf(item.place().owner(), item.code())))
                 .toList();
     }
 
@@ -138,7 +140,10 @@ final class MarketOnlookers implements Observer {
 
     private Request anyRead() {
         return dice.chance(0.04)
-                ? survey(Consistency.FRAME, Verb.ALL, dice.chance(0.5) ? Verb.BY_SHELF : Verb.BY_CODE)
+                ? survey(
+                        Consistency.FRAME,
+                        Verb.ALL,
+                        dice.pick(List.of(Verb.BY_SHELF, Verb.BY_CODE, Verb.OWN_SHELF, Verb.OWN_CODE)))
                 : JsonCalls.read(
                         MarketScene.SERVICE,
                         asksTheTime && dice.chance(0.5) ? "timed_survey" : "survey",
@@ -228,7 +233,11 @@ final class MarketOnlookers implements Observer {
         return JsonCalls.read(
                 MarketScene.SERVICE,
                 "survey",
-                Deal.of(0, Stream.of(verbs).map(verb -> Step.of(0, 0, verb)).toList()),
+                Deal.of(
+                        0,
+                        Stream.of(verbs)
+                                .map(verb -> Step.of(verb == Verb.OWN_CODE ? Step.ANY_OWNER : 0, 0, verb))
+                                .toList()),
                 consistency);
     }
 }

@@ -97,6 +97,42 @@ final class IndexBugs {
                     "transaction.atomicRows() == null",
                     "false",
                     "ofManyWhoRaceForAKeyOneGetsIt"),
+            local(
+                    "a local key may be another tenant's",
+                    "app/IndexType",
+                    "!localKeys.isOwnedBy(rowKey, out)",
+                    "false",
+                    "aKeyOfAnotherTenantIsNeitherStoredNorDeployed"),
+            local(
+                    "a range that leaves its tenant asks one shard",
+                    "app/LocalKeys",
+                    "&& endsWithin",
+                    "",
+                    "aScanBeyondItsOwnTenantMissesNothing"),
+            local(
+                    "a local cursor needs the first shard",
+                    "group/run/IndexScan",
+                    "low, shards.getFirst()",
+                    "low, calls.shards().getFirst()",
+                    "aTenantIsServedWhileTheOtherGroupIsDown"),
+            local(
+                    "a merge voids the cursors of all shards",
+                    "group/catalog/IndexFills",
+                    "? old.index() == 0",
+                    "? true",
+                    "aKeyOfAnotherTenantIsNeitherStoredNorDeployed"),
+            local(
+                    "one filled shard vouches for the next",
+                    WRITES,
+                    "index.isLocal() ? null : transaction",
+                    "transaction",
+                    "anAtomicUpdateClaimsNoKeyInAShardThatIsStillBeingFilled"),
+            local(
+                    "a local fill finds no duplicates",
+                    WRITES,
+                    "shard.index() ? 1 : 0",
+                    "shard.index() ? 2 : 0",
+                    "aFillFindsDuplicatesAndHoldsUpOnlyItsOwnShard"),
             ofCursors("a cursor names no index", "app/Cursors", ".string(index.toString())", "", FOREIGN),
             ofCursors("a cursor names no direction", CURSORS, ".bool(range.isBackward())", "", FOREIGN),
             ofCursors("a cursor names no key", CURSORS, "? null : low", "? null : null", FOREIGN),
@@ -110,7 +146,7 @@ final class IndexBugs {
             ofCursors(
                     "a resharding voids cursors",
                     "group/catalog/IndexFills",
-                    "cipher != null && heir.index() == 0",
+                    "old.index() == 0",
                     "false",
                     "itGoesOnThroughDeploymentsAndReshardingsOnAnyNode"),
             ofCursors(
@@ -131,6 +167,10 @@ final class IndexBugs {
 
     private static ScriptedBug scripted(String name, String file, String right, String wrong, String method) {
         return new ScriptedBug(bug(name, file, right, wrong), "IndexTest", method);
+    }
+
+    private static ScriptedBug local(String name, String file, String right, String wrong, String method) {
+        return new ScriptedBug(bug(name, file, right, wrong), "LocalIndexTest", method);
     }
 
     private static ScriptedBug ofCursors(String name, String file, String right, String wrong, String method) {

@@ -33,6 +33,16 @@ class MarketBugsTest {
                     "gate.require(Writer.WORK_UNDER_WAY, item.subject().shard());",
                     ""),
             new PlantedBug(
+                    "local-key-is-claimed-twice",
+                    "updates/block/IndexWrites.java",
+                    "after != null && index.isUnique()",
+                    "after != null && index.isUnique() && !index.isLocal()"),
+            new PlantedBug(
+                    "local-scan-stays-in-its-shard",
+                    "app/IndexType.java",
+                    "if (localKeys != null) {",
+                    "if (localKeys != null && localKeys.shardOf(keys, low, high, shards).isEmpty()) {"),
+            new PlantedBug(
                     "outside-call-has-many-keys",
                     "updates/outside/CallsJob.java",
                     "endpoint, call.idempotencyKey(timer.id()),",

@@ -26,11 +26,12 @@ public final class IndexFills {
             WritableRows state, @Nullable Placement deployed, Placement next, int group, byte[] foundingSecret) {
         next.shards().filter(shard -> shard.group() == group).forEach(shard -> {
             for (IndexType index : shard.service().indexes()) {
-                if (index.counterpartIn(deployed == null ? null : deployed.program()) == null) {
+                IndexType kept = index.counterpartIn(deployed == null ? null : deployed.program());
+                if (index.hasCipherIn(shard.index()) && (kept == null || !kept.hasCipherIn(shard.index()))) {
+                    giveCipher(state, shard, index, foundingSecret);
+                }
+                if (kept == null) {
                     begin(state, shard, index);
-                    if (shard.index() == 0) {
-                        giveCipher(state, shard, index, foundingSecret);
-                    }
                 } else if (index.isUnique() && find(state, shard, index).stage().hasSkipped()) {
                     // The new function may give keys to the rows that were passed over.
                     store(state, shard, index, IndexFill.beginning(Stage.FILLING));
@@ -80,7 +81,8 @@ public final class IndexFills {
             byte[] other = state.get(keyOf(heir, index));
             store(state, heir, index, other == null ? share : share.mergedWith(index.readFill(other)));
             byte[] cipher = state.get(cipherKeyOf(old, index));
-            if (cipher != null && heir.index() == 0) {
+            // The first shard's key is also that of the scans that ask all shards.
+            if (cipher != null && (heir.index() == 0 ? old.index() == 0 : index.isLocal())) {
                 state.put(cipherKeyOf(heir, index), cipher);
             }
         }
@@ -88,7 +90,7 @@ public final class IndexFills {
 
     /** Whether this shard should have the key of the index's cursors, and has not, as after cluster version 5. */
     public static boolean lacksCipher(Rows state, Shard shard, IndexType index) {
-        return shard.index() == 0 && state.get(cipherKeyOf(shard, index)) == null;
+        return index.hasCipherIn(shard.index()) && state.get(cipherKeyOf(shard, index)) == null;
     }
 
     public static void giveCipher(WritableRows state, Shard shard, IndexType index, byte[] foundingSecret) {

@@ -8,9 +8,11 @@ import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.codec.Version5;
+import dev.stillframe.core.group.catalog.Shard;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.sandbox.Meter;
 import java.util.Base64;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +33,13 @@ final class CursorText {
     private final IndexType index;
     private final IndexRange<?, ?> range;
     private final byte[] low;
+    private final Shard keeper;
     private @Nullable Cursors cursors;
 
-    CursorText(Run run, IndexType index, IndexRange<?, ?> range, byte[] low) {
-        this.calls = new IndexCalls(run);
+    /** @param keeper the shard whose key it uses */
+    CursorText(IndexCalls calls, IndexType index, IndexRange<?, ?> range, byte[] low, Shard keeper) {
+        this.calls = calls;
+        this.keeper = keeper;
         this.index = index;
         this.range = range;
         this.low = low;
@@ -84,8 +89,7 @@ final class CursorText {
         Meter.charge(CIPHER_STEPS + CIPHER_STEPS_PER_BYTE * (long) work.length, work.length);
         if (cursors == null) {
             byte[] key = (byte[]) Objects.requireNonNull(
-                    calls.each(index.cipherRead(), calls.shards().subList(0, 1), _ -> 0)
-                            .getFirst());
+                    calls.each(index.cipherRead(), List.of(keeper), _ -> 0).getFirst());
             if (key.length == 0) {
                 throw calls.refuse(Code.UNAVAILABLE, "the index " + index + " is being given the key for its cursors");
             }

@@ -11,6 +11,7 @@ import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.sandbox.Meter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +19,26 @@ import org.jspecify.annotations.Nullable;
 /** One run's calls of an index's hidden reads. They are made, charged and recorded as the service's own would be. */
 public final class IndexCalls {
     private final Run run;
+    private final IndexType index;
 
-    public IndexCalls(Run run) {
+    public IndexCalls(Run run, IndexType index) {
         this.run = run;
+        this.index = index;
+    }
+
+    /** Whether the run reads these shards' part of the index itself, with no call. */
+    boolean readsItself(List<Shard> shards) {
+        return index.isLocal() && shards.size() == 1 && shards.getFirst().index() == run.shard.index();
     }
 
     /** All those of the running service. */
     public List<Shard> shards() {
         return run.shard.placement().shardsOf(run.shard.service());
+    }
+
+    /** Those in which another row could have the unique key of one of this shard's. */
+    public List<Shard> rivalShards() {
+        return index.isLocal() ? List.of(run.shard) : shards();
     }
 
     /** Whether cluster version 4 may have lost entries of this service, which it did only in reshardings. */
@@ -35,6 +48,9 @@ public final class IndexCalls {
 
     /** Calls a read in each of some shards, side by side, with the argument for its place among them. Returns the results. */
     public List<@Nullable Object> each(ServiceMethod read, List<Shard> shards, IntFunction<Object> arguments) {
+        if (readsItself(shards)) {
+            return Collections.singletonList(read.entry().invoke((Context) run, arguments.apply(0), null));
+        }
         List<Pending<?>> calls =
                 run instanceof Update ? startInUpdate(read, shards, arguments) : run.startEach(read, shards, arguments);
         Object results = run.join(calls).get();
@@ -67,7 +83,7 @@ public final class IndexCalls {
         return Meter.current().abort();
     }
 
-    public Error refuseAsUnfilled(IndexType index) {
+    public Error refuseAsUnfilled() {
         return refuse(
                 Code.UNAVAILABLE,
                 "the index " + index

@@ -1,5 +1,6 @@
 package dev.stillframe.core.group.run;
 
+import dev.stillframe.api.Context;
 import dev.stillframe.api.IndexPage;
 import dev.stillframe.api.IndexRange;
 import dev.stillframe.api.Row;
@@ -15,16 +16,20 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One scan of an index. It asks every shard for a little more than its share of the entries, merges them, asks again where those run out,
- * and then gets only the rows of the page.
+ * and then gets only the rows of the page. Within one shard key of a local index, it asks only that key's shard.
  */
 final class IndexScan {
     /** The most of one answer, which is then far below the default limit on a value. */
     private static final int MOST_ENTRIES = 256;
+
+    /** How many rows of its own shard it seeks at once. */
+    private static final int ROWS_SOUGHT = 256;
 
     private static final int STEPS_PER_ENTRY = 20;
     private static final byte[] NONE = {};
@@ -62,7 +67,7 @@ final class IndexScan {
         /** Returns whether there is a {@link #head}. */
         boolean begin(@Nullable Object result) {
             if (result == null) {
-                throw calls.refuseAsUnfilled(index);
+                throw calls.refuseAsUnfilled();
             }
             answer = new Decoder((byte[]) result);
             return advance(0);
@@ -92,11 +97,13 @@ final class IndexScan {
         }
     }
 
+    private final Run run;
     private final IndexCalls calls;
     private final IndexType index;
     private final boolean backward;
     private final byte[] low;
     private final byte @Nullable [] high;
+    private final List<Shard> shards;
     private final CursorText cursors;
     private final List<Part> parts = new ArrayList<>();
 
@@ -106,7 +113,8 @@ final class IndexScan {
             throw new IllegalArgumentException(
                     "index " + range.index() + " is not in a static final field of " + run.shard.service());
         }
-        this.calls = new IndexCalls(run);
+        this.run = run;
+        this.calls = new IndexCalls(run, type);
         this.index = type;
         this.backward = range.isBackward();
         this.low = switch (range.keys()) {
@@ -129,10 +137,13 @@ final class IndexScan {
             throw new IllegalArgumentException(
                     "a key of " + type + " is longer than " + IndexType.MOST_ENTRY_BYTES + " bytes");
         }
-        for (Shard shard : calls.shards()) {
+        OptionalInt only = type.onlyShardOf(range.keys(), low, high, run.shard.index(), run.shard.count());
+        run.proceed();
+        this.shards = only.isPresent() ? List.of(calls.shards().get(only.getAsInt())) : calls.shards();
+        for (Shard shard : shards) {
             parts.add(new Part(shard));
         }
-        this.cursors = new CursorText(run, type, range, low);
+        this.cursors = new CursorText(calls, type, range, low, shards.getFirst());
         String cursor = range.cursor();
         if (cursor != null) {
             skipPast(cursor);
@@ -147,27 +158,31 @@ final class IndexScan {
         long wanted = limit + 1L;
         long share = Math.min(wanted, shareOf(wanted));
         List<@Nullable Object> answers = calls.each(
-                index.entriesRead(), calls.shards(), shard -> parts.get(shard).question(share));
+                index.entriesRead(), shards, place -> parts.get(place).question(share));
         PriorityQueue<Part> merge = new PriorityQueue<>(parts.size());
-        for (Part part : parts) {
-            if (part.begin(answers.get(part.shard.index()))) {
-                merge.add(part);
+        for (int place = 0; place < parts.size(); place++) {
+            if (parts.get(place).begin(answers.get(place))) {
+                merge.add(parts.get(place));
             }
         }
         List<Shard> holders = new ArrayList<>();
         List<Object> keys = new ArrayList<>();
+        List<IndexEntry> entries = new ArrayList<>();
         byte[] last = NONE;
         while (keys.size() < limit && !merge.isEmpty()) {
             Part first = merge.remove();
             last = first.head.keys();
             Meter.charge(STEPS_PER_ENTRY, last.length);
             holders.add(first.shard);
+            entries.add(first.head);
             keys.add(index.table().key().read(first.head.rowKey()));
             if (first.advance(wanted - keys.size())) {
                 merge.add(first);
             }
         }
-        return new IndexPage<>(rowsOf(holders, keys), merge.isEmpty() ? null : cursorOf(holders.getLast(), last));
+        List<@Nullable Object> values =
+                calls.readsItself(shards) ? ownValues(entries, keys) : calls.each(index.rowRead(), holders, keys::get);
+        return new IndexPage<>(rowsOf(keys, values), merge.isEmpty() ? null : cursorOf(holders.getLast(), last));
     }
 
     /** Three standard deviations above the mean, for rows that are spread at random. */
@@ -176,8 +191,22 @@ final class IndexScan {
         return mean + 3 * (long) StrictMath.sqrt((double) mean);
     }
 
-    private List<Row<Object, Object>> rowsOf(List<Shard> holders, List<Object> keys) {
-        List<@Nullable Object> values = calls.each(index.rowRead(), holders, keys::get);
+    private List<@Nullable Object> ownValues(List<IndexEntry> entries, List<Object> keys) {
+        long prefix = run.shard.prefixOf(index.table());
+        List<@Nullable Object> values = new ArrayList<>(keys.size());
+        for (Object key : keys) {
+            int done = values.size();
+            if (done % ROWS_SOUGHT == 0) {
+                run.seek(
+                        Math.min(ROWS_SOUGHT, keys.size() - done),
+                        place -> entries.get(done + place).rowUnder(prefix));
+            }
+            values.add(index.rowRead().entry().invoke((Context) run, key, null));
+        }
+        return values;
+    }
+
+    private List<Row<Object, Object>> rowsOf(List<Object> keys, List<@Nullable Object> values) {
         List<Row<Object, Object>> rows = new ArrayList<>(keys.size());
         for (Object value : values) {
             if (value == null) {

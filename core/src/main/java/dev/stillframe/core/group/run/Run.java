@@ -86,6 +86,9 @@ public abstract class Run implements GapRead.Scanner, RowScan.Scanner {
 
     protected void release() {}
 
+    /** Hears the keys in the state of so many rows of its shard that it is about to get, so that those that are not at hand come together. */
+    protected void seek(int count, IntFunction<byte[]> rows) {}
+
     /** Waits for several calls at once. */
     protected abstract Pending<?> join(List<Pending<?>> calls);
 
@@ -194,9 +197,9 @@ public abstract class Run implements GapRead.Scanner, RowScan.Scanner {
 
     @Override
     public final boolean isTaken(IndexType index, IndexEntry entry) {
-        var calls = new IndexCalls(this);
+        var calls = new IndexCalls(this, index);
         byte[] question = IndexReads.askRival(List.of(entry.indexKey()), 0, false, false);
-        return calls.each(index.rivalRead(), calls.shards(), _ -> question).contains(0);
+        return calls.each(index.rivalRead(), calls.rivalShards(), _ -> question).contains(0);
     }
 
     @Override

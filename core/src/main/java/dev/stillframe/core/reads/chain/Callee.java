@@ -182,6 +182,11 @@ final class Callee extends Run implements Read {
     }
 
     @Override
+    protected void seek(int count, IntFunction<byte[]> rows) {
+        run.seekRows(group, count, rows);
+    }
+
+    @Override
     protected List<? extends Row<?, ?>> scan(TableType table, Range range) {
         return run.scan(shard, table, range);
     }

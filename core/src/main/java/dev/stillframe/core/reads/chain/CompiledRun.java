@@ -36,6 +36,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -541,6 +542,20 @@ final class CompiledRun {
             recording.addRow(table.group(), host.key);
         }
         return found;
+    }
+
+    /** Seeks rows that are about to be read. Those that lie on disk all come in one round. */
+    void seekRows(int group, int count, IntFunction<byte[]> rows) {
+        for (int place = 0; place < count; place++) {
+            byte[] key = rows.apply(place);
+            host.source.expect(group, key, key.length);
+            if ((place + 1) % Prefetcher.STRIDE == 0 || place + 1 == count) {
+                host.source.prefetch();
+            }
+        }
+        if (cursor != null && cursor.lacksPages()) {
+            throw giveUp(Fallback.MISSING_ROWS);
+        }
     }
 
     /** A row that has been paid for, or {@link Source#NO_ROW}. */

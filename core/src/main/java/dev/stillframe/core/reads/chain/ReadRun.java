@@ -32,6 +32,7 @@ import dev.stillframe.core.runtime.call.Failure;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -226,8 +227,7 @@ final class ReadRun extends Run implements Read, Call.Asker {
         TableType type = Tables.own(shard, table);
         Encoder written = Tables.writeKey(shard, type, key, host.key);
         proceed();
-        Decoder row =
-                shard.service().lendsRows() ? new LentRows(tree).row(call, written) : tree.lookups.row(call, written);
+        Decoder row = rowOf(written);
         if (row == null) {
             return haltFor(null, shard.group());
         }
@@ -242,6 +242,24 @@ final class ReadRun extends Run implements Read, Call.Asker {
         return row == Source.NO_ROW
                 ? noRow(type, key)
                 : cast(Optional.ofNullable(type.value().read(row)));
+    }
+
+    @Override
+    protected void seek(int count, IntFunction<byte[]> keys) {
+        proceed();
+        boolean missing = false;
+        for (int place = 0; place < count; place++) {
+            Encoder key = host.key.truncate(0).raw(keys.apply(place));
+            missing |= rowOf(key) == null;
+        }
+        if (missing) {
+            haltFor(null, shard.group());
+        }
+    }
+
+    /** As {@link Lookups#row}. */
+    private @Nullable Decoder rowOf(Encoder key) {
+        return shard.service().lendsRows() ? new LentRows(tree).row(call, key) : tree.lookups.row(call, key);
     }
 
     @Override

@@ -33,13 +33,11 @@ final class IndexWrites {
             @Nullable IndexEntry after) {}
 
     private final Run run;
-    private final IndexCalls calls;
     private final Shard shard;
     private final Transaction transaction;
 
     IndexWrites(Run run, Shard shard, Transaction transaction) {
         this.run = run;
-        this.calls = new IndexCalls(run);
         this.shard = shard;
         this.transaction = transaction;
     }
@@ -77,11 +75,12 @@ final class IndexWrites {
 
     /** An atomic update keeps what it has found empty so until its commit. */
     private void claim(IndexType index, IndexEntry entry) {
-        if (shard.service().isSharded() && transaction.atomicRows() == null) {
-            throw calls.refuse(
-                    Code.SERVICE_ERROR,
-                    run.path() + " gives a row a new key in the unique index " + index
-                            + ", so it must be marked @Atomic");
+        if (index.needsAtomicClaims() && transaction.atomicRows() == null) {
+            throw new IndexCalls(run, index)
+                    .refuse(
+                            Code.SERVICE_ERROR,
+                            run.path() + " gives a row a new key in the unique index " + index
+                                    + ", so it must be marked @Atomic");
         }
         if (firstWithRival(index, List.of(entry), false) != null) {
             // Any caller may be shown this, and the key may come from rows that are hidden from them.
@@ -92,20 +91,24 @@ final class IndexWrites {
     /** One of some entries whose key another has too, in any shard. {@code stored} says that they are in this shard already. */
     private @Nullable IndexEntry firstWithRival(IndexType index, List<IndexEntry> entries, boolean stored) {
         List<byte[]> keys = entries.stream().map(IndexEntry::indexKey).toList();
-        AtomicRows atomic = transaction.atomicRows();
+        var calls = new IndexCalls(run, index);
+        List<Shard> shards = calls.rivalShards();
+        // That one shard is filled says nothing of the next in which the update claims a local key.
+        AtomicRows atomic = index.isLocal() ? null : transaction.atomicRows();
         boolean checksFill = atomic == null || !atomic.filledIndexes.contains(index);
         boolean doubted = !stored && calls.mayHaveLostEntries();
         List<@Nullable Object> answers = calls.each(
                 index.rivalRead(),
-                calls.shards(),
-                other -> IndexReads.askRival(keys, stored && other == shard.index() ? 1 : 0, checksFill, doubted));
+                shards,
+                place -> IndexReads.askRival(
+                        keys, stored && shards.get(place).index() == shard.index() ? 1 : 0, checksFill, doubted));
         for (Object answer : answers) {
             if (answer instanceof Integer place && place >= 0) {
                 return entries.get(place);
             }
         }
         if (answers.contains(IndexReads.NOT_FILLED)) {
-            throw calls.refuseAsUnfilled(index);
+            throw calls.refuseAsUnfilled();
         }
         if (atomic != null) {
             atomic.filledIndexes.add(index);
