@@ -1,6 +1,7 @@
 package dev.stillframe.core.app;
 
 import dev.stillframe.core.sandbox.Sandbox;
+import dev.stillframe.core.sandbox.guest.ZoneTable;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -64,7 +65,10 @@ public final class ApplicationJar {
         } catch (IOException | URISyntaxException e) {
             throw unreadable(application, e);
         }
-        files.entrySet().removeIf(file -> !file.getKey().equals(root) && Sandbox.isApplication(file.getValue()));
+        files.entrySet()
+                .removeIf(file -> !file.getKey().equals(root)
+                        && file.getKey().endsWith(".class")
+                        && Sandbox.isApplication(file.getValue()));
         return of(files);
     }
 
@@ -96,8 +100,8 @@ public final class ApplicationJar {
 
     private static void collect(Path directory, String folder, Map<String, byte[]> files) throws IOException {
         try (Stream<Path> walk = Files.walk(directory)) {
-            for (Path file :
-                    walk.filter(path -> path.toString().endsWith(".class")).toList()) {
+            for (Path file : walk.filter(path -> path.toString().endsWith(".class") || path.endsWith(ZoneTable.FILE))
+                    .toList()) {
                 String below = directory.relativize(file).toString().replace('\\', '/');
                 files.putIfAbsent(folder.isEmpty() ? below : folder + "/" + below, Files.readAllBytes(file));
             }

@@ -11,7 +11,10 @@ import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.Codecs;
 import dev.stillframe.core.codec.KeyCodec;
 import dev.stillframe.core.codec.RawKey;
+import dev.stillframe.core.codec.TypeShape;
 import dev.stillframe.core.codec.UnsupportedTypeException;
+import dev.stillframe.core.sandbox.Fingerprints;
+import dev.stillframe.core.sandbox.Fingerprints.Fingerprint;
 import dev.stillframe.core.sandbox.Meter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -61,6 +64,9 @@ public final class IndexType {
     private final ServiceMethod rivalRead;
     private final ServiceMethod cipherRead;
     private final ServiceMethod fillStep;
+
+    /** Of all the code that a row's entry depends on. */
+    private Fingerprint fingerprint = Fingerprint.IN_DOUBT;
 
     /** Its tables have two places from {@code firstTable} on, and its reads take their numbers from {@code reads}. */
     IndexType(TableType table, Index<?, ?, ?> declared, int firstTable, IntSupplier reads)
@@ -193,6 +199,19 @@ public final class IndexType {
                 other == null ? null : other.service(table.service().name());
         TableType same = service == null || service.rowsOf(table) == null ? null : service.rowsOf(entries);
         return same == null ? null : same.hiddenBy();
+    }
+
+    void takeFingerprint(Fingerprints jar) {
+        fingerprint = jar.of(
+                TypeShape.classesIn(table.key().asValue(), table.value(), key.asValue()),
+                declared.function(),
+                localKeys != null);
+    }
+
+    /** Whether only the stored rows can tell if it may follow another version: if it gives them the same entries, or has room for their keys. */
+    boolean needsRowsTriedAfter(@Nullable Program other) {
+        IndexType kept = counterpartIn(other);
+        return kept == null ? isUnique() : !fingerprint.isSameAs(kept.fingerprint);
     }
 
     /**

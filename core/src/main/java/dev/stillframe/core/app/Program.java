@@ -118,6 +118,11 @@ public final class Program {
                 .orElse(null);
     }
 
+    /** Which rules its time zones have. Empty unless it names one. */
+    public String editionOfZones() {
+        return sandbox.editionOfZones();
+    }
+
     public ApiCalls apiCalls() {
         return sandbox.apiCalls();
     }

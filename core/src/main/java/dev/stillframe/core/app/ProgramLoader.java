@@ -12,6 +12,7 @@ import dev.stillframe.core.codec.UnsupportedTypeException;
 import dev.stillframe.core.codec.Version1;
 import dev.stillframe.core.sandbox.Balance;
 import dev.stillframe.core.sandbox.Entry;
+import dev.stillframe.core.sandbox.Fingerprints;
 import dev.stillframe.core.sandbox.Link;
 import dev.stillframe.core.sandbox.NarrowText;
 import dev.stillframe.core.sandbox.Problems;
@@ -127,6 +128,9 @@ final class ProgramLoader {
         endStage();
         program.define(services);
         addRowMethods(program);
+        Fingerprints fingerprints = sandbox.takeFingerprints();
+        services.values()
+                .forEach(service -> service.declaredTables().forEach(table -> table.takeFingerprints(fingerprints)));
         return program;
     }
 

@@ -3,7 +3,10 @@ package dev.stillframe.core.app;
 import dev.stillframe.api.Table;
 import dev.stillframe.core.codec.Codec;
 import dev.stillframe.core.codec.KeyCodec;
+import dev.stillframe.core.codec.TypeShape;
 import dev.stillframe.core.codec.UnsupportedTypeException;
+import dev.stillframe.core.sandbox.Fingerprints;
+import dev.stillframe.core.sandbox.Fingerprints.Fingerprint;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,9 @@ public final class TableType {
     private final @Nullable IndexType hiddenBy;
     private List<IndexType> indexes = List.of();
     private @Nullable ServiceMethod gapRead;
+
+    /** Of the code that builds its keys and values. */
+    private Fingerprint reading = Fingerprint.IN_DOUBT;
 
     TableType(
             ServiceType service,
@@ -79,6 +85,12 @@ public final class TableType {
         indexes = Stream.concat(indexes.stream(), Stream.of(added)).toList();
     }
 
+    /** Once it has its indexes. */
+    void takeFingerprints(Fingerprints jar) {
+        reading = jar.of(TypeShape.classesIn(key.asValue(), value));
+        indexes.forEach(each -> each.takeFingerprint(jar));
+    }
+
     /** Its {@link GapRead}. Null unless it has an {@link #owner}. */
     public @Nullable ServiceMethod gapRead() {
         return gapRead;
@@ -124,15 +136,20 @@ public final class TableType {
             return false;
         }
         TableType old = counterpartIn(other);
-        Program program = service.program();
         return old == null
                 || mayMisplaceRowsOf(other)
-                || indexes.stream().anyMatch(kept -> kept.counterpartIn(other) != null)
-                || indexes.stream().anyMatch(IndexType::isUnique)
+                || indexes.stream().anyMatch(each -> each.needsRowsTriedAfter(other))
                 || (expiry != null && expiry.mayPrecede(old.expiry))
                 || !key.cannotRead(old.key).isEmpty()
-                || program.evolution().mayRefuse(key)
-                || program.mayRefuse(value, old.value);
+                || mayReadOtherwiseThan(old);
+    }
+
+    private boolean mayReadOtherwiseThan(TableType old) {
+        Program program = service.program();
+        boolean readsAlike = reading.isSameAs(old.reading)
+                && value.cannotRead(old.value).isEmpty()
+                && TypeShape.of(value).equals(TypeShape.of(old.value));
+        return !readsAlike && (program.evolution().mayRefuse(key) || program.mayRefuse(value, old.value));
     }
 
     /** Whether rows that another version has stored may lie in shards that do not own them. */

@@ -3,6 +3,7 @@ package dev.stillframe.core.codec;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,6 +89,14 @@ public final class TypeShape {
                 codecs.stream()
                         .map(codec -> codec instanceof RecordCodec ? codec.type.getName() : "")
                         .toList());
+    }
+
+    /** The classes of some types and of all their parts, in an order that follows from their shapes. */
+    public static List<Class<?>> classesIn(Codec... roots) {
+        return Arrays.stream(roots)
+                .flatMap(root -> codecsIn(root).stream())
+                .<Class<?>>map(codec -> codec.type)
+                .toList();
     }
 
     /** A type and all its parts, in the order of its shape's nodes. */

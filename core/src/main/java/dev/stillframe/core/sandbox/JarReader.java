@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Unpacks a jar's class files, in bounded time and memory whatever the jar claims. */
 final class JarReader {
@@ -54,6 +55,22 @@ final class JarReader {
             throw new ZipException("an entry's name is not UTF-8");
         }
         return files;
+    }
+
+    /** One file of a jar that {@link #classFiles} has read, or null. */
+    static byte @Nullable [] file(byte[] jar, String path, int mostBytes) throws IOException {
+        try (var zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                if (entry.getName().equals(path)) {
+                    byte[] content = zip.readNBytes(mostBytes + 1);
+                    if (content.length > mostBytes) {
+                        throw new ZipException("it is larger than " + (mostBytes >> 10) + " KiB");
+                    }
+                    return content;
+                }
+            }
+        }
+        return null;
     }
 
     private static byte[] readClass(ZipInputStream zip, String path) throws IOException {

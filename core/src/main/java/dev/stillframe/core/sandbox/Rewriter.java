@@ -15,6 +15,7 @@ final class Rewriter {
     private final Problems problems;
     private final MethodReferences references;
     private final Members members;
+    private final LambdaSites lambdaSites = new LambdaSites();
 
     Rewriter(Classes classes, Problems problems) {
         this.classes = classes;
@@ -43,6 +44,7 @@ final class Rewriter {
                     JdkCalls.rewriteShortcutsOfEquals(method);
                     Repricing.apply(method);
                     SortCalls.apply(method);
+                    lambdaSites.mark(method);
                 }
             }
             Records.rewrite(type);
@@ -55,6 +57,10 @@ final class Rewriter {
         return type.startsWith("java/util/function/")
                 || type.equals("java/util/Iterator")
                 || type.equals("java/util/Comparator");
+    }
+
+    LambdaSites lambdaSites() {
+        return lambdaSites;
     }
 
     List<Link> links() {

@@ -4,6 +4,7 @@ import dev.stillframe.api.Context;
 import dev.stillframe.api.Outcome;
 import dev.stillframe.core.codec.ServiceCode;
 import dev.stillframe.core.sandbox.guest.MeteredMap;
+import dev.stillframe.core.sandbox.guest.ZoneTable;
 import java.io.IOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
@@ -52,10 +53,13 @@ public final class Sandbox implements ServiceCode {
     private final ApiCalls apiCalls;
     private final long codeBytes;
 
+    /** Until they are taken. */
+    private @Nullable Fingerprints fingerprints;
+
     private Sandbox(
             SandboxLoader loader,
             Classes reached,
-            List<Link> links,
+            Rewriter rewriter,
             Map<String, Set<String>> constructing,
             Set<String> comparing,
             ApiCalls apiCalls)
@@ -63,9 +67,16 @@ public final class Sandbox implements ServiceCode {
         this.constructing = constructing;
         this.comparing = comparing;
         this.apiCalls = apiCalls;
-        this.codeBytes = loader.fileBytes() * LOADED_BYTES_PER_BYTE;
+        this.codeBytes = loader.fileBytes() * LOADED_BYTES_PER_BYTE
+                + loader.zoneRules().map(ZoneTable::heapBytes).orElse(0L);
         this.loader = loader;
-        this.links = links;
+        this.links = rewriter.links();
+        this.fingerprints = new Fingerprints(
+                reached,
+                loader,
+                rewriter.lambdaSites(),
+                apiCalls.wrapsSetOrMap(),
+                loader.zoneRules().map(ZoneTable::hash).orElse(""));
         for (ClassNode type : reached.all()) {
             classes.add(loader.loadClass(Bytecode.javaName(type.name)));
         }
@@ -96,14 +107,15 @@ public final class Sandbox implements ServiceCode {
         ApiCalls apiCalls = ApiCalls.in(reached);
         var rewriter = new Rewriter(reached, problems);
         Map<String, byte[]> rewritten = rewriter.rewrite();
+        ZoneTable zones = problems.any() ? null : JarZones.of(jar, reached, problems);
         if (problems.any()) {
             return null;
         }
         try {
             return new Sandbox(
-                    new SandboxLoader(rewritten, enclosing(reached, files)),
+                    new SandboxLoader(rewritten, enclosing(reached, files), zones),
                     reached,
-                    rewriter.links(),
+                    rewriter,
                     constructing,
                     comparing,
                     apiCalls);
@@ -173,6 +185,11 @@ public final class Sandbox implements ServiceCode {
                 .contains(component.getName());
     }
 
+    /** Empty unless it names a time zone. */
+    public String editionOfZones() {
+        return loader.zoneRules().map(ZoneTable::edition).orElse("");
+    }
+
     public ApiCalls apiCalls() {
         return apiCalls;
     }
@@ -209,7 +226,14 @@ public final class Sandbox implements ServiceCode {
 
     /** Runs every static initializer now, so that no later run pays for one, and checks what they made. */
     public void initialize(Balance balance, Problems problems) {
-        new Statics(this, problems).initialize(classes, balance);
+        Objects.requireNonNull(fingerprints).initialized(new Statics(this, problems).initialize(classes, balance));
+    }
+
+    /** Once, after {@link #initialize}. */
+    public Fingerprints takeFingerprints() {
+        Fingerprints taken = Objects.requireNonNull(fingerprints);
+        fingerprints = null;
+        return taken;
     }
 
     /** Runs platform code that may call service code. Returns {@link Meter#HALTED} if the balance runs out. */

@@ -1,25 +1,36 @@
 package dev.stillframe.core.sandbox;
 
+import dev.stillframe.core.sandbox.guest.ZoneTable;
+import dev.stillframe.core.sandbox.guest.Zones;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
 
 /** Sees the JDK, the API, the sandbox's own classes, and one application's rewritten ones. */
-final class SandboxLoader extends ClassLoader {
+final class SandboxLoader extends ClassLoader implements Zones.Source {
     private static final ClassLoader PLATFORM = SandboxLoader.class.getClassLoader();
 
     private final Map<String, byte[]> rewritten;
     private final Map<String, byte[]> unreached;
+    private final @Nullable ZoneTable zones;
 
-    SandboxLoader(Map<String, byte[]> rewritten, Map<String, byte[]> unreached) {
+    SandboxLoader(Map<String, byte[]> rewritten, Map<String, byte[]> unreached, @Nullable ZoneTable zones) {
         super("application", getPlatformClassLoader());
         this.rewritten = rewritten;
         this.unreached = unreached;
+        this.zones = zones;
         // Service code asserts alike with and without -ea.
         clearAssertionStatus();
         setDefaultAssertionStatus(true);
+    }
+
+    @Override
+    public Optional<ZoneTable> zoneRules() {
+        return Optional.ofNullable(zones);
     }
 
     /** The size of the classes that are still to be loaded. */

@@ -79,12 +79,14 @@ final class Statics {
         this.problems = problems;
     }
 
-    void initialize(List<Class<?>> classes, Balance balance) {
+    /** Returns the {@link Meter#compositions}. */
+    Map<Object, List<Object>> initialize(List<Class<?>> classes, Balance balance) {
         Meter meter = Meter.current();
         meter.compositions = compositions;
         meter.narrowText = balance.narrowText;
         try {
             runAndCheck(classes, balance);
+            return compositions;
         } finally {
             meter.compositions = null;
             meter.narrowText = null;
@@ -205,7 +207,7 @@ final class Statics {
         return held;
     }
 
-    private static @Nullable Object read(Field field, @Nullable Object owner) {
+    static @Nullable Object read(Field field, @Nullable Object owner) {
         try {
             field.setAccessible(true);
             return field.get(owner);

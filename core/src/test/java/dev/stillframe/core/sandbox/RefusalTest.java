@@ -27,7 +27,7 @@ class RefusalTest {
             Clock.systemUTC();                                            # use cx.now()
             ZoneId.systemDefault();                                       # use a ZoneOffset
             ZoneOffset.systemDefault();                                   # use a ZoneOffset
-            ZoneId.of("Europe/Paris");                                    # use a ZoneOffset
+            ZoneId.of("Europe/Paris").getDisplayName(null, null);         # use a ZoneOffset
             Locale.getDefault();                                          # use Locale.ROOT
             new String(new byte[1]);                                      # pass StandardCharsets.UTF_8
             Math.random();                                                # use cx.newId()

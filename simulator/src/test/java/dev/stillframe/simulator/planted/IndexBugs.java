@@ -37,8 +37,8 @@ final class IndexBugs {
                     "aFunctionMayChangeOnlyWhileItGivesEachStoredRowTheSameKey"),
             scripted(
                     "a kept index raises no fence",
-                    "app/TableType",
-                    "kept.counterpartIn(other) != null",
+                    "app/IndexType",
+                    "!fingerprint.isSameAs(kept.fingerprint)",
                     "false",
                     "aGroupThatAwaitsAnotherFunctionStoresNoRowOnWhichTheyDiffer"),
             scripted(

@@ -66,7 +66,10 @@ class LocalIndexTest {
         stage.update(3, "desk.put", row(org, 2, 8)).body();
         stage.runFor(2_000);
         JsonNode first = page(3, org, org, 1, null).result();
-        assertThat(page(3, org, org, 1, first.get("next")).result().at("/rows/0/value").asInt())
+        assertThat(page(3, org, org, 1, first.get("next"))
+                        .result()
+                        .at("/rows/0/value")
+                        .asInt())
                 .isEqualTo(8);
         assertThat(page(3, org, -1, 1, null).code()).isEqualTo("unavailable");
     }
@@ -74,7 +77,9 @@ class LocalIndexTest {
     @Test
     void rowsAreNoCalls() {
         stage = new Stage(LOCAL, 2);
-        IntStream.range(0, 6).forEach(part -> stage.update(0, "desk.fill", row(1, 2_000 * part, 0)).body());
+        IntStream.range(0, 6)
+                .forEach(part ->
+                        stage.update(0, "desk.fill", row(1, 2_000 * part, 0)).body());
 
         for (int node : List.of(0, 3)) {
             assertThat(stage.read(node, "desk.count", 1).outcome()).isEqualTo("11994");
@@ -88,7 +93,11 @@ class LocalIndexTest {
 
         assertThat(stage.read(0, "desk.onward", 1).outcome()).isEqualTo("8");
         assertThat(page(0, 0, -1, 99, null).result().get("rows")).hasSize(10);
-        assertThat(page(0, orgIn(0), orgIn(1), 9, null).result().at("/rows/0/key/org").asInt()).isEqualTo(orgIn(1));
+        assertThat(page(0, orgIn(0), orgIn(1), 9, null)
+                        .result()
+                        .at("/rows/0/key/org")
+                        .asInt())
+                .isEqualTo(orgIn(1));
     }
 
     @Test
@@ -107,7 +116,10 @@ class LocalIndexTest {
             stage.runFor(2_000);
             for (int org = 0; org < 8; org++) {
                 assertThat(put(org, 3, 7).message()).contains("is taken");
-                assertThat(page(0, org, org, 1, cursors.get(org)).result().at("/rows/0/value").asInt())
+                assertThat(page(0, org, org, 1, cursors.get(org))
+                                .result()
+                                .at("/rows/0/value")
+                                .asInt())
                         .isEqualTo(8);
             }
         }
@@ -162,7 +174,9 @@ class LocalIndexTest {
         stage = new Stage(GLOBAL, 2);
         int large = orgIn(1);
         String both = "{'one':%d,'other':%d}".formatted(orgIn(0), large);
-        IntStream.range(0, 3).forEach(part -> stage.update(0, "desk.fill", row(large, 1_000 + 2_000 * part, 0)).body());
+        IntStream.range(0, 3)
+                .forEach(part -> stage.update(0, "desk.fill", row(large, 1_000 + 2_000 * part, 0))
+                        .body());
         put(large, 50_000, 7).body();
         stage.cluster.deploy(UNIQUE, 1);
 
@@ -175,7 +189,9 @@ class LocalIndexTest {
     void eachShardHasItsOwnIndexOfATableThatItKeepsForItself() {
         stage = new Stage(LOCAL, 2);
 
-        assertThat(IntStream.range(0, 2).mapToObj(group -> stage.update(0, "desk.own", row(orgIn(group), 1, 7)).outcome()))
+        assertThat(IntStream.range(0, 2)
+                        .mapToObj(group -> stage.update(0, "desk.own", row(orgIn(group), 1, 7))
+                                .outcome()))
                 .containsOnly("1");
         assertThat(stage.update(0, "desk.own", row(orgIn(0), 2, 7)).message()).contains("is taken");
         assertThat(stage.read(0, "desk.own#rows", "{'index':'owns'}").message()).contains("for itself");
@@ -197,7 +213,8 @@ class LocalIndexTest {
     }
 
     private Stage.Reply page(int node, int at, int org, int limit, JsonNode after) {
-        return stage.read(node, "desk.page", "{'at':%d,'org':%d,'limit':%d,'after':%s}".formatted(at, org, limit, after));
+        return stage.read(
+                node, "desk.page", "{'at':%d,'org':%d,'limit':%d,'after':%s}".formatted(at, org, limit, after));
     }
 
     private static String row(int org, int number, int rank) {

@@ -83,15 +83,31 @@ public final class Formats {
 
     public static DateTimeFormatter ofPattern(String pattern, Locale locale) {
         Meter.charge((long) SPECIFIER_STEPS * pattern.length(), (long) SPECIFIER_STEPS * pattern.length());
+        if (asksForNameOfZone(pattern) && Zones.areInUse()) {
+            throw new IllegalArgumentException("the names that z and v print differ between JDKs; use VV or XXX");
+        }
         return DateTimeFormatter.ofPattern(pattern, locale);
     }
 
-    /** What is parsed with a named zone would answer by that zone's rules, which differ between JDKs. */
+    private static boolean asksForNameOfZone(String pattern) {
+        boolean quoted = false;
+        for (int i = 0; i < pattern.length(); i++) {
+            char letter = pattern.charAt(i);
+            quoted ^= letter == '\'';
+            if (!quoted && (letter == 'z' || letter == 'v')) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A zone that the text names has the JDK's rules, unlike the formatter's own. */
+    @SuppressWarnings("ReferenceEquality")
     public static TemporalAccessor parse(DateTimeFormatter formatter, CharSequence text) {
         Meter.charge(SPECIFIER_STEPS * (1L + text.length()), SPECIFIER_STEPS * (1L + text.length()));
         TemporalAccessor parsed = formatter.parse(text);
         ZoneId zone = parsed.query(TemporalQueries.zoneId());
-        if (zone != null && !(zone instanceof ZoneOffset)) {
+        if (zone != null && !(zone instanceof ZoneOffset) && zone != formatter.getZone()) {
             throw new DateTimeParseException("a time zone's name is not allowed; use an offset", text, 0);
         }
         return parsed;

@@ -10,6 +10,8 @@ import dev.stillframe.core.sandbox.Sandbox;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import java.util.AbstractMap;
 import java.util.Arrays;
 import java.util.Collection;
@@ -255,7 +257,9 @@ public final class Values {
                         || value instanceof Boolean
                         || value instanceof Character
                         || value instanceof UUID
-                        || value.getClass().getPackageName().equals("java.time"));
+                        || value.getClass().getPackageName().equals("java.time")
+                        || value instanceof ZoneRules
+                        || value instanceof ZoneOffsetTransition);
     }
 
     /** The platform shares or copies such a collection as it likes. One that can change is never shared. */

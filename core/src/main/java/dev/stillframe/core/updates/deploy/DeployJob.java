@@ -267,6 +267,7 @@ public final class DeployJob implements Job {
                                 ? List.<String>of()
                                 : BrokenCallers.between(deployed.program(), placement.program()),
                         (change, out) -> out.string(change))
+                .string(placement.program().editionOfZones())
                 .toBytes());
     }
 

@@ -65,6 +65,7 @@ public final class Deployer {
     /** What its jar does to the clients of any version that a group runs. */
     private final Set<String> breaks = new LinkedHashSet<>();
 
+    private String zones = "";
     private boolean keepsCallers;
     private long keyMark = KeyRights.NO_MARK;
 
@@ -105,7 +106,8 @@ public final class Deployer {
             boolean runsAny,
             boolean rollback,
             List<String> knownFields,
-            List<String> breaks) {
+            List<String> breaks,
+            String zones) {
         static Reserved of(Answer answer) {
             var in = new Decoder(answer.json());
             return new Reserved(
@@ -114,7 +116,8 @@ public final class Deployer {
                     in.bool(),
                     in.bool(),
                     in.list(Decoder::string),
-                    in.list(Decoder::string));
+                    in.list(Decoder::string),
+                    in.string());
         }
     }
 
@@ -241,6 +244,7 @@ public final class Deployer {
             List<Failure> failures =
                     reserved.size() < replies.size() ? failuresAmong(replies) : refusalsOfErasures(install, reserved);
             reserved.forEach(each -> breaks.addAll(each.breaks()));
+            zones = reserved.isEmpty() ? zones : reserved.getFirst().zones();
             if (failures.isEmpty() && keepsCallers && !breaks.isEmpty()) {
                 failures = List.of(new Failure(
                         Code.BAD_REQUEST,
@@ -568,6 +572,9 @@ public final class Deployer {
         byte[] result = Json.object(out -> {
             out.writeStringField("application", release.application());
             out.writeStringField("version", release.version());
+            if (!zones.isEmpty()) {
+                out.writeStringField("time_zones", zones);
+            }
             if (!breaks.isEmpty()) {
                 out.writeFieldName("breaks");
                 out.writeArray(breaks.toArray(String[]::new), 0, breaks.size());

@@ -1,0 +1,35 @@
+# Time zones that every replica agrees on
+
+**The problem.** `ZoneId.of` was refused, since each JDK has its own edition of the rules. An issue tracker's job at "02:00 in Berlin" was therefore an hour off for half the year.
+
+## The rule
+
+A jar's zones follow from its bytes alone, and service code never holds a zone that has the JDK's rules.
+
+## Where the rules lie
+
+Only the choices in bold were built.
+
+| Option | Verdict |
+|---|---|
+| **`tzdb.dat` in the jar** | The jar's hash is already the version, so deployments, rollbacks, backups and proofs need no new format. The file is the JDK's own, 100 KiB, so a build needs no tool |
+| **For a jar without it, one edition that is fixed for ever** | A jar made by hand, or posted with curl, just works. It goes stale, so `deploy` says that it is in use |
+| `deploy` adds the file | The deployed jar would differ from the user's. A rollback or a proof would then fail on a machine with another JDK |
+| A row beside the jar | Every proof would have to carry it, and the feed too |
+| The edition of the running Stillframe | An upgrade would change what a saved proof computes |
+
+## How a `ZoneId` gets them
+
+| Option | Verdict |
+|---|---|
+| A `ZoneRulesProvider` | It cannot replace a name that the JDK has, and it is global. With names such as `Europe/Berlin~hash`, every way to print a zone needs a rewrite, and a parse depends on what else the JVM has loaded |
+| `--add-opens java.base/java.time` | Every JVM that runs the test kit or the verifier would need the flag |
+| Our own `ZonedDateTime` | Hundreds of methods |
+| **The JDK's `ZoneRegion`, made through `ReflectionFactory`** | A real `ZoneId` with its real name, and nothing global. It relies on a private constructor, which JDK 25 has. If a later JDK lacks it, `TimeZonesTest` fails, and so does the load of such a jar |
+
+`Zones` finds the calling application by walking the stack, so no rewrite was needed.
+
+## What stays
+
+- A `DateTimeFormatter` recognises zones by the JDK's list of names. A zone that it finds is refused or dropped, but a name that only some JDKs know can fail a parse on some replicas. The same holds in 0.5.0.
+- The audit of ways to a zone found [bug 2940](bugs/bug-2940-zone-through-offset-class.md).
