@@ -21,6 +21,7 @@
     <module>examples/feed</module>
     <module>examples/permissions</module>
     <module>examples/studio</module>
+    <module>examples/tracker</module>
     <module>cluster</module>
     <module>server</module>
     <module>history</module>
@@ -96,6 +97,11 @@
       <dependency>
         <groupId>dev.stillframe</groupId>
         <artifactId>stillframe-studio</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.stillframe</groupId>
+        <artifactId>stillframe-tracker</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

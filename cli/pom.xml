@@ -77,6 +77,11 @@
       <artifactId>stillframe-studio</artifactId>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.stillframe</groupId>
+      <artifactId>stillframe-tracker</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

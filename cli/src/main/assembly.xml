@@ -96,5 +96,13 @@
       </includes>
       <outputFileNameMapping>studio.jar</outputFileNameMapping>
     </dependencySet>
+    <dependencySet>
+      <outputDirectory>apps</outputDirectory>
+      <scope>provided</scope>
+      <includes>
+        <include>dev.stillframe:stillframe-tracker</include>
+      </includes>
+      <outputFileNameMapping>tracker.jar</outputFileNameMapping>
+    </dependencySet>
   </dependencySets>
 </assembly>

@@ -1,10 +1,25 @@
 # Invoices that are charged through outside calls. Source it after repro.sh.
 TOKEN=sk_test_$RANDOM$RANDOM PROVIDER=http://127.0.0.1:$((PORT + 29))
 
+# provider DELAY_MS SILENT_SHARE
+provider() {
+  node "$(dirname "${BASH_SOURCE[0]}")/provider.mjs" $((PORT + 29)) "$TOKEN" "$1" "$2" &
+  PIDS+=($!)
+}
+
+kill_leader() {
+  local leader
+  leader=$(sf status --json | jq -r --arg group "$1" '[.nodes[] | select(.role == "leader" and (.id | startswith($group)))][0].id')
+  [ "$leader" != null ] || broken "$1 has no leader"
+  echo "killing $leader after $(curl -s "$PROVIDER/report")"
+  crash "$leader"
+  start "$leader"
+  ready 60 || fail "$leader does not come back"
+}
+
 # billing GROUPS DELAY_MS SILENT_SHARE [options of the endpoint]: starts a provider and a cluster, and deploys
 billing() {
-  node "$(dirname "${BASH_SOURCE[0]}")/provider.mjs" $((PORT + 29)) "$TOKEN" "$2" "$3" &
-  PIDS+=($!)
+  provider "$2" "$3"
   app billing <<'J'
 @Application(name = "billing", services = App.Billing.class)
 public class App {

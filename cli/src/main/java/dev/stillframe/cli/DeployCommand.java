@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 final class DeployCommand implements Runnable {
     @Parameters(
             paramLabel = "APP",
-            description = "A jar, or an example: quillmarket, documents, feed, permissions, studio or probe.")
+            description = "A jar, or an example: quillmarket, documents, feed, permissions, studio, tracker or probe.")
     String application = "";
 
     @Mixin

@@ -29,7 +29,7 @@ public record Installation(Path home) {
         if (!Files.isRegularFile(jar)) {
             throw new ClusterException(
                     nameOrJar
-                            + " is neither a jar file nor an example (quillmarket, documents, feed, permissions, studio, probe)");
+                            + " is neither a jar file nor an example (quillmarket, documents, feed, permissions, studio, tracker, probe)");
         }
         return jar;
     }

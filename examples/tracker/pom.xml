@@ -1,0 +1,34 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.stillframe</groupId>
+    <artifactId>stillframe-parent</artifactId>
+    <version>0.6.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>stillframe-tracker</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>dev.stillframe</groupId>
+      <artifactId>stillframe-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.stillframe</groupId>
+      <artifactId>stillframe-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+  <build>
+    <resources>
+      <!-- The rules of ZoneId.of. They are deployed with the code, so build with a newer JDK to update them. -->
+      <resource>
+        <directory>${java.home}/lib</directory>
+        <includes>
+          <include>tzdb.dat</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
+</project>
