@@ -119,18 +119,26 @@ final class MarketBackfills {
         var driver = new BackfillDriver(port, MarketScene.SERVICE, "visit_" + table, options);
         pass = 0;
         driver.start();
-        watch(driver, scene.earliestStamp());
+        watch(driver, scene.earliestStamp(), mayLackItsMethods());
     }
 
-    private void watch(BackfillDriver driver, long beganAt) {
+    /** A forced election may have brought back the jar without labels. It stays until the operator's next deployment ends. */
+    private boolean mayLackItsMethods() {
+        return table.equals("labels") && scene.mayHaveLostADeployment();
+    }
+
+    private void watch(BackfillDriver driver, long beganAt, boolean mayLack) {
         later(() -> {
+            Failure failure = driver.failure();
             if (!driver.isOver() && !(driver.hasStepped() && dice.chance(0.1))) {
-                watch(driver, beganAt);
-            } else if (!driver.isOver() || scene.truth.mayBeLost(beganAt)) {
+                watch(driver, beganAt, mayLack);
+            } else if (!driver.isOver()
+                    || scene.truth.mayBeLost(beganAt)
+                    || (mayLack && failure != null && failure.code() == Code.NOT_FOUND)) {
                 driver.stop();
                 drive();
-            } else if (driver.failure() != null) {
-                broke("ended with " + driver.failure());
+            } else if (failure != null) {
+                broke("ended with " + failure);
             } else {
                 insist(
                         JsonCalls.read(MarketScene.SERVICE, "visits_of_" + table, 0, Consistency.FRESH),
@@ -167,11 +175,13 @@ final class MarketBackfills {
 
     private void insist(Request request, Consumer<Answer> done) {
         long sentAt = scene.earliestStamp();
+        boolean mayLack = mayLackItsMethods();
         send(request, response -> {
             switch (response) {
                 case Answer answer -> done.accept(answer);
                 case Failure failure
                 when JsonCalls.mayPass(failure)
+                        || (mayLack && failure.code() == Code.NOT_FOUND)
                         || (List.of(Code.NOT_FOUND, Code.BAD_TOKEN).contains(failure.code())
                                 && scene.truth.mayBeLost(sentAt)) -> later(() -> insist(request, done));
                 case Failure failure -> broke("got " + failure + " for " + request.method());
