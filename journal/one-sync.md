@@ -9,7 +9,7 @@ A node that holds replicas of twelve groups would sync twelve files at each tick
 | Option | Result |
 |---|---|
 | One log for all groups, as in TiKV's raft-engine | Not built. Each byte is written once, but an idle group pins old files, so it needs a cleaner, and a replica's folder could not be moved, checked or lost by itself |
-| Keep the batches in memory and in a journal, and write each log later | Not built. It saves two calls for each group and round, but even a killed node's folders would be incomplete |
+| Keep the batches in memory and in a journal, and write each log later | At first not built, since even a killed node's folders would be incomplete. It [came later](lock-step.md#the-log) |
 | `syncfs` | Not built. It also waits for page files, and Java has no call for it |
 | **Write each log unsynced, and sync a copy in a journal** | Chosen. The logs' format and recovery stay as they were |
 

@@ -8,7 +8,7 @@ final class JournalBugs {
     private static final String CRASHES = "noConfirmedEntryIsLostAtAFullDiskAKillOrALossOfPower";
 
     static final List<ScriptedBug> ALL = List.of(
-            bug("a file goes before its logs are synced", "LogRound", "overdue::sync", "() -> {}", CRASHES),
+            bug("a file goes before its logs are synced", "LogRound", "overdue::syncAndNoteEnd", "() -> {}", CRASHES),
             bug("a spent mark is used again", "Journal", "log.spendMark();", "", HANGS),
             bug("a write that was left behind is not synced", "LogWrite", "segments.sync();", "", HANGS),
             bug(
@@ -17,6 +17,13 @@ final class JournalBugs {
                     "&& running.leaveBehind(visit)",
                     "&& now < 0",
                     "aFolderThatHangsHoldsUpNoOtherLogAndTheJournalStaysShort"),
+            bug(
+                    "a log is opened without the batches that it had gathered",
+                    "Journal",
+                    " && !relyingMarks.contains(mark.log())",
+                    "",
+                    "oneThatIsOpenedWhileOnlyTheJournalHasItsLastBatchesStartsBlank"),
+            bug("a sync leaves out gathered batches", "Segments", "newest.sync();", "newest.size();", CRASHES),
             bug("a log is not marked", "Segments", "mark.write(disk);", "", CRASHES),
             bug("a replay mixes the logs", "JournalReplay", "each.log() == mark.log()", "true", CRASHES),
             bug(

@@ -7,11 +7,13 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One sync for many logs. Each log writes its batch to its own file and does not sync it, and this keeps a synced copy until
+ * One sync for many logs. Each log adds its batch to its own file, soon and without a sync, and this keeps a synced copy until
  * that file has been synced. So at every moment a confirmed batch is durable in its own log, or else it is durable here and
  * its log's folder has a durable {@link JournalMark}.
  *
@@ -31,6 +33,9 @@ final class Journal {
     /** The logs that rely on this, the longest first, each with the number of rounds that came before it did. */
     private final SequencedMap<Segments, Long> relying = new LinkedHashMap<>();
 
+    /** The numbers in their marks, and in those whose batches have been kept aside. For any thread. */
+    private final Set<Long> relyingMarks = ConcurrentHashMap.newKeySet();
+
     private long rounds;
 
     private Journal(Segments files, long run, long segmentBytes) {
@@ -44,8 +49,9 @@ final class Journal {
         return new Journal(Segments.rewrite(disk, run, new Entries(), true), run, segmentBytes);
     }
 
-    long run() {
-        return run;
+    /** Whether the log with this mark has been given all that this journal had for it. Any thread may ask. */
+    boolean hasSettled(JournalMark mark) {
+        return mark.run() == run && !relyingMarks.contains(mark.log());
     }
 
     Disk disk() {
@@ -56,10 +62,12 @@ final class Journal {
     final class Addition {
         private final LogWrite write;
         private final Segments log;
-        private @Nullable Placed placed;
+        private final long nowMicros;
+        private byte @Nullable [] placed;
         private long formerMark;
 
-        Addition(LogWrite write) {
+        Addition(LogWrite write, long nowMicros) {
+            this.nowMicros = nowMicros;
             this.write = write;
             this.log = write.segments();
         }
@@ -70,13 +78,15 @@ final class Journal {
                 formerMark = log.markedAs();
                 log.mark(new JournalMark(run, logs.incrementAndGet()));
             }
-            placed = log.appendUnsynced(write.slice(), write.segmentBytes());
+            placed = log.appendUnsynced(write.slice(), write.segmentBytes(), nowMicros);
         }
 
         void enter() throws IOException {
             if (placed != null) {
-                round.add(placed.encode());
-                relying.putIfAbsent(log, rounds);
+                round.add(placed);
+                if (relying.putIfAbsent(log, rounds) == null || formerMark != 0) {
+                    relyingMarks.add(log.markedAs());
+                }
                 if (formerMark != 0) {
                     KeptBatches.delete(disk(), new JournalMark(run, formerMark));
                 }
@@ -94,7 +104,14 @@ final class Journal {
     }
 
     void forget(Disk replica) {
-        relying.keySet().removeIf(log -> log.disk().equals(replica));
+        List.copyOf(relying.keySet()).stream()
+                .filter(log -> log.disk().equals(replica))
+                .forEach(this::letGo);
+    }
+
+    private void letGo(Segments log) {
+        relying.remove(log);
+        relyingMarks.remove(log.markedAs());
     }
 
     /** Returns a log that keeps an old file from being deleted, and that the caller is to sync. */
@@ -123,7 +140,7 @@ final class Journal {
     /** Hears that a log has been synced, or has failed. */
     void settled(Segments log) throws IOException {
         if (log.failure() == null) {
-            relying.remove(log);
+            letGo(log);
         } else {
             keep(log);
         }

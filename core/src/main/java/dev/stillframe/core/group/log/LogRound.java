@@ -30,15 +30,17 @@ final class LogRound {
     private final AtomicReference<@Nullable Visit> visiting = new AtomicReference<>();
 
     /** @param first comes before the writes, and may use the journal */
-    LogRound(Journal journal, List<LogWrite> writes, Segments.Step first) {
+    LogRound(Journal journal, List<LogWrite> writes, long nowMicros, Segments.Step first) {
         this.journal = journal;
         this.writes = writes;
         steps.add(new Step(null, first));
-        boolean shares = writes.size() > 1
-                && writes.stream().filter(LogWrite::mayShareSync).count() > 1;
+        int sharers = 0;
         for (LogWrite write : writes) {
-            if (shares && write.mayShareSync()) {
-                Journal.Addition addition = journal.new Addition(write);
+            sharers += write.mayShareSync() ? 1 : 0;
+        }
+        for (LogWrite write : writes) {
+            if (write.mayShareSync() && (sharers > 1 || write.segments().hasUnwritten())) {
+                Journal.Addition addition = journal.new Addition(write, nowMicros);
                 add(write, addition::writeToLog, addition::enter);
             } else {
                 add(write, write::append, () -> {});
@@ -97,7 +99,7 @@ final class LogRound {
     private void sync() throws IOException {
         Segments overdue = journal.sync();
         if (overdue != null) {
-            steps.add(new Step(new Visit(overdue, null, overdue::sync), () -> journal.settled(overdue)));
+            steps.add(new Step(new Visit(overdue, null, overdue::syncAndNoteEnd), () -> journal.settled(overdue)));
         }
     }
 }

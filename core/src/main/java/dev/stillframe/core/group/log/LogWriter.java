@@ -57,8 +57,8 @@ public final class LogWriter {
         }
     }
 
-    /** Whether that is the journal of this very process, whose writes are all still there to be read. */
-    boolean isRun(long run) {
-        return journal != null && journal.run() == run;
+    /** Whether that is a mark of this very process's journal, and its log's files lack nothing. */
+    boolean isSettled(JournalMark mark) {
+        return journal != null && journal.hasSettled(mark);
     }
 }

@@ -2,6 +2,7 @@ package dev.stillframe.core.group.log;
 
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
+import java.util.Arrays;
 
 /**
  * A batch, and where it was written.
@@ -10,13 +11,20 @@ import dev.stillframe.core.base.wire.Encoder;
  */
 record Placed(long log, long segment, long salt, int position, byte[] batch) {
     byte[] encode() {
-        return new Encoder(batch.length + 40)
+        return encode(log, segment, salt, position, batch, 0, batch.length);
+    }
+
+    /** The same for a batch that is a part of an array. */
+    static byte[] encode(long log, long segment, long salt, int position, byte[] bytes, int offset, int length) {
+        Encoder head = new Encoder()
                 .varint(log)
                 .varint(segment)
                 .varint(salt)
                 .varint(position)
-                .bytes(batch)
-                .toBytes();
+                .varint(length);
+        byte[] encoded = Arrays.copyOf(head.buffer(), head.size() + length);
+        System.arraycopy(bytes, offset, encoded, head.size(), length);
+        return encoded;
     }
 
     static Placed decode(byte[] bytes) {

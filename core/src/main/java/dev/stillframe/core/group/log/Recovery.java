@@ -30,9 +30,7 @@ record Recovery(Vote vote, Entries entries, Segments segments) {
         }
         whole &= LogEnd.read(disk).map(end -> end.isReachedBy(found)).orElse(true);
         whole &= !JournalMark.isOn(disk)
-                || JournalMark.read(disk)
-                        .filter(mark -> writer.isRun(mark.run()))
-                        .isPresent();
+                || JournalMark.read(disk).filter(writer::isSettled).isPresent();
         if (!entries.holds(baseIndex, baseTerm)) {
             entries.reset(baseIndex, baseTerm);
         }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file of the log: an envelope, then batches, then zeros. A batch holds a slice, or is empty to say that the log
@@ -23,6 +24,8 @@ final class Segment implements Closeable {
     private static final int MAGIC = 0x53464C47; // "SFLG"
     private static final int HEADER_BYTES = 12;
     private static final int MAX_PADDING_BYTES = 256 << 10;
+    private static final byte[] ZEROS = new byte[MAX_PADDING_BYTES];
+    private static final int KEPT_BUFFER_BYTES = 128 << 10;
 
     /** What stops the valid batches. */
     enum End {
@@ -42,7 +45,13 @@ final class Segment implements Closeable {
 
     private final DiskFile file;
     private final long salt;
+
+    /** The last batches, which the file has yet to be given. */
+    private Encoder unwritten = new Encoder();
+
+    /** With those. */
     private long size;
+
     private long allocated;
 
     private Segment(DiskFile file, long salt, long size) {
@@ -104,24 +113,46 @@ final class Segment implements Closeable {
         return size;
     }
 
+    int unwrittenBytes() {
+        return unwritten.size();
+    }
+
     void append(Slice slice) throws IOException {
-        write(batchOf(slice));
+        add(slice);
         sync();
     }
 
-    Placed appendUnsynced(Slice slice, long log, long number) throws IOException {
+    /** Returns the batch as a {@link Placed} one. It reaches the file with the next {@link #write}. */
+    byte[] appendUnwritten(Slice slice, long log, long number) {
         int position = Math.toIntExact(size);
-        Encoder batch = batchOf(slice);
-        write(batch);
-        return new Placed(log, number, salt, position, Arrays.copyOf(batch.buffer(), (int) (size - position)));
+        int start = unwritten.size();
+        add(slice);
+        return Placed.encode(log, number, salt, position, unwritten.buffer(), start, unwritten.size() - start);
     }
 
     void markContinued() throws IOException {
-        write(newBatch());
+        add(null);
         sync();
     }
 
+    void write() throws IOException {
+        int length = unwritten.size();
+        if (length == 0) {
+            return;
+        }
+        file.write(size - length, unwritten.buffer(), 0, length);
+        unwritten = length > KEPT_BUFFER_BYTES ? new Encoder() : unwritten.truncate(0);
+    }
+
     void sync() throws IOException {
+        boolean small = unwritten.size() > 0 && unwritten.size() < MAX_PADDING_BYTES / 4;
+        write();
+        if (small && size > allocated) {
+            // The next syncs are cheaper if the file does not grow. Doubling keeps a short log small.
+            int padding = (int) Math.min(size, MAX_PADDING_BYTES);
+            file.write(size, ZEROS, 0, padding);
+            allocated = size + padding;
+        }
         file.sync();
     }
 
@@ -146,31 +177,20 @@ final class Segment implements Closeable {
         file.close();
     }
 
-    private static Encoder newBatch() {
-        return new Encoder(512).raw(new byte[HEADER_BYTES]);
-    }
-
-    private static Encoder batchOf(Slice slice) {
-        Encoder batch = newBatch();
-        slice.write(batch);
-        return batch;
-    }
-
-    private void write(Encoder batch) throws IOException {
-        int length = batch.size() - HEADER_BYTES;
-        int checksum = Envelope.checksum(batch.buffer(), HEADER_BYTES, length);
-        ByteBuffer.wrap(batch.buffer())
-                .putInt(batch.size())
-                .putInt(checksum)
-                .putInt(headerChecksum(salt, size, batch.size(), checksum));
-        long end = size + batch.size();
-        if (end > allocated && length < MAX_PADDING_BYTES / 4) {
-            // A sync is cheaper when the file does not grow. Doubling keeps a short log small.
-            batch.raw(new byte[(int) Math.min(end, MAX_PADDING_BYTES)]);
+    /** With no slice, the batch ends the segment. */
+    private void add(@Nullable Slice slice) {
+        int start = unwritten.size();
+        unwritten.raw(ZEROS, 0, HEADER_BYTES);
+        if (slice != null) {
+            slice.write(unwritten);
         }
-        file.write(size, batch.buffer(), 0, batch.size());
-        allocated = Math.max(allocated, size + batch.size());
-        size = end;
+        int bytes = unwritten.size() - start;
+        int checksum = Envelope.checksum(unwritten.buffer(), start + HEADER_BYTES, bytes - HEADER_BYTES);
+        ByteBuffer.wrap(unwritten.buffer(), start, HEADER_BYTES)
+                .putInt(bytes)
+                .putInt(checksum)
+                .putInt(headerChecksum(salt, size, bytes, checksum));
+        size += bytes;
     }
 
     static Contents read(Disk disk, long number) throws IOException {

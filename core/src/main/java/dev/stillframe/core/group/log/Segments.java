@@ -24,6 +24,10 @@ final class Segments implements Closeable {
     /** Each batch is copied whole on its way to the disk. */
     private static final long REWRITTEN_BATCH_BYTES = 1 << 20;
 
+    // Once a log has gathered batches for so long, or so many, the next takes them to its file.
+    private static final long UNWRITTEN_MICROS = 200_000;
+    private static final int MOST_UNWRITTEN_BYTES = 48 << 10;
+
     private final Disk disk;
     private final long salt;
 
@@ -42,6 +46,7 @@ final class Segments implements Closeable {
 
     private Segment newest;
     private long newestNumber;
+    private long writeAt = Long.MIN_VALUE;
 
     /** Once set, nobody knows what the files hold, even if a later sync succeeds. */
     private volatile @Nullable IOException failure;
@@ -97,6 +102,8 @@ final class Segments implements Closeable {
                 segments.starts.put(each.number(), each.slices().getFirst().previousIndex());
             }
         }
+        // A replay of the journal may have taken the log beyond its noted end.
+        segments.noteEnd();
         return segments;
     }
 
@@ -172,9 +179,20 @@ final class Segments implements Closeable {
         markedAs = mark.log();
     }
 
-    Placed appendUnsynced(Slice slice, long segmentBytes) throws IOException {
+    /** Returns the slice's batch as a {@link Placed} one, for the journal. A busy log gives its file several at a time. */
+    byte[] appendUnsynced(Slice slice, long segmentBytes, long nowMicros) throws IOException {
         makeRoom(slice, segmentBytes);
-        return newest.appendUnsynced(slice, markedAs, newestNumber);
+        byte[] placed = newest.appendUnwritten(slice, markedAs, newestNumber);
+        if (nowMicros >= writeAt || newest.unwrittenBytes() >= MOST_UNWRITTEN_BYTES) {
+            writeAt = nowMicros + UNWRITTEN_MICROS;
+            newest.write();
+        }
+        return placed;
+    }
+
+    /** Whether the journal has batches that the file lacks. */
+    boolean hasUnwritten() {
+        return newest.unwrittenBytes() > 0;
     }
 
     /** Each segment before the newest was synced when it was left. */
@@ -182,9 +200,17 @@ final class Segments implements Closeable {
         newest.sync();
     }
 
-    /** Call this only when every slice is durable. */
+    /** For a log that is to do without the journal. */
+    void syncAndNoteEnd() throws IOException {
+        sync();
+        noteEnd();
+    }
+
+    /** Call this only when every slice is durable. The end is that of the file, so it waits while the file lacks some. */
     void noteEnd() throws IOException {
-        newest.end(newestNumber).write(end);
+        if (!hasUnwritten()) {
+            newest.end(newestNumber).write(end);
+        }
     }
 
     private void makeRoom(Slice slice, long segmentBytes) throws IOException {

@@ -81,7 +81,7 @@ public final class SharedLogs {
                 slow.removeIf(log -> log.disk().equals(each.replica()));
                 each.done().run();
             });
-            run(new LogRound(journal, writes, () -> {
+            run(new LogRound(journal, writes, now, () -> {
                 for (Leaving each : left) {
                     each.change().run();
                 }

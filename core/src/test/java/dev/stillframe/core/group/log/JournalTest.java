@@ -164,11 +164,43 @@ class JournalTest {
         var node = new Machine(1, 4);
         node.start();
         node.work(20);
+        node.writer.release(node.replicas.getFirst().opened, () -> {});
+        node.writer.flush();
         node.open(node.replicas.getFirst());
         node.work(5);
         node.losePower();
         node.start();
         assertThat(node.replicas).allMatch(each -> each.isWhole() && !each.isBlank());
+    }
+
+    @Test
+    void oneThatIsOpenedWhileOnlyTheJournalHasItsLastBatchesStartsBlank() throws IOException {
+        var node = new Machine(1, 4);
+        node.segmentBytes = 64 << 10;
+        node.start();
+        node.work(20);
+
+        node.open(node.replicas.getFirst());
+
+        assertThat(node.replicas.getFirst().isBlank()).isTrue();
+    }
+
+    @Test
+    void aBusyLogGivesItsFileSeveralBatchesAtATime() throws IOException {
+        var node = new Machine(1, 4);
+        node.segmentBytes = 1 << 20;
+        node.start();
+        node.work(20);
+        int[] writes = {0};
+        node.meanwhile = disk -> writes[0] += disk.equals(node.replicas.getFirst().disk) ? 1 : 0;
+
+        for (int tick = 0; tick < 200; tick++) {
+            node.now += 5_000;
+            node.writer.watch(node.now);
+            node.work(1);
+        }
+
+        assertThat(writes[0]).as("of batches and of the end, in a second").isBetween(8, 12);
     }
 
     @Test
