@@ -40,6 +40,7 @@ final class InlineWorker implements Worker {
 
         void finish() {
             borrowed = null;
+            usualNanos += (Math.min(tookNanos, Standby.LIMIT_NANOS) - usualNanos) / 4;
             quickInARow = tookNanos < QUICK_NANOS ? Math.min(quickInARow + 1, QUICK_IN_A_ROW) : 0;
             done.accept(Objects.requireNonNull(result));
         }
@@ -52,6 +53,7 @@ final class InlineWorker implements Worker {
     private @Nullable Task<?> kept;
     private @Nullable ServiceThread borrowed;
     private int quickInARow;
+    private long usualNanos;
     private boolean waitsForDisk;
 
     InlineWorker(Worker elsewhere, Executor loop, Standby standby, BooleanSupplier atEase) {
@@ -76,6 +78,20 @@ final class InlineWorker implements Worker {
         waitsForDisk = expected;
     }
 
+    /** What its jobs have taken of late. */
+    long usualNanos() {
+        return usualNanos;
+    }
+
+    /** Sends a job that it has kept elsewhere after all. */
+    void passOn() {
+        Task<?> task = kept;
+        kept = null;
+        if (task != null) {
+            elsewhere.submit(task::run, _ -> task.finish());
+        }
+    }
+
     /** Whether a job waits for {@link #runKept}. */
     boolean hasKept() {
         return kept != null;
@@ -84,12 +100,12 @@ final class InlineWorker implements Worker {
     /** Call it after the turn's batches have left. Returns false if it took so long that the caller has been relieved. */
     boolean runKept() {
         Task<?> task = Objects.requireNonNull(kept);
-        kept = null;
         if (!standby.request()) {
             // Another worker's job has taken the second thread meanwhile.
-            elsewhere.submit(task::run, _ -> task.finish());
+            passOn();
             return true;
         }
+        kept = null;
         var thread = (ServiceThread) Thread.currentThread();
         borrowed = thread;
         if (standby.block(() -> runOn(thread, task))) {
@@ -117,6 +133,7 @@ final class InlineWorker implements Worker {
     /** Hears that the present job's thread has been abandoned. */
     void abandoned() {
         quickInARow = 0;
+        kept = null;
         if (borrowed != null) {
             borrowed = null;
             standby.recruit();

@@ -84,6 +84,7 @@ final class NodeLoop {
     private final Standby standby = new Standby(this::takeTurns);
     private final InlineWorker log =
             new InlineWorker(new ThreadWorker("log", loop::executeQuietly), loop, standby, this::mayKeepLogJob);
+    private final ServiceCrew crew = new ServiceCrew(loop::leave, loop::rouse, System::nanoTime);
     private final CountDownLatch stopped = new CountDownLatch(1);
     private final KnownKeys knownKeys = new KnownKeys();
     private final LargeRuns largeRuns;
@@ -162,7 +163,7 @@ final class NodeLoop {
                 new RealSeats.Parts(
                         seat -> folder.replica(newest, seat),
                         () -> new ServiceRunner(
-                                loop::executeQuietly, stalls, standby, this::mayKeepServiceJob, largeRuns),
+                                crew, loop::executeQuietly, stalls, standby, this::mayKeepServiceJob, largeRuns),
                         (disk, service) -> newHost(folder.data(), disk, service),
                         ThreadWorker.unqueued("folder", loop),
                         this::started,
@@ -374,6 +375,10 @@ final class NodeLoop {
         vouchIfServing();
         listenIfDue();
         sweepIfDue();
+        if (!crew.isIdle()) {
+            seats.all().forEach(seat -> seat.service().worker.passOn());
+        }
+        idleMicros = Math.min(idleMicros, Math.ceilDiv(crew.turn(), 1000));
         if (log.hasKept()) {
             if (!runJob(log, settings.self())) {
                 return false;
@@ -419,9 +424,9 @@ final class NodeLoop {
         return true;
     }
 
-    /** All of a shared node's groups have a job at the same tick, and one after another those would take longer than the rest of a round. */
+    /** Only a lone job is kept. Where all of a shared node's groups have one at the same tick, the crew runs them. */
     private boolean mayKeepServiceJob() {
-        return isAtEase() && !hasServiceJob();
+        return isAtEase() && crew.isIdle() && !hasServiceJob();
     }
 
     private boolean mayKeepLogJob() {

@@ -24,8 +24,13 @@ class InlineWorkerTest {
     private final Semaphore gate = new Semaphore(0);
     private volatile boolean atEase = true;
     private final Stalls stalls = new Stalls(_ -> {});
-    private final ServiceRunner runner =
-            new ServiceRunner(tasks::add, stalls, standby, () -> atEase, LargeRuns.UNBOUNDED);
+    private final ServiceRunner runner = new ServiceRunner(
+            new ServiceCrew(tasks::add, () -> {}, System::nanoTime),
+            tasks::add,
+            stalls,
+            standby,
+            () -> atEase,
+            LargeRuns.UNBOUNDED);
     private final InlineWorker worker = runner.worker;
     private volatile boolean stopped;
 

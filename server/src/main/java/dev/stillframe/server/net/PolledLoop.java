@@ -120,9 +120,19 @@ public final class PolledLoop extends AbstractScheduledEventExecutor implements 
         execute(new Quiet(task));
     }
 
+    /** The same for one that can wait until the owner wakes for another reason, such as {@link #rouse}. */
+    public void leave(Runnable task) {
+        tasks.add(new Quiet(task));
+    }
+
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
+        rouse();
+    }
+
+    /** Has the owner run the tasks that it has been left. Any thread may call this. */
+    public void rouse() {
         if (awaitsTasks) {
             LockSupport.unpark(owner);
         } else {
