@@ -38,13 +38,20 @@ public record Channel(String from, String to) {
             return sent - pruned;
         }
 
+        private boolean awaitsOutcomeOf(MessageName request) {
+            return posted.has(request) && request.sequence() > answered;
+        }
+
         private Backlog keeping(long newSent, long newPruned, long newBytes) {
             return new Backlog(group, newSent, newPruned, newBytes, posted, answered);
         }
 
         byte[] toBytes() {
-            Encoder out =
-                    new Encoder().varint(group).varint(sent).varint(pruned).varint(bytes);
+            Encoder out = new Encoder(posted.bytes() + 24)
+                    .varint(group)
+                    .varint(sent)
+                    .varint(pruned)
+                    .varint(bytes);
             return (posted.hasRuns() || answered > 0 ? posted.write(out.varint(answered)) : out).toBytes();
         }
 
@@ -97,7 +104,7 @@ public record Channel(String from, String to) {
         Backlog before = backlog(state);
         MessageName previous = before.posted().last();
         MessageName name = previous.next(before.sent() + 1, origin, letter);
-        Encoder message = new Encoder();
+        Encoder message = new Encoder(256);
         new Message(this, name, previous, request, origin.group(), origin.stamp(), letter).write(message);
         state.put(outgoingKey(name.sequence()), message.toBytes());
         store(
@@ -120,8 +127,7 @@ public record Channel(String from, String to) {
 
     /** Whether the sender remembers posting a message, and has yet to hear its outcome. Outcomes come in order. */
     public boolean awaitsOutcomeOf(Rows state, MessageName request) {
-        Backlog backlog = backlog(state);
-        return backlog.posted().has(request) && request.sequence() > backlog.answered();
+        return backlog(state).awaitsOutcomeOf(request);
     }
 
     /** The kept messages after one number and up to another, as they are stored. */
@@ -201,13 +207,13 @@ public record Channel(String from, String to) {
         if (ran && before.has(message.name())) {
             throw new IllegalStateException("message " + message.sequence() + " of " + this + " may have run twice");
         }
-        Encoder row = new Encoder().varint(message.sequence());
+        Encoder row = new Encoder(before.bytes() + 24).varint(message.sequence());
         state.put(
                 key(PlatformRow.RECEIVED),
                 before.with(message.name()).write(row).toBytes());
         MessageName request = message.request();
-        if (request != null && reversed().awaitsOutcomeOf(state, request)) {
-            Backlog asked = reversed().backlog(state);
+        Backlog asked = request == null ? Backlog.NONE : reversed().backlog(state);
+        if (request != null && asked.awaitsOutcomeOf(request)) {
             reversed()
                     .store(
                             state,

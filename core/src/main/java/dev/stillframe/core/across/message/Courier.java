@@ -18,6 +18,7 @@ import dev.stillframe.core.runtime.frame.Voucher;
 import dev.stillframe.core.runtime.node.Node;
 import dev.stillframe.core.runtime.time.ClusterClock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -112,6 +113,10 @@ public final class Courier {
     private final long run;
     private final SequencedMap<Channel, Progress> busy = new LinkedHashMap<>();
     private final Map<Channel, Delivered> prunable = new LinkedHashMap<>();
+
+    /** By group, how many of the busy channels lead there. */
+    private final int[] channelsTo;
+
     private Homes homes = Homes.NONE;
     private long sentBytes;
 
@@ -120,6 +125,7 @@ public final class Courier {
 
     public Courier(Node node, Ledger ledger, Leaders leaders, Rides rides, Supplier<Voucher> voucher, PageLoads loads) {
         this.loads = loads;
+        this.channelsTo = new int[node.settings().groupRoom()];
         this.node = node;
         this.ledger = ledger;
         this.leaders = leaders;
@@ -259,7 +265,7 @@ public final class Courier {
             return;
         }
         busy.values().removeIf(progress -> progress.delivered >= progress.posted);
-        int[] channelsTo = new int[node.settings().groupRoom()];
+        Arrays.fill(channelsTo, 0);
         busy.values().forEach(progress -> channelsTo[progress.group % channelsTo.length]++);
         List<Channel> served = new ArrayList<>();
         sentBytes = 0;

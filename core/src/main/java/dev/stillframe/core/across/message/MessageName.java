@@ -21,6 +21,8 @@ public record MessageName(long run, long sequence, long digest) {
     /** What comes before a channel's first message. */
     public static final MessageName NONE = withoutRun(0);
 
+    static final int MOST_BYTES = 26;
+
     private static final int RANDOM_BITS = 30;
     private static final int MICROS_TO_SECONDS_BITS = 20;
 
@@ -48,13 +50,21 @@ public record MessageName(long run, long sequence, long digest) {
         if (origin.run() == NO_RUN) {
             return withoutRun(newSequence);
         }
-        Encoder posted = write(new Encoder()).i64(origin.stamp());
+        Encoder posted = write(new Encoder(192)).i64(origin.stamp());
         letter.write(posted);
-        return new MessageName(origin.run(), newSequence, new Decoder(Sha256.of(posted.toBytes())).i64());
+        return new MessageName(origin.run(), newSequence, new Decoder(Sha256.of(posted)).i64());
     }
 
     static MessageName read(Decoder in) {
         return new MessageName(in.i64(), in.varint(), in.i64());
+    }
+
+    /** Steps over a name, and returns its run. */
+    static long readRun(Decoder in) {
+        long run = in.i64();
+        var _ = in.varint();
+        in.skip(Long.BYTES);
+        return run;
     }
 
     Encoder write(Encoder out) {

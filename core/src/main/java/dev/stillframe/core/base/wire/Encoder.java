@@ -15,6 +15,9 @@ public final class Encoder {
 
     private static final int MOST_SLACK_BYTES = 4 << 10;
 
+    /** A shorter text is copied faster than an array is made for it. */
+    private static final int MOST_COPIED_CHARS = 24;
+
     private byte[] buffer;
     private int size;
 
@@ -38,7 +41,9 @@ public final class Encoder {
 
     /** One byte for each seven bits, so ten for a negative value. */
     public Encoder varint(long value) {
-        reserve(10);
+        if (buffer.length - size < 10) {
+            reserve(varintBytes(value));
+        }
         long rest = value;
         while ((rest & ~0x7FL) != 0) {
             buffer[size++] = (byte) (rest | 0x80);
@@ -46,6 +51,15 @@ public final class Encoder {
         }
         buffer[size++] = (byte) rest;
         return this;
+    }
+
+    private static int varintBytes(long value) {
+        return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value | 1), 7);
+    }
+
+    /** What {@link #bytes} writes for an array of this length. */
+    public static int countedBytes(int length) {
+        return varintBytes(length) + length;
     }
 
     /** Eight bytes, big-endian, so that non-negative values sort as their bytes do. */
@@ -110,6 +124,13 @@ public final class Encoder {
     }
 
     public Encoder string(String text) {
+        if (text.length() <= MOST_COPIED_CHARS) {
+            int start = size;
+            if (u8(text.length()).asciiStart(text, 0) == text.length()) {
+                return this;
+            }
+            size = start;
+        }
         return bytes(text.getBytes(StandardCharsets.UTF_8));
     }
 
@@ -148,6 +169,11 @@ public final class Encoder {
         return Arrays.copyOf(buffer, size);
     }
 
+    /** The same for an encoder that is not used again. It needs no copy if its capacity was exact. */
+    public byte[] finish() {
+        return size == buffer.length ? buffer : toBytes();
+    }
+
     /** Drops everything after the first {@code keep} bytes. */
     public Encoder truncate(int keep) {
         size = keep;
@@ -157,10 +183,13 @@ public final class Encoder {
     /** Makes room for so many bytes in one step. */
     public void reserve(int more) {
         if (more > buffer.length - size) {
-            // A few bytes usually follow a large value, and must not cost a copy of twice its size.
-            int needed = Math.addExact(size, more);
-            buffer = Arrays.copyOf(
-                    buffer, Math.max(needed + Math.min(needed / 16, MOST_SLACK_BYTES), buffer.length * 2));
+            grow(more);
         }
+    }
+
+    private void grow(int more) {
+        // A few bytes usually follow a large value, and must not cost a copy of twice its size.
+        int needed = Math.addExact(size, more);
+        buffer = Arrays.copyOf(buffer, Math.max(needed + Math.min(needed / 16, MOST_SLACK_BYTES), buffer.length * 2));
     }
 }

@@ -29,6 +29,16 @@ public final class Sha256 {
     }
 
     public static byte[] of(byte[] bytes) {
-        return create().digest(bytes);
+        return of(bytes, 0, bytes.length);
+    }
+
+    public static byte[] of(Encoder written) {
+        return of(written.buffer(), 0, written.size());
+    }
+
+    public static byte[] of(byte[] bytes, int offset, int length) {
+        MessageDigest sha256 = create();
+        sha256.update(bytes, offset, length);
+        return sha256.digest();
     }
 }

@@ -6,7 +6,6 @@ import dev.stillframe.core.base.wire.HeapBytes;
 import dev.stillframe.core.base.wire.Sha256;
 import dev.stillframe.core.group.state.Rows;
 import dev.stillframe.core.group.state.WritableRows;
-import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.OptionalLong;
 
@@ -60,9 +59,7 @@ public final class Changes {
     }
 
     public byte[] hash() {
-        MessageDigest sha256 = Sha256.create();
-        sha256.update(buffer, offset, length);
-        return sha256.digest();
+        return Sha256.of(buffer, offset, length);
     }
 
     public Cursor cursor() {
@@ -147,7 +144,18 @@ public final class Changes {
 
     /** Takes rows in the order of their keys. */
     public static final class Builder {
-        private final Encoder out = new Encoder(256);
+        /** The most that a row takes beside its key and value. */
+        static final int ROW_BYTES = 16;
+
+        private final Encoder out;
+
+        public Builder() {
+            this(256);
+        }
+
+        Builder(int expectedBytes) {
+            out = new Encoder(expectedBytes + ROW_BYTES);
+        }
 
         public Builder put(byte[] key, byte[] value) {
             out.u8(PUT).bytes(key).bytes(value);

@@ -29,6 +29,8 @@ public record Header(
         byte[] root) {
     public static final int FORMAT = 2;
 
+    public static final int MOST_BYTES = 232;
+
     private static final byte[] NO_HASH = new byte[Sha256.BYTES];
 
     /** Height 0 of every group. */
@@ -78,8 +80,8 @@ public record Header(
     }
 
     public byte[] digest() {
-        Encoder out = new Encoder(192);
+        Encoder out = new Encoder(MOST_BYTES);
         write(out);
-        return Sha256.of(out.toBytes());
+        return Sha256.of(out);
     }
 }

@@ -19,16 +19,17 @@ public final class Overlay implements WritableRows {
 
     private static final Write DELETED = new Write(null, OptionalLong.empty());
 
-    private static final int HASH_BITS = 14;
+    private static final int FEW_WORDS = 16;
+    private static final int MOST_WORDS = 256;
 
     private final Rows base;
     private final NavigableMap<byte[], Write> writes;
 
     /** A bit for the hash of each written key. Most rows that a block reads it has not written, and those need no search. */
-    private final long[] written;
+    private long[] written;
 
     public Overlay(Rows base) {
-        this(base, new TreeMap<>(Arrays::compareUnsigned), new long[(1 << HASH_BITS) / Long.SIZE]);
+        this(base, new TreeMap<>(Arrays::compareUnsigned), new long[FEW_WORDS]);
     }
 
     private Overlay(Rows base, NavigableMap<byte[], Write> writes, long[] written) {
@@ -116,13 +117,21 @@ public final class Overlay implements WritableRows {
     }
 
     private void write(byte[] key, Write write) {
-        int bit = bitOf(key);
-        written[bit / Long.SIZE] |= 1L << bit;
         writes.put(key, write);
+        mark(key);
+        if (written.length < MOST_WORDS && writes.size() > 4 * FEW_WORDS) {
+            written = new long[MOST_WORDS];
+            writes.keySet().forEach(this::mark);
+        }
     }
 
-    private static int bitOf(byte[] key) {
-        return (Arrays.hashCode(key) * 0x9E3779B9) >>> (Integer.SIZE - HASH_BITS);
+    private void mark(byte[] key) {
+        int bit = bitOf(key);
+        written[bit / Long.SIZE] |= 1L << bit;
+    }
+
+    private int bitOf(byte[] key) {
+        return (Arrays.hashCode(key) * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(written.length * Long.SIZE - 1);
     }
 
     public boolean isEmpty() {
@@ -131,7 +140,14 @@ public final class Overlay implements WritableRows {
 
     /** The writes to some of the keys. */
     public Changes changes(Predicate<byte[]> chosen) {
-        var changes = new Changes.Builder();
+        long bytes = 0;
+        for (Map.Entry<byte[], Write> write : writes.entrySet()) {
+            byte[] value = write.getValue().value();
+            if (chosen.test(write.getKey())) {
+                bytes += Changes.Builder.ROW_BYTES + write.getKey().length + (value == null ? 0 : value.length);
+            }
+        }
+        var changes = new Changes.Builder(Math.toIntExact(bytes));
         writes.forEach((key, write) -> {
             if (!chosen.test(key)) {
                 return;

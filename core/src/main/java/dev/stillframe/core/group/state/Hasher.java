@@ -22,6 +22,10 @@ final class Hasher {
     private final MessageDigest sha256 = Sha256.create();
     private final Encoder preimage = new Encoder(1024);
     private final byte[] hash = new byte[Sha256.BYTES];
+
+    /** A short value behind its tag, which is zero. Each call of the digest costs about as much as hashing such a value. */
+    private final byte[] tagged = new byte[128];
+
     private final boolean keepsPreimages;
     private long allocatedBytes;
 
@@ -149,8 +153,13 @@ final class Hasher {
     }
 
     byte[] hashValue(byte[] bytes, int offset, int length) {
-        sha256.update(VALUE);
-        sha256.update(bytes, offset, length);
+        if (length < tagged.length) {
+            System.arraycopy(bytes, offset, tagged, 1, length);
+            sha256.update(tagged, 0, 1 + length);
+        } else {
+            sha256.update(VALUE);
+            sha256.update(bytes, offset, length);
+        }
         return finish();
     }
 

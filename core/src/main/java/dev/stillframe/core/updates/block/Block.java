@@ -73,9 +73,14 @@ public record Block(Header header, byte[] updates, Changes internal, Changes cha
     }
 
     public byte[] toPayload() {
-        Encoder out = new Encoder(256 + updates.length + internal.bytes() + changes.bytes());
-        header.write(out);
-        return changes.write(internal.write(out.bytes(updates))).toBytes();
+        Encoder start = new Encoder(Header.MOST_BYTES);
+        header.write(start);
+        int bytes = start.size()
+                + Encoder.countedBytes(updates.length)
+                + Encoder.countedBytes(internal.bytes())
+                + Encoder.countedBytes(changes.bytes());
+        Encoder out = new Encoder(bytes).raw(start.buffer(), 0, start.size());
+        return changes.write(internal.write(out.bytes(updates))).finish();
     }
 
     /** The height that it makes, whose state is worked out when somebody needs it. */

@@ -249,7 +249,7 @@ final class InboxJob implements Job {
                 // The sender repeats whatever is still its own.
                 return true;
             }
-            if (builder.isFull() || (node.now() < retryAt && !claim.mayDraw()) || !handle(builder, message)) {
+            if (builder.isFull() || (node.now() < retryAt && !claim.mayDraw()) || !handle(builder, message, received)) {
                 scoutBehind(builder, next);
                 return false;
             }
@@ -299,7 +299,7 @@ final class InboxJob implements Job {
         search = null;
     }
 
-    private boolean handle(BlockBuilder builder, Message message) {
+    private boolean handle(BlockBuilder builder, Message message, NameSet received) {
         if (!tried.equals(message.name())) {
             claim.withdraw();
             needsLonger = false;
@@ -316,7 +316,7 @@ final class InboxJob implements Job {
             path = null;
             tried = message.name();
         }
-        if (channel.received(builder.run().state()).has(message.name())) {
+        if (received.has(message.name())) {
             // A callback would take the failure to mean that the handler has not run.
             return fail(builder, message.with(message.letter().withoutCallback()), inDoubt());
         }

@@ -25,7 +25,7 @@ class NameSetTest {
         for (MessageName added : names) {
             set = NameSet.read(new Decoder(set.with(added).write(new Encoder()).toBytes()), added.sequence());
             assertThat(names.stream().filter(set::has)).isEqualTo(names.subList(0, (int) added.sequence()));
-            assertThat(set.latest()).hasSizeLessThanOrEqualTo(NameSet.MOST_RUNS);
+            assertThat(set.runs()).isLessThanOrEqualTo(NameSet.MOST_RUNS);
         }
     }
 
