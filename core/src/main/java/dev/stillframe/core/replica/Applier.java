@@ -459,6 +459,10 @@ final class Applier {
     /** Until a checkpoint is saved, it keeps what has been overwritten since, and the log cannot drop what it covers. */
     private void countMemory() {
         long stateBytes = stateHeapBytes();
+        node.memory()
+                .keysTake(
+                        ledger.tip().header().tally().keyBytes(),
+                        ledger.newestState().estimateBytes());
         node.memory().stateTakes(stateBytes + receipts().bytes());
         node.memory().recentTakes(ledger.retainedBytes() + Math.max(loggedBytes, raft.logBytes()) + history.bytes());
         node.memory().holds(Memory.Holder.CHECKPOINT, saving == null ? 0 : loggedBytes + saving.bytes());

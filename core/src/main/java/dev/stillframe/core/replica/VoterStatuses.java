@@ -123,7 +123,7 @@ final class VoterStatuses {
             leftovers(replication.ledger.newestState()).distinct().forEach(warnings::add);
         }
         if (replication.ledger.tip().header().tally().keyBytes()
-                > node.settings().heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT) / 10 * 8) {
+                > node.settings().keyRoomBytes() / 10 * 8) {
             warnings.add("its idempotency keys are within a fifth of their limit ("
                     + node.limits().describe(Limit.IDEMPOTENCY_HEAP_PERCENT)
                     + "), at which updates with new keys are refused");

@@ -1,5 +1,7 @@
 package dev.stillframe.simulator.scenario;
 
+import dev.stillframe.core.base.cluster.Topology;
+import java.util.stream.LongStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,6 +103,18 @@ class IdempotencyKeysTest {
         assertThat(outcome(call("app", "add", -1, "first"))).isEqualTo("1");
         assertThat(outcome(call("app", "remove", -1, "delete"))).isEqualTo("null");
         assertThat(burst("a")).isGreaterThan(500);
+    }
+
+    @Test
+    void aGroupBorrowsRoomOnItsSharedNodesAndTheOthersKeepTheirOwn() {
+        stage = new Stage(JAR, new Topology(5, 3).onSharedNodes(3), SMALL_ROOM, HEAP_BYTES, 1);
+
+        burst("till");
+        assertThat(keyBytesOfAllGroups().max().orElseThrow()).isBetween(2 * ROOM_BYTES, 3 * ROOM_BYTES);
+
+        List.of("a", "b", "c", "d").forEach(this::burst);
+        assertThat(keyBytesOfAllGroups().min().orElseThrow()).isGreaterThan(ROOM_BYTES * 3 / 4);
+        assertThat(keyBytesOfAllGroups().sum()).isLessThan(7 * ROOM_BYTES);
     }
 
     @Test
@@ -248,8 +262,16 @@ class IdempotencyKeysTest {
         }
     }
 
+    private LongStream keyBytesOfAllGroups() {
+        return stage.cluster.topology().groupNumbers().stream().mapToLong(this::keyBytesOf);
+    }
+
     private long keyBytes() {
-        return stage.cluster.awaitLeader(0).replica().status().gauges().get("idempotency_bytes");
+        return keyBytesOf(0);
+    }
+
+    private long keyBytesOf(int group) {
+        return stage.cluster.awaitLeader(group).replica().status().gauges().get("idempotency_bytes");
     }
 
     /** One call of each kind, which release 0.2.0 took for the same. */

@@ -122,7 +122,7 @@ final class Obstacles {
                 .filter(shard -> shard.group() == settings.group())
                 .mapToLong(shard -> plan.otherHeirsOf(shard.index()).count() * shared.bytesOf(state, shard.name()))
                 .sum();
-        if (copies == 0 || keyBytes + copies <= settings.heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT) / 4 * 3) {
+        if (copies == 0 || keyBytes + copies <= settings.keyRoomBytes() / 4 * 3) {
             return null;
         }
         return "each new shard needs a copy of the idempotency keys from before `stillframe upgrade`, and "

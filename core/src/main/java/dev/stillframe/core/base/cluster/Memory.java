@@ -102,6 +102,7 @@ public final class Memory {
     private volatile long stateBytes;
     private volatile long recentBytes;
     private volatile long codeBytes;
+    private volatile long spareKeyBytes;
 
     /** For a budget that is its node's only one. */
     public Memory(Settings settings) {
@@ -144,7 +145,25 @@ public final class Memory {
     }
 
     public void stateTakes(long bytes) {
-        stateBytes = bytes;
+        stateBytes = Math.max(0, bytes - settings.borrowedBytes());
+    }
+
+    /**
+     * Hears what the idempotency keys take of a state, and that state's whole size. One service often has most of a node's keys, so a
+     * replica may borrow half of the room for keys that its neighbours can spare. They keep their whole shares: as they come to use
+     * those, the borrower takes no new keys, and pages the excess out.
+     */
+    public void keysTake(long keyBytes, long wholeStateBytes) {
+        long shareBytes = settings.heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT);
+        long freeBytes = settings.heapShareBytes(Limit.STATE_HEAP_PERCENT) - wholeStateBytes;
+        spareKeyBytes = Math.min(shareBytes - keyBytes, Math.max(0, freeBytes));
+        long offered = 2 * keyBytes < shareBytes ? 0 : Math.max(0, ledger.spareKeyBytesBeside(this) / 2);
+        settings.borrow(offered, Math.clamp(keyBytes - shareBytes, 0, offered));
+    }
+
+    /** Negative if it has borrowed. */
+    long spareKeyBytes() {
+        return spareKeyBytes;
     }
 
     /** What the snapshots, the log and the history take of their standing shares. */

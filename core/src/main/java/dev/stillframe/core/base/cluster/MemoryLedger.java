@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * A node's heap. Each of its replicas has a budget, which its {@link Memory} divides and no neighbour can take from. A budget
+ * A node's heap. Each of its replicas has a budget, which its {@link Memory} divides and no neighbour can take from while it is needed. A budget
  * may be too small for the largest call. Such a call borrows from the node's one reserve, so that many small budgets together
  * cannot outgrow the heap. Any thread may use this.
  */
@@ -26,6 +26,14 @@ public final class MemoryLedger {
     /** Gives back all that the account with these settings holds, and whatever its jobs go on to take. */
     public void close(Settings settings) {
         budgets.removeIf(memory -> memory.isOf(settings));
+    }
+
+    long spareKeyBytesBeside(Memory own) {
+        long bytes = 0;
+        for (Memory memory : budgets) {
+            bytes += memory.equals(own) ? 0 : memory.spareKeyBytes();
+        }
+        return bytes;
     }
 
     /** What the others have of the reserve. */

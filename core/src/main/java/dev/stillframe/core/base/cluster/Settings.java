@@ -28,6 +28,10 @@ public final class Settings {
     private volatile long storeBytes;
     private volatile long checkpointBytes;
 
+    // What its node's other replicas can spare for its idempotency keys, and how much of that those take.
+    private volatile long offeredBytes;
+    private volatile long borrowedBytes;
+
     /** With a store of a quarter of the heap's size. */
     public Settings(Topology topology, int self, Limits limits, byte[] tokenSecret, byte[] signingKey, long heapBytes) {
         this(topology, self, limits, tokenSecret, signingKey, heapBytes, heapBytes / 4);
@@ -180,8 +184,23 @@ public final class Settings {
         return least + least * replica() / topology.replicas();
     }
 
+    /** The most that its idempotency keys may take now. */
+    public long keyRoomBytes() {
+        return heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT) + offeredBytes;
+    }
+
+    /** See {@link Memory#keysTake}. */
+    void borrow(long offered, long taken) {
+        offeredBytes = offered;
+        borrowedBytes = taken;
+    }
+
+    long borrowedBytes() {
+        return borrowedBytes;
+    }
+
     /** The heap for the part of its state that a replica keeps in memory. */
     public long pageCacheBytes() {
-        return Math.min(limits.get(Limit.PAGE_CACHE_KIB) << 10, heapShareBytes(Limit.STATE_HEAP_PERCENT));
+        return Math.min(limits.get(Limit.PAGE_CACHE_KIB) << 10, heapShareBytes(Limit.STATE_HEAP_PERCENT) + borrowedBytes);
     }
 }

@@ -43,7 +43,7 @@ public final class KeyRoom {
 
     /** {@code state} is the one that the block starts from. */
     KeyRoom(Settings settings, BlockRun run, Snapshot state) {
-        long limit = settings.heapShareBytes(Limit.IDEMPOTENCY_HEAP_PERCENT);
+        long limit = settings.keyRoomBytes();
         this.settings = settings;
         this.run = run;
         this.state = state;

@@ -145,9 +145,10 @@ final class Tombstones {
     /** A stopped group forgets no tombstone, so no ration could keep its room from filling. */
     private boolean hasRoom(BlockBuilder builder, long moreBytes) {
         long keyBytes = builder.run().keyBytes();
-        return keyBytes + moreBytes <= roomBytes / 2
+        long mostBytes = node.settings().keyRoomBytes();
+        return keyBytes + moreBytes <= mostBytes / 2
                 || (!FinalStop.isIn(builder.run().state())
-                        && keyBytes + moreBytes <= roomBytes
+                        && keyBytes + moreBytes <= mostBytes
                         && ration.take(moreBytes, node.now()));
     }
 }
