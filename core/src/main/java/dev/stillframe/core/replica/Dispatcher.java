@@ -44,6 +44,7 @@ final class Dispatcher {
             Tag.VIA,
             Tag.RAISE,
             Tag.RAISED,
+            Tag.RELAYED,
             Tag.PROPOSAL,
             Tag.FINDING,
             Tag.RAFT,
@@ -97,14 +98,23 @@ final class Dispatcher {
             }
             case CONFIRMATION -> protocols.frames.receive(from, Confirmation.read(in));
             case RAISE -> protocols.horizon.register().receive(from, Raise.read(in));
-            case RAISED -> protocols.horizon.register().receive(from, Raised.read(in));
+            case RAISED -> {
+                if (!protocols.horizon.take(from, Raised.read(in)) && onlyAwaitsTick()) {
+                    return;
+                }
+            }
             case SUSPICION -> protocols.serviceJobs.quarantine().receive(Suspicion.read(in));
             case FETCHED -> protocols.fetches.fetched(from, in);
             case BEHIND -> protocols.fetches.behind(from, Behind.read(in));
             case RELAY -> protocols.reads.receive(from, Relay.read(in));
             case SAMPLES -> protocols.reads.rehearsal().receive(from, Samples.read(in));
             case CUE -> pass(from, Cue.read(in));
-            case RELAYED -> protocols.reads.receive(from, Relayed.read(in));
+            case RELAYED -> {
+                protocols.reads.receive(from, Relayed.read(in));
+                if (protocols.reads.count() == 0 && onlyAwaitsTick()) {
+                    return;
+                }
+            }
             case BLOCKS -> protocols.feeds.receive(from, Blocks.read(in));
             case RELAYED_BLOCKS -> protocols.feeds.receive(from, RelayedBlocks.read(in, topology));
             case RELAY_SUBSCRIBE -> protocols.feeds.receive(from, RelaySubscribe.read(in));

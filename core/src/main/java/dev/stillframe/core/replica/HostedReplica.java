@@ -29,6 +29,7 @@ public final class HostedReplica {
 
     private boolean opening;
     private long dueAt;
+    private long roundAt = Long.MAX_VALUE;
     private long announcedTerm;
     private long knewLeaderAt;
 
@@ -116,6 +117,7 @@ public final class HostedReplica {
 
     /** The same, for the end of a job of its service worker. Most are blocks, which give no call or chore anything to do. */
     void served(Runnable done) {
+        owner.noteJobEnded();
         take(running -> {
             done.run();
             running.serviceJobEnded();
@@ -127,14 +129,26 @@ public final class HostedReplica {
         return dueAt;
     }
 
+    /** When it wants its node's round with the timekeepers. */
+    long roundAt() {
+        return roundAt;
+    }
+
+    void beginRound() {
+        roundAt = Long.MAX_VALUE;
+        take(Replica::beginRound);
+    }
+
     void turnIfDue(Host clock) {
         if (dueAt == 0 || !held || dueAt <= owner.now()) {
             boolean whole = tasked;
             tasked = false;
             dueAt = Long.MAX_VALUE;
+            roundAt = Long.MAX_VALUE;
             guard(running -> {
                 long idleMicros = whole ? running.turn() : running.turnAfterBatches();
                 dueAt = Math.min(dueAt, clock.monotonicMicros() + idleMicros);
+                roundAt = running.roundAt();
                 if (held && running.voter().replication.raft.leader() >= 0) {
                     knewLeaderAt = owner.now();
                 }

@@ -40,8 +40,11 @@ public final class NodeReplicas {
     /** Enough for a question and its answer among a node's seats. More would keep the sockets waiting. */
     private static final int MOST_PASSES = 4;
 
-    /** How long bundles and writes may wait for the blocks that other groups are making or reproducing. */
+    /** How long one group's block may keep bundles and writes waiting for those that others are making or reproducing. */
     private static final long GATHER_MICROS = 1_000;
+
+    /** How far apart its leaders' estimates of the timekeepers' round trip may be, and still lead to one round. */
+    private static final long ROUND_SPREAD_MICROS = 1_500;
 
     private static final int JOURNAL_SEGMENT_UNITS = 4;
     private static final long BUSY_LINK_MICROS = 100_000;
@@ -85,6 +88,9 @@ public final class NodeReplicas {
     private long gatheringUntil = Long.MAX_VALUE;
     private long slowFolderUntil = Long.MIN_VALUE;
     private boolean awake;
+    /** Whether a service job has ended since the bundles last left. */
+    private boolean jobEnded;
+
     private @Nullable Draining draining;
     private @Nullable Runnable departed;
 
@@ -280,10 +286,12 @@ public final class NodeReplicas {
         late.turn();
         contacts.turn(now());
         shedding.turn(timers.load(), now(), held);
+        beginRoundIfDue();
         long dueAt = pass();
         for (int passes = 1; dueAt == 0 && passes < MOST_PASSES; passes++) {
             dueAt = pass();
         }
+        dueAt = Math.min(dueAt, firstRoundAt());
         if (health.turn(host.monotonicMicros())) {
             runAll(_ -> {});
             dueAt = 0;
@@ -298,6 +306,27 @@ public final class NodeReplicas {
         awake = false;
         long ownMicros = timers.untilNextTurn();
         return Math.max(0, health.nextTurnBy(Math.clamp(dueAt, now(), now() + ownMicros)) - now());
+    }
+
+    /** The first leader that needs the timekeepers for its next block takes the others along, so that one round serves all. */
+    private void beginRoundIfDue() {
+        if (firstRoundAt() > now()) {
+            return;
+        }
+        for (HostedReplica life : held) {
+            if (life.roundAt() <= now() + ROUND_SPREAD_MICROS) {
+                life.beginRound();
+            }
+        }
+        bundles.deliverLocal();
+    }
+
+    private long firstRoundAt() {
+        long first = Long.MAX_VALUE;
+        for (HostedReplica life : held) {
+            first = Math.min(first, life.roundAt());
+        }
+        return first;
     }
 
     /**
@@ -322,11 +351,12 @@ public final class NodeReplicas {
     private void flushIfDue() {
         boolean awaited = false;
         for (HostedReplica life : held) {
-            awaited |= held.size() > 1 && life.hasServiceJobSince(now() - GATHER_MICROS);
+            awaited |= jobEnded && life.hasServiceJobSince(now() - GATHER_MICROS);
         }
         gatheringUntil = Math.min(gatheringUntil, now() + GATHER_MICROS);
         if (!awaited || timers.isDue(gatheringUntil)) {
             gatheringUntil = Long.MAX_VALUE;
+            jobEnded = false;
             bundles.flush();
             if (sharedLogs != null) {
                 sharedLogs.flush();
@@ -381,6 +411,10 @@ public final class NodeReplicas {
             awake = true;
             timers.refresh();
         }
+    }
+
+    void noteJobEnded() {
+        jobEnded = true;
     }
 
     Load load() {

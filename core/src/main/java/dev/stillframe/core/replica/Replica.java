@@ -1,5 +1,6 @@
 package dev.stillframe.core.replica;
 
+import dev.stillframe.core.updates.propose.Proposer;
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.across.backup.Pins;
 import dev.stillframe.core.across.change.Progress;
@@ -427,6 +428,22 @@ public final class Replica {
         return node.outbox().hasOwn() ? turn() : node.timers().untilNextTurn();
     }
 
+    /** When a leader in lock step wants {@link #beginRound}, on the monotonic clock. */
+    long roundAt() {
+        Proposer proposer = voter == null ? null : voter.replication.proposer();
+        return proposer == null ? Long.MAX_VALUE : proposer.seals().roundAt();
+    }
+
+    /** Asks the timekeepers on behalf of its next block. */
+    void beginRound() {
+        node.timers().refresh();
+        Proposer proposer = voter().replication.proposer();
+        if (proposer != null) {
+            proposer.seals().beginRound();
+        }
+        flushUnlessTurnIsDue();
+    }
+
     /** Gives a held replica the load of its node's thread. */
     void shareThreadWith(Load whole) {
         node.load().shareThreadWith(whole);
@@ -448,11 +465,21 @@ public final class Replica {
         if (voter == null || voter.replication.takeWrite()) {
             node.timers().wakeIn(0);
         }
+        flushUnlessTurnIsDue();
     }
 
     void serviceJobEnded() {
         node.timers().refresh();
-        node.timers().wakeIn(0);
+        if (voter == null || voter.replication.takeJob()) {
+            node.timers().wakeIn(0);
+        }
+        flushUnlessTurnIsDue();
+    }
+
+    private void flushUnlessTurnIsDue() {
+        if (!node.timers().wakesWithin(0) && !node.outbox().hasOwn()) {
+            node.outbox().flush();
+        }
     }
 
     /** Hears that a turn took this much longer than the clock showed, as only a simulated one can. */

@@ -164,13 +164,33 @@ final class Replication implements Raft.Events {
                         || raft.commitIndex() > ledger.certified().height());
     }
 
-    /** Returns whether the end of a write calls for a turn. A leader's own seldom commits anything, since it comes before its followers'. */
+    /**
+     * Returns whether the end of a write calls for a turn. A follower in stride only has to acknowledge it. A leader's own seldom
+     * commits anything, since it comes before its followers'.
+     */
     boolean takeWrite() {
+        if (certifier == null && isInStride() && raft.joined()) {
+            node.timers().wakeIn(raft.turn());
+            report();
+            return false;
+        }
         if (proposer == null || !horizon.isCrowded()) {
             return true;
         }
         node.timers().wakeIn(raft.turn());
         return proposer == null || raft.commitIndex() > ledger.certified().height();
+    }
+
+    /** Returns whether the end of a service job calls for a turn. In stride, the block's proposal or finding only has to leave. */
+    boolean takeJob() {
+        if (!isInStride()) {
+            return true;
+        }
+        if (proposer != null) {
+            return !(proposer.awaitsFinding() && awaitsTick());
+        }
+        reproducer.turn();
+        return false;
     }
 
     /** Whether work for the next block can wait: in a crowd, this tick has had its block, and the next will have a turn. */
@@ -291,11 +311,17 @@ final class Replication implements Raft.Events {
         }
         if (certifier != null) {
             certifier.pulse(proposer != null);
-        } else if (raft.leader() >= 0) {
+        } else {
+            report();
+        }
+        clockSearch.ask(raft.isLeader());
+    }
+
+    private void report() {
+        if (raft.leader() >= 0) {
             reporter.report(node.sibling(raft.leader()), raft.term(), raft.lastIndex(), raft.joined());
             horizon.tellFormerSeals(node.sibling(raft.leader()));
         }
-        clockSearch.ask(raft.isLeader());
     }
 
     private void trimHistory() {

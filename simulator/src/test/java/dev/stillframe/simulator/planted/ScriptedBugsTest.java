@@ -58,6 +58,7 @@ class ScriptedBugsTest {
                     ShardBugs.ALL,
                     SharedNodeBugs.ALL,
                     StrainBugs.ALL,
+                    LockStepBugs.ALL,
                     UpdateBugs.ALL,
                     UserBugs.ALL)
             .flatMap(List::stream)

@@ -65,16 +65,25 @@ public final class Horizon {
      * to be stored, no leader or era is new, and nobody gets the news from here.
      */
     public boolean merge(int from, Decoder bulletin) {
-        boolean awaited = hub == Topology.NO_NODE
-                || hub == node.self()
-                || listenedTo
-                || eras.stored() < table.sealed(node.group());
+        boolean awaited = hub == Topology.NO_NODE || hub == node.self() || listenedTo || awaitsStore();
         long era = eras.inUse().id();
         long known = leaders.version();
         if (!table.merge(bulletin)) {
             briefs.askForAll(from);
         }
         return awaited || era != eras.inUse().id() || known != leaders.version();
+    }
+
+    /** Takes a timekeeper's answer, and returns the same. */
+    public boolean take(int from, Raised raised) {
+        boolean awaited = hub == Topology.NO_NODE || awaitsStore();
+        long stored = eras.stored();
+        register.receive(from, raised);
+        return awaited || (hub == node.self() && eras.stored() > stored);
+    }
+
+    private boolean awaitsStore() {
+        return eras.stored() < table.sealed(node.group());
     }
 
     /** Passes a request on to this replica's leader, with whatever came along with it. */
@@ -165,6 +174,11 @@ public final class Horizon {
 
     public boolean isCrowded() {
         return node.clock().now() < table.crowdedUntil();
+    }
+
+    /** Whether this replica's blocks go through their rounds together with those of its node's other groups. */
+    public boolean isInLockStep() {
+        return isCrowded() && node.topology().isHeld(node.self());
     }
 
     /** Blocks are cut at the multiples of this on the cluster clock, so that all groups seal each stamp together. */

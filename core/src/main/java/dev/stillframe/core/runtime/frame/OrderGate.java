@@ -87,6 +87,11 @@ final class OrderGate {
     private long heldFor = -1;
 
     private long heldUntil;
+    // In lock step: the last tick whose round has had its moment, the next, and that one's moment.
+    private long askedForTick;
+    private long plannedTick;
+    private long roundAt = NEVER;
+
     private long askedAt;
     private long probeAt;
     private long silentSince = NEVER;
@@ -202,7 +207,7 @@ final class OrderGate {
     }
 
     /** Starts the work whose round has returned. One round serves all the rest, so it begins just in time for the next cut. */
-    void prepareCut(long inMicros) {
+    void prepareCut(long inMicros, long intervalMicros) {
         admitChanges();
         while (!belated.isEmpty() && !missesTick(belated.element().most())) {
             clear(belated.remove());
@@ -220,7 +225,10 @@ final class OrderGate {
         // In a crowd an arrival gets no turn of its own, so a leader that expects some must be woken in time for their
         // round.
         boolean expects = asked < arrived || (horizon.isCrowded() && node.now() - askedAt < Seals.IDLE_MICROS);
-        if (isIn()
+        roundAt = NEVER;
+        if (isIn() && expects && horizon.isInLockStep()) {
+            planRound(leadMicros, intervalMicros);
+        } else if (isIn()
                 && expects
                 && node.timers().isDue(node.now() + inMicros - leadMicros)
                 && asked < arrived
@@ -231,7 +239,32 @@ final class OrderGate {
         }
     }
 
-    /** It is coarse, so that the leaders of one node ask at the same moment, and share one round. */
+    /** One round for each tick. Work that has missed it takes the next tick, or its block would need a sync of its own on every node. */
+    private void planRound(long leadMicros, long intervalMicros) {
+        long now = node.clock().now();
+        long reached = (now + leadMicros) / intervalMicros * intervalMicros;
+        if (reached > askedForTick) {
+            plannedTick = reached;
+            beginRound();
+        }
+        plannedTick = askedForTick / intervalMicros * intervalMicros + intervalMicros;
+        roundAt = node.now() + plannedTick - leadMicros - now;
+    }
+
+    /** In lock step, when its node is to call {@link #beginRound}. That needs no turn. */
+    long roundAt() {
+        return roundAt;
+    }
+
+    void beginRound() {
+        roundAt = NEVER;
+        askedForTick = plannedTick;
+        if (isIn() && asked < arrived) {
+            askForFloor();
+        }
+    }
+
+    /** It is coarse, so that the leaders of one hub ask at the same moment, and share one round. */
     private long leadInCrowd() {
         long stepMicros = Math.max(1, horizon.blockIntervalMicros() / LEAD_STEPS);
         return Math.ceilDiv(register.usualMicros(), stepMicros) * stepMicros;

@@ -37,8 +37,8 @@ public final class Rides {
         if (horizon.hub() == Topology.NO_NODE
                 || !horizon.isCrowded()
                 || node.now() < distrustedUntil
-                || target == node.self()
                 || !node.topology().hasNode(target)
+                || node.topology().holderOf(target) == node.topology().holderOf(node.self())
                 || node.outbox().isOpen(target)
                 || spentBytes + bytes > ROUND_BYTES) {
             node.sendToLeader(target, message);

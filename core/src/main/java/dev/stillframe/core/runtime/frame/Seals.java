@@ -98,8 +98,19 @@ public final class Seals {
     }
 
     /** Hears how long it is until the next block could be cut. */
-    public void prepareCut(long inMicros) {
-        gate.prepareCut(inMicros);
+    public void prepareCut(long inMicros, long intervalMicros) {
+        gate.prepareCut(inMicros, intervalMicros);
+    }
+
+    /** When {@link #beginRound} is due, on the monotonic clock. */
+    public long roundAt() {
+        return gate.roundAt();
+    }
+
+    /** Between two turns, asks the timekeepers on behalf of the work for the next tick. */
+    public void beginRound() {
+        gate.beginRound();
+        horizon.register().turn();
     }
 
     /** Whether a block that is due should wait a moment, for work whose round is about to return. */

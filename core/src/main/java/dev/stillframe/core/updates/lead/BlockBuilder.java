@@ -109,6 +109,7 @@ public final class BlockBuilder {
     private long wantedSeal;
     private boolean wanted;
     private boolean closed;
+    private boolean inStep;
     private boolean turnsWaived;
     private @Nullable List<ReceiptTable> shelves;
     private boolean ended;
@@ -316,6 +317,15 @@ public final class BlockBuilder {
         return closed;
     }
 
+    /** Has the block take every step of a full one even if it is empty. That costs less than sends and syncs of its own. */
+    public void keepInStep() {
+        inStep = true;
+    }
+
+    public boolean keepsInStep() {
+        return inStep;
+    }
+
     /** Says that somebody waits for this block. */
     public void want() {
         wanted = true;
@@ -505,7 +515,7 @@ public final class BlockBuilder {
         byte[] payload = finished.block().toPayload();
         // The window then shares the log's copy.
         Block block = Block.parse(payload);
-        boolean checked = !block.isEmpty() && node.topology().voting() > 1;
+        boolean checked = (inStep || !block.isEmpty()) && node.topology().voting() > 1;
         return new Product(
                 new BlockRun.Finished(block, finished.outcome()),
                 payload,

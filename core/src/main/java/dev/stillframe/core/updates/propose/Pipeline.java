@@ -120,6 +120,12 @@ final class Pipeline {
         return builders.size() - unhashed.size();
     }
 
+    boolean awaitsFinding() {
+        BlockBuilder.Product first =
+                builders.isEmpty() ? null : builders.element().product();
+        return !spoilt && !reproduced && first != null && first.proposal() != null;
+    }
+
     boolean hasRoom() {
         return !spoilt && builders.size() < Panel.MOST_UNDECIDED && bytes < MOST_BYTES;
     }

@@ -111,6 +111,9 @@ public final class Proposer {
     /** Beside so many updates a block itself costs little, so gathering more would only make them late. */
     private static final int LARGE_BLOCK_UPDATES = 200;
 
+    /** A group that has changed within this time will soon do so again, so its empty blocks keep in step with the other groups'. */
+    private static final long IN_STEP_MICROS = 50_000;
+
     private final Node node;
     private final Ledger ledger;
     private final Raft raft;
@@ -374,10 +377,15 @@ public final class Proposer {
         pipeline.receive(replica, finding);
     }
 
+    /** Whether the next block for the log is with its reproducer. */
+    public boolean awaitsFinding() {
+        return pipeline.awaitsFinding();
+    }
+
     /** Logs the blocks that have been reproduced, and cuts another if one is due. */
     public void cut() {
         pipeline.advance();
-        leading.seals().prepareCut(microsUntilCut());
+        leading.seals().prepareCut(microsUntilCut(), intervalMicros());
         if (turnstile.isLent()) {
             return;
         }
@@ -632,6 +640,9 @@ public final class Proposer {
                 ending.accept(builder);
             }
         };
+        if (horizon.isInLockStep() && builder.stamp() - changedAt < IN_STEP_MICROS) {
+            builder.keepInStep();
+        }
         if (catalog == null || (updates.size() == 0 && !hasLoans()) || builder.isClosed()) {
             endWithoutUpdates(builder, finish, () -> conclude(builder, due));
             return;
@@ -655,7 +666,7 @@ public final class Proposer {
             ended.run();
             pipeline.advance();
         };
-        if (ledger.newestState().hasPagesOnDisk()) {
+        if (builder.keepsInStep() || ledger.newestState().hasPagesOnDisk()) {
             runOnWorker(builder, ending, then);
             return;
         }

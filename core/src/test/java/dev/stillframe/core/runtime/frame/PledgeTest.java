@@ -175,7 +175,7 @@ class PledgeTest {
     private void run(long millis, int... absent) {
         for (long left = millis; left >= 0; left -= 10) {
             for (int step = 0; step < 3; step++) {
-                seals.prepareCut(0);
+                seals.prepareCut(0, 5_000);
                 seals.certified(sealed);
                 seals.turn();
                 bench.deliver(absent);

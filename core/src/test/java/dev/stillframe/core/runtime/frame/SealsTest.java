@@ -177,7 +177,7 @@ class SealsTest {
     }
 
     private void turn() {
-        seals.prepareCut(0);
+        seals.prepareCut(0, 5_000);
         seals.certified(sealed);
         seals.turn();
     }

@@ -1,0 +1,59 @@
+package dev.stillframe.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.app.TestJars;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.Traffic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** The groups that a shared node leads take each tick's steps together, and none holds the others up. */
+class LockStepTest {
+    private static final byte[] JAR = TestJars.compile("""
+            @Application(name = "post", services = Box.class) class App {}
+            @Service(name = "box", shards = 6) class Box {
+                static final Table<Integer, Integer> MARKS = Table.of("marks", Integer.class, Integer.class).shardedByKey();
+
+                @Exposed public static void mark(Update cx, @ShardKey int key) { cx.put(MARKS, key, 0); }
+            }
+            """);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Stage stage =
+            new Stage(JAR, new Topology(6, 5).onSharedNodes(5).withReadersApart(1), Limits.DEFAULTS, 256 << 20, 1);
+
+    /** Each group gets about one update in a tick, so a third of the blocks are empty, and many updates just miss their round. */
+    @Test
+    void aFollowerInTheQuorumAnswersAboutOnceInATick() {
+        play(7_000);
+        Machine follower = stage.cluster.machine(2).holder();
+        Traffic before = follower.traffic();
+        long height = height();
+
+        List<Stage.Reply> updates = play(1_000);
+
+        long ticks = height() - height;
+        assertThat(ticks).isGreaterThan(100);
+        assertThat(follower.traffic().since(before).batchesSent()).isBetween(ticks, ticks * 3 / 2);
+        assertThat(updates).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
+    private long height() {
+        return stage.cluster.awaitLeader(0).replica().status().height();
+    }
+
+    private List<Stage.Reply> play(int millis) {
+        List<Stage.Reply> updates = new ArrayList<>();
+        int door = stage.cluster.topology().readers().getFirst();
+        for (int passed = 0; passed < millis; passed++) {
+            updates.add(stage.startUpdate(door, "box.mark", random.nextInt(1000), null));
+            stage.cluster.timeline().runFor(random.nextInt(500, 1_500));
+        }
+        return updates;
+    }
+}
