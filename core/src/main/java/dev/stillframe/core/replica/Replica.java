@@ -1,6 +1,5 @@
 package dev.stillframe.core.replica;
 
-import dev.stillframe.core.updates.propose.Proposer;
 import dev.stillframe.core.across.backup.Founding;
 import dev.stillframe.core.across.backup.Pins;
 import dev.stillframe.core.across.change.Progress;
@@ -52,6 +51,7 @@ import dev.stillframe.core.runtime.time.Load;
 import dev.stillframe.core.updates.archive.BlockSource;
 import dev.stillframe.core.updates.block.Block;
 import dev.stillframe.core.updates.control.Controller;
+import dev.stillframe.core.updates.propose.Proposer;
 import dev.stillframe.core.updates.submit.Command;
 import dev.stillframe.core.updates.submit.Deployer;
 import dev.stillframe.core.updates.submit.Parsed;

@@ -97,7 +97,7 @@ final class HistoryBugs {
                     new PlantedBug(
                             "Names: a callback runs for a forgotten message",
                             "across/message/Channel.java",
-                            "backlog.posted().has(request) &&",
+                            "posted.has(request) &&",
                             "request.run() >= 0 &&"),
                     "OldDisksTest",
                     "aCallbackIsNotCalledForAMessageThatItsSenderHasForgotten"),
@@ -105,7 +105,7 @@ final class HistoryBugs {
                     new PlantedBug(
                             "Names: a callback runs twice",
                             "across/message/Channel.java",
-                            "request.sequence() > backlog.answered()",
+                            "request.sequence() > answered",
                             "request.sequence() > 0"),
                     "OldDisksTest",
                     "aCallbackIsNotCalledTwice"),

@@ -8,7 +8,13 @@ final class LockStepBugs {
     private static final String KEYS = "aGroupBorrowsRoomOnItsSharedNodesAndTheOthersKeepTheirOwn";
 
     static final List<ScriptedBug> ALL = List.of(
-            bug("an empty block goes ahead", "updates/propose/Proposer", "builder.keepInStep();", "", "LockStepTest", ONCE),
+            bug(
+                    "an empty block goes ahead",
+                    "updates/propose/Proposer",
+                    "builder.keepInStep();",
+                    "",
+                    "LockStepTest",
+                    ONCE),
             bug(
                     "a late update has a round of its own",
                     "runtime/frame/OrderGate",

@@ -1,13 +1,12 @@
 package dev.stillframe.simulator.scenario;
 
-import dev.stillframe.core.base.cluster.Topology;
-import java.util.stream.LongStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Failure;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A key answers only its own call's retries, and takes no room that another service needs. */

@@ -2,9 +2,9 @@ package dev.stillframe.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.app.TestJars;
 import dev.stillframe.simulator.Machine;
 import dev.stillframe.simulator.Traffic;
 import java.util.ArrayList;

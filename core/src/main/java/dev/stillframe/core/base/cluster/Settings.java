@@ -201,6 +201,7 @@ public final class Settings {
 
     /** The heap for the part of its state that a replica keeps in memory. */
     public long pageCacheBytes() {
-        return Math.min(limits.get(Limit.PAGE_CACHE_KIB) << 10, heapShareBytes(Limit.STATE_HEAP_PERCENT) + borrowedBytes);
+        return Math.min(
+                limits.get(Limit.PAGE_CACHE_KIB) << 10, heapShareBytes(Limit.STATE_HEAP_PERCENT) + borrowedBytes);
     }
 }
