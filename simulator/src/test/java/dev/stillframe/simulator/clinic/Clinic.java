@@ -24,6 +24,8 @@ public final class Clinic {
         }
     }
 
+    record Bed(String ward, String name) {}
+
     record Scan(@ShardKey int id, int bytes) {}
 
     private Clinic() {}
@@ -35,6 +37,12 @@ public final class Clinic {
         static final Index<Integer, Id, Patient> BY_AGE = PATIENTS.index("by_age", Integer.class, Patient::age);
         static final Index<String, Id, Patient> BY_CARD =
                 PATIENTS.index("by_card", String.class, Patient::card).unique();
+        static final Index<Bed, Id, Patient> BY_BED = PATIENTS.index(
+                        "in_ward",
+                        Bed.class,
+                        (id, patient) -> patient.name() == null ? null : new Bed(id.ward(), patient.name()))
+                .local()
+                .unique();
         static final Table<Integer, byte[]> SCANS =
                 Table.of("scans", Integer.class, byte[].class).shardedByKey();
         static final Table<String, Integer> DESKS =

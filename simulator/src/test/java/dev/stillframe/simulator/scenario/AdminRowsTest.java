@@ -73,6 +73,28 @@ class AdminRowsTest {
     }
 
     @Test
+    void aLocalIndexIsScannedAndKeptToo() {
+        String patient = "{'key':['%s',%d],'value':{'age':1,'name':'%s'}}";
+        for (String ward : List.of("a", "b", "c")) {
+            stage.update(0, "patients.patients#change", patient.formatted(ward, 1, "Zoe"))
+                    .body();
+            stage.update(0, "patients.patients#change", patient.formatted(ward, 2, "Ann"))
+                    .body();
+        }
+        assertThat(keysOf("patients", "'index':'in_ward','prefix':['b'],'limit':1"))
+                .containsExactly("b2", "b1");
+        assertThat(keysOf("patients", "'index':'in_ward','limit':4"))
+                .containsExactly("a2", "a1", "b2", "b1", "c2", "c1");
+        for (String ward : List.of("a", "b", "c")) {
+            assertThat(outcomesOf(patient.formatted(ward, 3, "Ann"), patient.formatted(ward, 3, "Bo")))
+                    .containsExactly("key_taken", "changed");
+        }
+        assertThat(stage.update(0, "patients.patients#change", patient.formatted("b", 3, "Ann"))
+                        .message())
+                .endsWith("in_ward is taken");
+    }
+
+    @Test
     void followersAndWatchersSeeAChange() {
         List<String> shown = new ArrayList<>();
         var count = Request.read("patients", "count", "\"a\"".getBytes(UTF_8), null);
@@ -127,7 +149,7 @@ class AdminRowsTest {
         }
         assertThat(rows("patients", "'key':['a']").message()).contains("all of the fields [ward, number]");
         assertThat(rows("patients", "'limit':0").message()).contains("limit: expected a number from 1 to");
-        assertThat(rows("patients", "'index':'by_name'").message()).contains("[by_age, by_card]");
+        assertThat(rows("patients", "'index':'by_name'").message()).contains("[by_age, by_card, in_ward]");
         assertThat(rows("patients", "'after':'AAEB'").message()).contains("this cursor");
         assertThat(rows("patients", "'shard':'patients-9'").message()).contains("no shard patients-9");
         assertThat(stage.read(0, "patients.patients#rows", "null").code()).isEqualTo("bad_request");
