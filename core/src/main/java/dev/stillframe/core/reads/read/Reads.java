@@ -63,13 +63,8 @@ public final class Reads {
     /** The replica's thread looks at each of them in every turn. */
     static final int MOST_AWAITING_FRAMES = 1024;
 
-    /** An offer to another node costs this much credit. Each read that is stuck earns 1, and an offer that helped twice its cost. */
-    private static final int OFFER_COST = 16;
-
     /** With this many reads waiting for a frame, a reader offers them to other readers only. */
     private static final int FLOOD = 128;
-
-    private static final int MOST_CREDIT = 256 * OFFER_COST;
 
     /** With this many reads open while some wait for rows, batching their fetches is worth a moment's delay. */
     private static final int CROWD = 16;
@@ -108,7 +103,6 @@ public final class Reads {
 
     private Catalog code = Catalog.EMPTY;
     private List<Release> releases = List.of();
-    private int credit = MOST_CREDIT;
 
     public Reads(Node node, Parts parts) {
         this.node = node;
@@ -312,22 +306,11 @@ public final class Reads {
         }
     }
 
-    /** Offers a read that is stuck here. When every node is stuck that would only add to their load, so it is rationed. */
+    /** Offers a read that is stuck here. */
     void toAnother(Work work, long deadlineAt, Consumer<Outcome> done) {
-        credit = Math.min(MOST_CREDIT, credit + 1);
-        if (credit < OFFER_COST) {
-            done.accept(new Outcome.Declined());
-            return;
-        }
-        credit -= OFFER_COST;
         // A busy reader's excess would set every voter filling a store and compiling, and so slow the seals it awaits.
         boolean flooded = node.settings().isReader() && frames.count() + frames.lateCount() >= FLOOD;
-        relays.send(work, deadlineAt, flooded ? targets.readers() : targets.others(), outcome -> {
-            if (outcome instanceof Outcome.Replied(Answer _, int _)) {
-                credit = Math.min(MOST_CREDIT, credit + 2 * OFFER_COST);
-            }
-            done.accept(outcome);
-        });
+        relays.send(work, deadlineAt, flooded ? targets.readers() : targets.others(), done);
     }
 
     void toGroup(int group, Work work, long deadlineAt, Consumer<Outcome> done) {
