@@ -19,8 +19,7 @@ pipelined request does. A proxy puts many clients on one connection, and their l
 
 ## Who waits for a gathering
 
-A lane no longer sleeps for these reads. It takes a busy shared connection out of its epoll for up to 4 ms, and serves all else meanwhile. The clients share only reads, so updates keep their tickets, and a broken connection
-leaves none in doubt. A connection that has carried an update in the last 2 s is never paused.
+A lane no longer sleeps for these reads. It takes a busy shared connection out of its epoll for up to 4 ms, and serves all else meanwhile. The clients give updates shared connections of their own. A connection that has carried an update in the last 2 s is never paused.
 
 Callers that wait for each reply are slowed by any delay, and nothing in a request says whether its caller is one.
 
@@ -78,8 +77,17 @@ These are shares of a reader's CPU at the peak, with shared connections.
 | TLS and the kernel, for replies | 7.4% | Mostly by the byte now. A reply is copied three times before the kernel has it |
 | TLS and the kernel, for requests | 2.3% | The clients do not gather, so most requests have a record of their own |
 | HTTP/2's frames and heads, both ways | 4.3% | |
-| Updates on the lanes, and the node's thread | About 9% | Each update still has a connection to itself, and wakes a lane and the node's thread |
+| Updates on the lanes, and the node's thread | About 9% | That was with a connection for each update. They [now share](tickets.md) |
 
-32 to 64 Java callers that never pause, with trivial reads, are still a third to a half slower than before. The lane's trials mostly found no gain from not gathering, so the client's one reading thread is the first suspect. It was not traced.
+## Callers that queued for a lock
 
-Updates' connections are also what a slow cluster runs out of, and each new one costs a handshake. To share them, a ticket would have to be good for one stream of one connection. That was not built.
+32 to 64 Java callers that never pause, with trivial reads, were a third slower than on connections of their own (bug 2620). The reading thread woke each caller while it held the connection's lock, and the caller's
+first step took that lock again. Now replies are delivered outside it, and a call that has ended takes none. On four crowded cores, with the clients run in turn against one node:
+
+| Reads a second, in spans of 3 s | 32 callers | 64 |
+|---|--:|--:|
+| 0.5.0, on connections of their own | 27,800 | 24,900, 30,000, 30,100 |
+| Shared, before | 16,900 | 16,900, 16,900, 19,800 |
+| Shared, now, in two runs | 24,700, 26,300 | 14,100, 18,000, 26,400; 31,200, 30,100, 19,500 |
+
+Other programs took a changing part of those cores, so this shows only that the gap is now within the noise.

@@ -3,6 +3,7 @@ package dev.stillframe.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.stillframe.core.app.TestJars;
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.runtime.metrics.Counter;
@@ -19,7 +20,8 @@ class LateReproducerTest {
             }
             """);
 
-    private final Stage stage = new Stage(JAR, new Topology(1, 7), Limits.DEFAULTS, 256 << 20, 1);
+    private final Stage stage =
+            new Stage(JAR, new Topology(1, 7), Limits.DEFAULTS.with(Limit.REPRODUCE_ALL_MS, 600_000), 256 << 20, 1);
     private final int leader = stage.cluster.awaitLeader(0).node();
 
     @Test
@@ -43,6 +45,22 @@ class LateReproducerTest {
 
         assertThat(stage.update(leader, "notes.put", 1).tookMicros()).isLessThan(250_000);
         assertThat(stage.update(leader, "notes.put", 2).tookMicros()).isLessThan(20_000);
+    }
+
+    @Test
+    void followersThatAreAllSlowAreNotAllAsked() {
+        useUpTheSamples();
+        IntStream.rangeClosed(1, 6)
+                .forEach(place ->
+                        stage.cluster.machine(follower(place)).processor().slowJobsBy(170_000));
+        IntStream.range(0, 30).forEach(key -> stage.update(leader, "notes.put", key));
+        List<Long> before = reproduced();
+
+        IntStream.range(0, 10).forEach(key -> stage.update(leader, "notes.put", key));
+
+        List<Long> after = reproduced();
+        assertThat(IntStream.range(0, 7).filter(node -> after.get(node) > before.get(node)))
+                .hasSize(1);
     }
 
     private void useUpTheSamples() {

@@ -25,6 +25,7 @@ class StrainTest {
 
     private final List<Stage.Reply> updates = new ArrayList<>();
     private int forwards;
+    private long underWay;
 
     @Test
     void theIntervalFollowsTheLeadersNode() {
@@ -125,6 +126,72 @@ class StrainTest {
 
         assertThat(updates).map(reply -> stage.await(reply).code()).containsOnly("ok");
         assertThat(updates).allMatch(reply -> reply.tookMicros() < 500_000);
+    }
+
+    @Test
+    void aStarvedClusterIsKeptShortOfUpdatesAndThenTakesThemAllAgain() {
+        Stage stage = starvable();
+        playStarved(stage, 5_000);
+        int before = updates.size();
+
+        playStarved(stage, 2_000);
+        List<Stage.Reply> starved = List.copyOf(updates.subList(before, updates.size()));
+        stage.cluster.machines().forEach(machine -> machine.holder().processor().slowTo(0, 0));
+        play(stage, 1, 2_500);
+        updates.clear();
+        burst(stage);
+
+        assertThat(starved).map(reply -> stage.await(reply).code()).containsOnly("ok", "overloaded");
+        assertThat(starved.stream()
+                        .filter(reply -> reply.code().equals("ok"))
+                        .mapToLong(Stage.Reply::tookMicros)
+                        .average()
+                        .orElseThrow())
+                .isLessThan(1_000_000);
+        assertThat(starved.stream().filter(reply -> !reply.code().equals("ok")))
+                .isNotEmpty()
+                .allMatch(reply -> reply.tookMicros() < 10_000);
+        assertThat(updates).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
+    @Test
+    void slowLinksAloneCostNoUpdate() {
+        Stage stage = starvable();
+        Set<Integer> all = Set.copyOf(stage.cluster.nodes(_ -> true));
+        stage.cluster.network().add(LinkFault.lag(all, Set.of(door(stage)), 700_000));
+
+        for (int passed = 0; passed < 3_000; passed++) {
+            send(stage, 2);
+        }
+
+        assertThat(updates).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
+    private Stage starvable() {
+        Stage stage =
+                new Stage(JAR, new Topology(2, 3).onSharedNodes(3).withReadersApart(1), Limits.DEFAULTS, 2L << 30, 1);
+        play(stage, 1, 1_000);
+        return stage;
+    }
+
+    /** The voters' turns take the longer, the more updates are under way. */
+    private void playStarved(Stage stage, int forMillis) {
+        for (int passed = 0; passed < forMillis; passed++) {
+            for (int voter = 0; passed % 50 == 0 && voter < 3; voter++) {
+                stage.cluster.machine(voter).holder().processor().slowTo(20_000 + 15L * underWay, 0);
+            }
+            underWay = passed % 50 == 49
+                    ? updates.stream().filter(reply -> !reply.hasCome()).count()
+                    : underWay;
+            send(stage, 3);
+        }
+    }
+
+    private void send(Stage stage, int count) {
+        for (int key = 0; key < count; key++) {
+            updates.add(stage.startUpdate(door(stage), "shop.mark", key, null));
+        }
+        stage.runFor(1);
     }
 
     private static Stage stageOf(Topology voters) {

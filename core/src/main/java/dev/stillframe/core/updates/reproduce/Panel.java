@@ -26,8 +26,13 @@ public final class Panel {
     private static final long LEAST_PATIENCE_MICROS = 20_000;
     private static final long ASK_AGAIN_MICROS = 50_000;
 
-    /** A slower finding counts as this slow. It may have waited for a lost message, which more patience would only prolong. */
-    private static final long SLOWEST_USUAL_MICROS = 50_000;
+    /**
+     * A slower finding counts as this slow, or as twice the usual. It may have waited for a lost message, which more patience would only
+     * prolong. But if all are slow, the machines are busy, and to ask more followers would make them busier.
+     */
+    private static final long SLOW_MICROS = 50_000;
+
+    private static final long SLOWEST_USUAL_MICROS = 300_000;
 
     /** How long a dispute waits for a third replica. Meanwhile the group seals nothing. */
     private static final long DISPUTE_MICROS = 400_000;
@@ -184,7 +189,8 @@ public final class Panel {
         if (finding.kind() == Finding.Kind.SAME) {
             hearing.reproduced = true;
             usual = hearing.rounds > 0 || (isSpared(usual) && !isSpared(replica)) ? replica : usual;
-            usualMicros += (Math.min(node.now() - hearing.openedAt, SLOWEST_USUAL_MICROS) - usualMicros) / 8;
+            long mostMicros = Math.clamp(2 * usualMicros, SLOW_MICROS, SLOWEST_USUAL_MICROS);
+            usualMicros += (Math.min(node.now() - hearing.openedAt, mostMicros) - usualMicros) / 8;
             // A follower that works through a queue is not silent, and every other would have the same queue.
             for (Hearing later : open) {
                 if (hearing.rounds == 0 && later.rounds == 0 && later.against.isEmpty()) {
@@ -245,7 +251,8 @@ public final class Panel {
 
     /** Sends the later blocks too, or each would wait out its own patience in turn. */
     private void askMore(Hearing oldest) {
-        long waitMicros = (ASK_AGAIN_MICROS + transitMicros(oldest.proposal)) << Math.min(oldest.rounds, 2);
+        long waitMicros = (Math.max(ASK_AGAIN_MICROS, usualMicros) + transitMicros(oldest.proposal))
+                << Math.min(oldest.rounds, 2);
         open.forEach(hearing -> hearing.rounds++);
         int panel = panelOf(oldest);
         for (Hearing hearing : open) {

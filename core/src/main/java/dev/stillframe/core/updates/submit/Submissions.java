@@ -7,6 +7,7 @@ import dev.stillframe.core.runtime.call.Answer;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
 import dev.stillframe.core.runtime.call.Response;
+import dev.stillframe.core.runtime.frame.Crowd;
 import dev.stillframe.core.runtime.frame.Horizon;
 import dev.stillframe.core.runtime.frame.Leaders;
 import dev.stillframe.core.runtime.frame.Tokens;
@@ -202,6 +203,11 @@ public final class Submissions {
         return counts[group] > 0
                 && node.now() - Math.max(openSince[group], settledAt[group]) >= STALL_MICROS
                 && horizon.isLagging(group);
+    }
+
+    /** Whether this node's thread is full, or one that every block waits for. */
+    boolean isStrained() {
+        return horizon.crowd() == Crowd.JAMMED || node.load().isSaturated();
     }
 
     public long count(int group) {

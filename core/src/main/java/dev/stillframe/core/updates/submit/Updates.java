@@ -57,6 +57,7 @@ public final class Updates {
     private final Frames frames;
     private final Tokens tokens;
     private final Submissions submissions;
+    private final Window window = new Window();
     private final List<Unplaced> unplaced = new ArrayList<>();
 
     /** {@code knowsCodeAt} says whether the catalogs have heard of every deployment up to a frame. */
@@ -184,12 +185,12 @@ public final class Updates {
             return;
         }
         submissions.submit(
-                parsed.group(),
-                call,
-                update.keyMark(),
-                update.after(),
-                update.deadlineAt(),
-                (response, _) -> update.done().accept(response));
+                parsed.group(), call, update.keyMark(), update.after(), update.deadlineAt(), (response, stamp) -> {
+                    if (stamp > 0) {
+                        window.settled();
+                    }
+                    update.done().accept(response);
+                });
     }
 
     /** A refusal stands once this node knows that it came from the code which the caller may expect. */
@@ -267,12 +268,24 @@ public final class Updates {
         refuseIf((bytes > SMALL_ARGUMENT_BYTES && !hasRoom(group, HeapBytes.of(bytes)))
                 || (submissions.count() >= mostOpen + (request.settles() ? mostOpen / SETTLING_PARTS : 0)
                         && submissions.count(group) >= mostOpen / 2));
-        // Each update that waits holds a connection, of which a node has no more than it has room for updates.
+        if (!request.settles() && !fitsWindow(group)) {
+            throw Overload.UPDATE_QUEUE.refusal(
+                    "the cluster is short of processor time, and has more updates than it can commit promptly");
+        }
         long share = mostOpen / 2 / node.topology().groupNumbers().size();
         if (submissions.count(group) >= share && submissions.isStalled(group)) {
             throw Overload.WAITING_CALLS.refusal(
                     share + " updates already wait here for " + Topology.groupName(group) + ", which does not reply");
         }
+    }
+
+    private boolean fitsWindow(int group) {
+        window.review(node.clock().now() - frames.stable(), submissions.isStrained(), node.now());
+        return window.admits(
+                submissions.count(),
+                submissions.count(group),
+                node.topology().groupNumbers().size(),
+                node.now());
     }
 
     /** A node that has been cut off may be prompt again before its stable frame has moved. */
