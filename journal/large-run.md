@@ -46,6 +46,25 @@ Each ran once. Voters' machines had 6 cores and readers' 8, with a round trip of
 In the run with 40 generators, the tunnel that carries a reader's traffic took 0.93 of its one core on average, against 0.78 before. That alone may explain its medians, so it says little about the changes.
 More and smaller readers would avoid that limit.
 
+## A quarter of the size, with 0.6.0
+
+Both runs were of `21e6305e` at scale 1, with 30 groups on 21 nodes, 8 readers, and 150,000 pages a second. No page was wrong, of 18.2 and 5.7 million. The machines were held for 17 minutes.
+
+| `tenfold.toml` | Product pages good | Pages' p50, p99, ms | Logins' p50, ms | Cores |
+|---|--:|--:|--:|--:|
+| Before the strike | 98.2% | 19, 573 | 98 | 29.0 |
+| After it | 91.8% | 31, failed | 311 | 27.8 |
+
+**It fails, and is void,** since four generators sent late. Nothing collapsed.
+
+- **The hosts withheld cores.** The machine of `auth`'s leader lost 2.6 of its 6 cores on average, that of its reproducer 2.9, and two generators about half of theirs. A generator on a quiet machine saw a p99 of 73 to 133 ms.
+- **The readers were too few.** Each served 19,600 pages a second in 2.0 cores, and its tunnel and kernel took one more of its four. Its lanes waited for a core as long as they ran. With one reader killed and one slowed, the rest refused 8%.
+- **Cold readers refused half of the ramp's pages** for 40 s, from 1,400 a second each.
+- **A slowed node kept the leads that it had just inherited,** for all 40 s.
+
+**A wrong guess.** An idle machine lost little time when it spun, so the second run kept every core spinning at the lowest priority, for 20 s at a time. The spinners took the nodes' time all the same, the cluster
+served almost nothing meanwhile, and the worst machine still lost one or two cores. It needed about 14 s to recover.
+
 ## The first collapse
 
 A shared node's one thread was 80% busy at 3,000 updates a second, on a machine that was half idle. Its cost is for each block and replica, not for each update. Once it was full, four loops kept it so.

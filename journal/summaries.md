@@ -36,4 +36,11 @@ Readers still get whole tables, since a page should wait only for the groups tha
 
 A section is now made of the groups that one node leads, so its news reaches its hub within that node. Above 256 groups, sections grow with the square root of their number.
 
-`SummaryTest` checks that no node ever holds more than a group has said. One random seed in 32 has a cluster of several hubs.
+## The result
+
+With the same command, a group among 1,000 sends 145 kB a second, which is 1.75 times as much as among 120. No call failed, and updates took 18 ms at the median in both. The three readers then
+handle 47,000 batches a second each, and their reads take 11 ms. That run took 13 minutes of CPU in a heap of 16 GB, much of it to deploy 2,016 shards. Each node still goes through all groups whenever its table changes.
+
+On shared nodes, `simulate scale --shared --groups 12,120 --readers 0.2 --reads 20 --updates 100` gives 810 and 691 kB a group. A thousand groups of seven were not tried.
+
+`SummaryTest` checks that no node ever holds more than a group has said. One random seed in 32 has a cluster of several hubs, and 120 such clusters passed.
