@@ -19,7 +19,7 @@ final class KeptRowsBugs {
                     "reads/feed/Resumption",
                     " || sealingMicros > MOST_SEALING_MICROS",
                     "",
-                    "rowsOfALostHistoryAreNeverServedThoughTheNewOneIsLower"),
+                    "aReaderSoonCopiesIfEveryVotersDiskHasGoneFarBack"),
             bug(
                     "refusals are not counted",
                     "reads/feed/Resumption",
@@ -44,7 +44,7 @@ final class KeptRowsBugs {
                     "unwritten.subList(0, taken.size()).clear();",
                     "unwritten.sort(java.util.Comparator.comparing(each -> each instanceof Entry.Rows && !taken.contains(each)));"
                             + " unwritten.subList(0, taken.size()).clear();",
-                    "andSoItDoesIfMostRowsLieOnDisk"),
+                    "blocksThatComeWhileRowsAreReadFromASlowDiskAreNotUndoneByThose"),
             bug(
                     "an excerpt leaves out the rows on disk",
                     "reads/store/Excerpt",

@@ -28,6 +28,9 @@ class KeptRowsTest {
     private static final int ROWS = 1_000;
     private static final String FILE = "kept-rows-g0";
 
+    /** With so large a store, it takes some hundred blocks to make a file due. */
+    private static final long SELDOM_REWRITTEN_HEAP = 8L << 30;
+
     private static final String SHOP = """
             @Application(name = "shop", services = Notes.class) class Shop {}
             record Note(String text%s) {}
@@ -49,7 +52,7 @@ class KeptRowsTest {
                 }
             }
             """;
-    private static final byte[] JAR = TestJars.compile(SHOP.formatted(", String pin", ", \"secret-pin\""));
+    private static final byte[] JAR = TestJars.compile(SHOP.formatted(", String pin", ", key == 5 ? \"secret-pin\" : \"\""));
 
     private final SplittableRandom random = new SplittableRandom(1);
     private TreeMap<Integer, String> notes = new TreeMap<>();
@@ -80,11 +83,13 @@ class KeptRowsTest {
     void aReaderIsNotReadyWhileAGroupThatIsUpHasYetToConfirmItsRows() {
         begin(Limits.DEFAULTS, 1);
         reader.kill();
-        stage.cluster.network().add(LinkFault.cutOneWay(Set.of(READER), Set.of(0, 1, 2)));
+        stage.runFor(2_000);
+        stage.cluster.network().add(LinkFault.cutOneWay(Set.of(READER), Set.of(3, 4, 5)));
         reader.start();
 
         assertThat(stage.cluster.timeline().runUntil(() -> reader.replica().isReady(), 1_900_000))
                 .isFalse();
+        assertThat(reader.replica().status().warnings()).anyMatch(warning -> warning.contains("rows that it kept"));
         stage.cluster.network().heal();
         stage.cluster.awaitReady();
         assertHoldsTheNotes();
@@ -103,6 +108,24 @@ class KeptRowsTest {
         stage.cluster.setScratchQuirks(new ScratchQuirks(1 << 30, 1024, 2048, 0));
         killAgainAndAgain();
         assertThat(gauge("store_disk_bytes")).isGreaterThan(ROWS * 5);
+    }
+
+    @Test
+    void blocksThatComeWhileRowsAreReadFromASlowDiskAreNotUndoneByThose() {
+        begin(Limits.DEFAULTS, 1, SELDOM_REWRITTEN_HEAP);
+        stage.cluster.setScratchQuirks(new ScratchQuirks(1 << 30, 4096, 0, 0));
+        for (int life = 0; life < 4; life++) {
+            reader.kill();
+            restart();
+            assertHoldsTheNotes();
+            reader.drive().slowBy(700_000);
+            stage.cluster.await("rows to be saved", () -> {
+                editAtRandom(1);
+                return count(Counter.STORE_SAVED_BYTES) > 10 * ROWS;
+            });
+            reader.drive().repair();
+            stage.runFor(2_000);
+        }
     }
 
     @Test
@@ -172,8 +195,27 @@ class KeptRowsTest {
     }
 
     @Test
-    void anErasedFieldLeavesTheFile() throws IOException {
+    void aReaderSoonCopiesIfEveryVotersDiskHasGoneFarBack() {
         begin(Limits.DEFAULTS, 1);
+        List<Machine> voters = stage.cluster.machines().subList(0, READER);
+        List<MemoryDisk> disks = new ArrayList<>();
+        voters.forEach(each -> disks.add(each.drive().disk().copy()));
+        TreeMap<Integer, String> before = new TreeMap<>(notes);
+        editAtRandom(200);
+        stage.cluster.machines().forEach(Machine::kill);
+        voters.forEach(each -> each.drive().insert(disks.removeFirst()));
+        voters.forEach(Machine::start);
+        stage.runFor(3_000);
+        notes = before;
+
+        assertThat(restart()).isLessThan(6_000_000);
+        stage.runFor(500);
+        assertHoldsTheNotes();
+    }
+
+    @Test
+    void anErasedFieldLeavesTheFile() throws IOException {
+        begin(Limits.DEFAULTS, 1, SELDOM_REWRITTEN_HEAP);
         assertThat(contents(FILE)).contains("secret-pin");
 
         stage.cluster.deploy(TestJars.compile(SHOP.formatted("", "")), 1, "Note.pin");
@@ -183,7 +225,7 @@ class KeptRowsTest {
 
     @Test
     void andSoDoesOneThatWasErasedWhileTheReaderWasDown() throws IOException {
-        begin(Limits.DEFAULTS, 1);
+        begin(Limits.DEFAULTS, 1, SELDOM_REWRITTEN_HEAP);
         reader.kill();
         stage.cluster.deploy(TestJars.compile(SHOP.formatted("", "")), 1, "Note.pin");
         stage.runFor(2_000);
@@ -262,7 +304,11 @@ class KeptRowsTest {
     }
 
     private void begin(Limits limits, long seed) {
-        stage = new Stage(JAR, new Topology(2, 3).withReadersApart(1), limits, 256 << 20, seed);
+        begin(limits, seed, 256 << 20);
+    }
+
+    private void begin(Limits limits, long seed, long heapBytes) {
+        stage = new Stage(JAR, new Topology(2, 3).withReadersApart(1), limits, heapBytes, seed);
         reader = stage.cluster.machine(READER);
         edit(0, ROWS, "first");
         stage.runFor(3_000);
