@@ -92,7 +92,7 @@ Several writers would need a store in parts, each with its own cells, and would 
 
 The script `reader-keeps-up-with-feed` adds real sockets. With 12 groups, the load and the reader on four cores of a crowded machine, the voters managed 110,000 rows a second, and each took 3.05 µs of the reader's
 thread. So 200,000 would take about 60% of it, but that rate has not been reached. In those runs the starved reader also lost track of groups, once when it was only 23 blocks behind (bug 812).
-The likely cause is that a feed is served from the window of snapshots, which scattered writes shorten. Keeping blocks' changes for longer than their states would cure that.
+The likely cause is that a feed is served from the window of snapshots, which scattered writes shorten. A feed now [goes on from the log](kept-rows.md).
 
 ## Filling
 

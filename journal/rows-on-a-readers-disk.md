@@ -20,7 +20,7 @@ A deleted row is marked in the leaf. Pages never change and have no versions. Th
 
 A page's name holds its place and a serial number, and the page holds its name and a checksum. So one test catches damage, a lost write, and a place that has since gone to another
 page. If the newest leaf is still based on a page that fails it, the table is dropped and copied again. A page stays on the heap until its write has ended, and its
-place is not used again before that. A hash index leaves out the rows on disk, and from then on never says that a row is absent. The file has no name, so after a crash at any step there is nothing to trust.
+place is not used again before that. A hash index leaves out the rows on disk, and from then on never says that a row is absent. The file has no name, so after a crash at any step there is nothing to trust. [Other files](kept-rows.md) outlast a restart.
 
 `ReaderDiskBugs` has eleven planted bugs for these rules. In most random seeds, readers send even their few rows to a disk that is slow, small or faulty.
 
