@@ -52,7 +52,8 @@ class KeptRowsTest {
                 }
             }
             """;
-    private static final byte[] JAR = TestJars.compile(SHOP.formatted(", String pin", ", key == 5 ? \"secret-pin\" : \"\""));
+    private static final byte[] JAR =
+            TestJars.compile(SHOP.formatted(", String pin", ", key == 5 ? \"secret-pin\" : \"\""));
 
     private final SplittableRandom random = new SplittableRandom(1);
     private TreeMap<Integer, String> notes = new TreeMap<>();
