@@ -20,6 +20,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration START_PATIENCE = Duration.ofSeconds(10);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final int LOG_TAIL_BYTES = 2_000;
+    private static final int CORES_FOR_MORE_COMPILERS = 2;
     private static final int SMALLEST_CROWD = 32;
     private static final long CROWD_PER_CORE = 4;
 
@@ -209,6 +210,14 @@ public final class LocalCluster implements AutoCloseable {
         if (isCrowd(nodes) && !folder.config().topology().isReader(node)) {
             // So many JVMs, each warming up to its optimising compiler, would leave too few cores for the work.
             flags.add("-XX:TieredStopAtLevel=1");
+        }
+        Topology topology = folder.config().topology();
+        boolean hasMoreCompilers = topology.isReader(node) || topology.isShared(node);
+        if (hasMoreCompilers
+                && nodes * CORES_FOR_MORE_COMPILERS > Runtime.getRuntime().availableProcessors()) {
+            // The start script takes all the cores to be this node's, and the nodes' compilers together would take most
+            // of them.
+            flags.add("-XX:CICompilerCount=" + (topology.isShared(node) || topology.isVoter(node) ? 2 : 3));
         }
         flags.addAll(own.jvmFlags());
         return String.join(" ", flags);

@@ -268,6 +268,7 @@ final class NodeLoop {
         var ownKeys = new NodeKeys.Watcher(addressed, nodeKeys, later -> loop.execute(() -> rotate(later)));
         heap = new HeapTarget(laneCount + held.size() / 2);
         lendToStore();
+        var urgency = new Urgency();
         chores = () -> {
             long snapshotBytes = storeBorrows
                     ? 0
@@ -280,6 +281,7 @@ final class NodeLoop {
                 ownKeys.run();
                 access.noteProblems(keys.problem(), ownKeys.problem());
                 heap.adjust(snapshotBytes);
+                urgency.renew();
             });
         };
         alone |= settings.hasGroup() && settings.topology().replicas() == 1;
