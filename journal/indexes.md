@@ -36,7 +36,7 @@ Only the choices in bold were built. The others were ruled out by argument.
 | | A copy of the row | It saves a lookup for each row, and doubles the data and every write |
 | How is a changed function noticed? | **By the stored rows** | It is exact, and an unchanged index never stops serving. Each deployment reads the indexed tables |
 | | By a version that the author declares | To forget it would give wrong answers |
-| | By a hash of the code | It would have to cover constructors, constants and virtual calls, so a harmless edit would take the index away for a whole fill |
+| | By a hash of the code | It would have to cover constructors, constants and virtual calls, so a harmless edit would take the index away for a whole fill. [A hash now decides whether the rows are read](tenant-indexes.md) |
 | How many entries is a shard asked for? | **Its share and three standard deviations, and more if those run out** | 11 each for a page of 50 over 12 shards |
 | | The whole page | 600 entries for that page |
 
@@ -63,5 +63,4 @@ In the first warming round of unique keys, 117 updates failed, and their codes w
 
 ## What is not solved
 
-- **A new unique key costs about eight plain writes, and needs every group of its service.** A second table of claims, sharded by the key, would need one group. Expiry would have to clear it lazily.
-- **Every deployment and rollback reads the indexed tables,** at about 450,000 rows a second for each group.
+- **A new unique key costs about eight plain writes, and needs every group of its service.** A second table of claims, sharded by the key, would need one group. Expiry would have to clear it lazily. A [local index](tenant-indexes.md) avoids it for keys within a tenant.

@@ -115,5 +115,4 @@ Applications needed these, and the JDK's answers can depend on its build. SHA-25
 the provider is pinned. Currencies' digits come from a table of 232 codes. Normalization never changes for assigned
 characters, so a list of Unicode 16's 731 ranges is enough, where ICU would add a large library. The prices are estimates.
 
-Named time zones are still refused. `ZonedDateTime` takes its rules from the JVM's one provider, so pinning them means
-shipping the zone database, installing it in every JVM that runs service code, and a way to update it at one height.
+Named time zones have [an entry of their own](time-zones.md).

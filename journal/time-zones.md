@@ -27,7 +27,8 @@ Only the choices in bold were built.
 | Our own `ZonedDateTime` | Hundreds of methods |
 | **The JDK's `ZoneRegion`, made through `ReflectionFactory`** | A real `ZoneId` with its real name, and nothing global. It relies on a private constructor, which JDK 25 has. If a later JDK lacks it, `TimeZonesTest` fails, and so does the load of such a jar |
 
-`Zones` finds the calling application by walking the stack, so no rewrite was needed.
+`Zones` finds the calling application by walking the stack, so no rewrite was needed. On a busy machine, `ZoneId.of` with a conversion takes 1.35 µs, and the conversion alone 68 ns
+(the best of eight rounds). Reading the file takes 18 ms, or 86 ms in a cold JVM, and only a jar that names a zone pays that. The built-in file is Temurin 25.0.3's, made from IANA's public data.
 
 ## What stays
 

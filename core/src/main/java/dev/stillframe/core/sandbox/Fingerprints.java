@@ -54,6 +54,11 @@ public final class Fingerprints {
      * @param constants what is run or compared
      */
     public Fingerprint of(Collection<Class<?>> stored, Object... constants) {
-        return new Fingerprint(new ReachedCode(this).hash(stored, constants));
+        try {
+            return new Fingerprint(new ReachedCode(this).hash(stored, constants));
+        } catch (RuntimeException | LinkageError _) {
+            // A jar that an earlier release has accepted must load, whatever reflection makes of it.
+            return Fingerprint.IN_DOUBT;
+        }
     }
 }

@@ -173,14 +173,17 @@ class LocalIndexTest {
     void anAtomicUpdateClaimsNoKeyInAShardThatIsStillBeingFilled() {
         stage = new Stage(GLOBAL, 2);
         int large = orgIn(1);
-        String both = "{'one':%d,'other':%d}".formatted(orgIn(0), large);
+        int small = orgIn(0);
+        String both = "{'one':%d,'other':%d}".formatted(small, large);
         IntStream.range(0, 3)
                 .forEach(part -> stage.update(0, "desk.fill", row(large, 1_000 + 2_000 * part, 0))
                         .body());
         put(large, 50_000, 7).body();
         stage.cluster.deploy(UNIQUE, 1);
+        stage.runFor(40);
+        stage.awaitOutcome(0, "desk.count", small, "0");
 
-        assertThat(stage.update(0, "desk.put_both", both).code()).isEqualTo("unavailable");
+        assertThat(stage.update(0, "desk.put_both", both).message()).contains("still being filled");
         stage.awaitOutcome(0, "desk.count", large, "6001");
         assertThat(stage.update(0, "desk.put_both", both).message()).contains("is taken");
     }
