@@ -44,6 +44,16 @@ Fingerprints are not stored: a leader has both jars loaded. `RereadTest` has 29 
 | Its rollback | 2.8, 2.9, 3.8 |
 | A line of the function, which reads all rows, as every deployment did | 164 |
 
+Beside 100,000 rows the same six steps took 2.9 to 4.8 s. There, local and ordinary indexes ran side by side, on one group of 12 shards. These are three rounds of 4 s, in µs of CPU for each call, and the JVMs were still warming up:
+
+| Call | Local | Ordinary |
+|---|--:|--:|
+| A page of 50 rows | 331, 123, 81 | 745, 367, 137 |
+| A list of about 1,900 rows | 1,842, 1,843, 1,751 | 1,650, 925, 623 |
+| A new unique key | 250, 147, 121 | 279, 268, 204 |
+
+The long list is dearer with a local index. The likely cause is that the rows never changed, so an ordinary scan's calls were reused, and a local scan makes none. It was not profiled.
+
 The market run has a local index and a local unique one. Its seeds caught each of two planted bugs in 3 of 5, and `LocalIndexTest` catches six more.
 The script `tracker-charges-each-invoice-once` killed three leaders and moved two shards, while 15% of requests got no reply: 1,000 invoices gave 1,210 requests and 1,000 charges.
 
