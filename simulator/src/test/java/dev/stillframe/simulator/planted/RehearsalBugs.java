@@ -119,6 +119,14 @@ final class RehearsalBugs {
                     "aDeploymentDeletesTheSampleSinceItMayEraseData"),
             new ScriptedBug(
                     new PlantedBug(
+                            "Rehearsal: reads of the old release are sampled after the switch",
+                            "reads/read/RecentReads.java",
+                            "keepsFrom = node.now() +",
+                            "keepsFrom = node.now() + 0 *"),
+                    "RehearsalSamplesTest",
+                    "aDeploymentDeletesTheSampleSinceItMayEraseData"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Rehearsal: the file never expires",
                             "reads/read/SampleFile.java",
                             "node.now() >= expiresAt",

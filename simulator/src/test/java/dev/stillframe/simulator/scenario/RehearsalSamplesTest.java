@@ -80,7 +80,7 @@ class RehearsalSamplesTest {
     void aDeploymentDeletesTheSampleSinceItMayEraseData() {
         saveASample();
         stage.cluster.deploy(timesOf(3), 1);
-        stage.runFor(500);
+        serve(reader, 1, 500);
         assertThat(reader.drive().disk().list()).doesNotContain(FILE);
 
         assertOnlyLaterReadsAreKept();

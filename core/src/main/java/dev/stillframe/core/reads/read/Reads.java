@@ -203,10 +203,10 @@ public final class Reads {
             code = catalogs.latest();
             context.watchdog().codeChanged();
             forgetCode();
-            if (!releases.equals(code.releases())) {
-                releases = code.releases();
+            if (!code.releases().containsAll(releases)) {
                 context.recent().forget();
             }
+            releases = code.releases();
         }
         rehearsal.keep(releases);
         if (ownLanes != null) {

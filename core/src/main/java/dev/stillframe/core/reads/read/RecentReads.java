@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.read;
 
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.runtime.call.Consistency;
 import dev.stillframe.core.runtime.call.Request;
@@ -35,6 +36,7 @@ final class RecentReads {
     private final long[] counts = new long[SECONDS];
 
     private long second;
+    private long keepsFrom = Long.MIN_VALUE;
     private volatile int stride;
 
     RecentReads(Node node) {
@@ -52,7 +54,8 @@ final class RecentReads {
         expire();
         counts[(int) (second % SECONDS)] += standsFor;
         stride = Math.clamp(peak() / SAMPLES_PER_SECOND, leastStride, Integer.MAX_VALUE);
-        if (read.consistency() == Consistency.FRAME
+        if (node.now() >= keepsFrom
+                && read.consistency() == Consistency.FRAME
                 && !read.proof()
                 && !read.trace()
                 && bytesOf(read) <= MOST_BYTES_EACH) {
@@ -64,7 +67,8 @@ final class RecentReads {
     }
 
     void offer(Inquiry inquiry) {
-        if ((inquiries.isEmpty() || node.now() - inquiries.getLast().at() >= INQUIRY_GAP_MICROS)
+        if (node.now() >= keepsFrom
+                && (inquiries.isEmpty() || node.now() - inquiries.getLast().at() >= INQUIRY_GAP_MICROS)
                 && !inquiry.hasMoved()
                 && inquiry.argumentBytes() <= MOST_BYTES_OF_INQUIRY
                 && sizeOf(inquiry) <= MOST_BYTES_OF_INQUIRY) {
@@ -97,7 +101,9 @@ final class RecentReads {
         return rate == 0 ? Samples.NONE : new Samples(list(), inquiries(), rate);
     }
 
+    /** After a deployment. The old release still answers reads for as long as its frames are within the staleness limit. */
     void forget() {
+        keepsFrom = node.now() + node.limits().micros(Limit.STALENESS_MS);
         samples.clear();
         inquiries.clear();
     }

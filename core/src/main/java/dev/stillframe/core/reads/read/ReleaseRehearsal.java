@@ -1,5 +1,6 @@
 package dev.stillframe.core.reads.read;
 
+import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.catalog.Homes;
 import dev.stillframe.core.group.catalog.LoadedCatalogs;
@@ -32,7 +33,7 @@ public final class ReleaseRehearsal {
     private static final long LEASE_MICROS = 5 * Cue.REPEAT_MICROS;
     private static final long READ_MICROS = 2_000_000;
 
-    /** Just after another deployment its sample is empty, but not for longer than this. */
+    /** Just after another deployment its sample is empty, but not for longer than the staleness limit and this. */
     private static final long SAMPLING_MICROS = 1_000_000;
 
     private static final long RESULT_BYTES = 2 << 20;
@@ -188,13 +189,17 @@ public final class ReleaseRehearsal {
         }
         if (unanswered == 0 && node.timers().isDue(current.pace.nextAt())) {
             if (current.pace.isWarm()
-                    || (current.reads.isEmpty() && node.timers().isDue(current.beganAt + SAMPLING_MICROS))
+                    || (current.reads.isEmpty() && node.timers().isDue(sampledBy(current)))
                     || current.placements.values().stream().anyMatch(this::liesInRemovedGroup)) {
                 finish(current);
             } else if (!current.reads.isEmpty()) {
                 play(current, lane);
             }
         }
+    }
+
+    private long sampledBy(Run current) {
+        return current.beganAt + node.limits().micros(Limit.STALENESS_MS) + SAMPLING_MICROS;
     }
 
     /**
