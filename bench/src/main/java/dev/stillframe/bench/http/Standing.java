@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 /**
  * What a client can tell about one node from its own requests. A node that keeps a quick request waiting is passed
  * over while it stays silent. One that drops connections, or is slow or refuses far more than the rest, is shunned until
- * a probe finds it ready, and for longer each time that it relapses. As in the clients, an answer makes up for a lost connection.
+ * a probe finds it ready, and for longer each time that it fails again. As in the clients, an answer makes up for a lost connection.
  */
 final class Standing {
     private static final long FIRST_PAUSE_NANOS = 100_000_000L;
@@ -57,13 +57,18 @@ final class Standing {
             return;
         }
         quickUnderWay--;
-        boolean missed = !served || (double) latencyNanos > norm.slowNanos();
+        boolean slow = (double) latencyNanos > norm.slowNanos();
+        boolean missed = !served || slow;
         if (served) {
             norm.addLatency(latencyNanos);
         }
         missesInRow = missed ? missesInRow + 1 : 0;
-        if (missed && norm.isUnlikely(missesInRow) && (!served || dispensable.getAsBoolean())) {
+        boolean keepsMissing = missed && norm.isUnlikely(missesInRow);
+        // As in the clients, one call that a node has kept waiting and then turned away is enough.
+        if ((keepsMissing && !served) || ((keepsMissing || (slow && !served)) && dispensable.getAsBoolean())) {
             onlyForALoss = false;
+            // Nor does their penalty grow for a node that is only slow.
+            pauseNanos = served && !shunned ? 0 : pauseNanos;
             shun(now);
         }
         norm.addOutcome(missed);

@@ -47,6 +47,27 @@ class StandingTest {
     }
 
     @Test
+    void oneThatIsOnlySlowIsSoonTriedAgainHoweverOftenThatHappens() {
+        for (long nowMs = 0; nowMs < 1_000; nowMs += 200) {
+            for (int i = 0; i < 4; i++) {
+                answer(node, true, 500, nowMs);
+            }
+            assertThat(node.takeProbeTurn((nowMs + 100) * MS)).isTrue();
+            node.probed(true, (nowMs + 101) * MS);
+        }
+    }
+
+    @Test
+    void oneCallThatIsKeptWaitingAndThenTurnedAwayIsEnoughWhileOthersCanServe() {
+        var last = new Standing(norm, () -> false);
+        answer(node, false, 500, 0);
+        answer(last, false, 500, 0);
+
+        assertThat(node.isShunned()).isTrue();
+        assertThat(last.isShunned()).isFalse();
+    }
+
+    @Test
     void aResultMakesUpForALostConnectionButForMissesOnlyWhereTheNodeIsNeeded() {
         node.unreachable(0);
         node.succeeded(() -> false, MS);

@@ -33,7 +33,7 @@ final class LeadShedding {
     private static void shedOne(List<HostedReplica> leaders) {
         boolean[] begun = {false};
         for (int i = leaders.size() - 1; i > 0 && !begun[0]; i--) {
-            leaders.get(i).run(replica -> begun[0] = raftOf(replica).shedLead());
+            leaders.get(i).run(replica -> begun[0] = replica.voter().replication.shedLead());
         }
     }
 

@@ -153,6 +153,11 @@ final class Replication implements Raft.Events {
         return (vouching.isRefuted() && !raft.lacksDisks()) || missing.awaitsConsent();
     }
 
+    /** Begins to hand the lead to a follower that has time for it, and returns whether there is one. */
+    boolean shedLead() {
+        return certifier != null && raft.shedLead(certifier::hasTimeToLead);
+    }
+
     void drain() {
         draining = true;
     }

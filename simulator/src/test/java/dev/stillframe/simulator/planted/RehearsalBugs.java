@@ -55,12 +55,12 @@ final class RehearsalBugs {
                     "aReadAtAFrameAmidTheSwitchWaitsForALaterOneAndStaysCompiled"),
             new ScriptedBug(
                     new PlantedBug(
-                            "Rehearsal: every read waits out the switch",
+                            "Rehearsal: the new release gets all reads at once",
                             "runtime/frame/Frames.java",
-                            "amidSwitch = framesAmidSwitch;",
+                            "hasFreshCode = framesWithFreshCode;",
                             ""),
                     "ReleaseRehearsalTest",
-                    "aReadWithNoTokenKeepsToAFrameFromBeforeTheSwitch"),
+                    "readsWithNoTokenMoveToTheNewVersionByDegreesAndNoneWaits"),
             new ScriptedBug(
                     new PlantedBug(
                             "Rehearsal: the switch finds no catalog ready",

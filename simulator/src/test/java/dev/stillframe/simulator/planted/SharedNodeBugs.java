@@ -148,6 +148,13 @@ final class SharedNodeBugs {
                     SCENARIO,
                     "aSaturatedNodeShedsAllLeadsButOneAndTakesThemBackOnlyOnceTheyFit"),
             bug(
+                    "a saturated node sheds its leads on a busy one",
+                    "group/certify/Certifier",
+                    "MOST_PERCENT_OF_HEIR = 60",
+                    "MOST_PERCENT_OF_HEIR = 101",
+                    SCENARIO,
+                    "aNodeThatIsBusyThoughNotSaturatedIsPassedOver"),
+            bug(
                     "two lives share a disk",
                     "replica/SeatHost",
                     "return jobs == 0 && !lease.isInUse();",

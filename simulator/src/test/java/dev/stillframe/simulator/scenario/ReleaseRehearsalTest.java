@@ -66,6 +66,8 @@ class ReleaseRehearsalTest {
         makeBusy();
         stage.runFor(10);
         long before = generalReads();
+        // So cheap a release is warm within 2 ms, and the switch must not come before the checks below.
+        stage.cluster.network().add(LinkFault.lag(Set.of(READER), Set.of(DEPLOYER), 40_000));
         List<Response> deployed = deploy(version(2, "cx.log(\"new\");"));
         serveUntil(() -> rehearsed() > 100);
         stage.runFor(5);
@@ -83,10 +85,15 @@ class ReleaseRehearsalTest {
     }
 
     @Test
-    void aReadWithNoTokenKeepsToAFrameFromBeforeTheSwitch() {
+    void readsWithNoTokenMoveToTheNewVersionByDegreesAndNoneWaits() {
         assertCompiledThroughSwitch();
 
         assertThat(replies).allMatch(reply -> reply.tookMicros() < 5_000);
+        List<String> outcomes = replies.stream().map(Stage.Reply::outcome).toList();
+        assertThat(outcomes.lastIndexOf("11") - outcomes.indexOf("22"))
+                .as("reads, 2 ms apart, while both versions answer")
+                .isBetween(250, 600);
+        assertThat(outcomes.subList(outcomes.size() - 100, outcomes.size())).containsOnly("22");
     }
 
     @Test
@@ -103,7 +110,7 @@ class ReleaseRehearsalTest {
         stage.cluster.network().add(LinkFault.lag(Set.of(DEPLOYER), Set.of(3, 4, 5), 40_000));
         List<Response> deployed = deploy(SECOND);
         serveUntil(() -> !deployed.isEmpty());
-        serveFor(200);
+        serveFor(1_400);
         stage.runFor(100);
 
         assertThat(replies.stream().map(Stage.Reply::outcome)).containsOnly("11", "22");

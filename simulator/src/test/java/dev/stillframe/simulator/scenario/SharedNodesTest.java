@@ -305,6 +305,23 @@ class SharedNodesTest {
         }
     }
 
+    @Test
+    void aNodeThatIsBusyThoughNotSaturatedIsPassedOver() throws ReflectiveOperationException {
+        stage.runFor(5_000);
+        var next = (Timers) fieldOf(replicasOf(FIRST_NODE + 1), "timers");
+
+        for (int step = 0; step < 140 && leadingNodes().getLast() == FIRST_NODE; step++) {
+            long before = next.now();
+            replicasOf(FIRST_NODE).ranJob(FIRST_NODE, 80_000);
+            stage.update(FIRST_NODE, "c.add", 0).result();
+            stage.runFor(40);
+            next.load().worked(next.now() - (next.now() - before) * 7 / 10, next.now());
+        }
+
+        assertThat(next.load().busyPercent()).isBetween(60, 84);
+        assertThat(leadingNodes()).containsExactly(FIRST_NODE, FIRST_NODE, FIRST_NODE + 2);
+    }
+
     private void saturateTheFirstNode() throws ReflectiveOperationException {
         stage.runFor(5_000);
 

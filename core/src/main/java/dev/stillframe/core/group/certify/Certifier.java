@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's side of certification, for one term. */
 public final class Certifier {
+    private static final int MOST_PERCENT_OF_HEIR = 60;
 
     private final Node node;
     private final Ledger ledger;
@@ -49,6 +50,11 @@ public final class Certifier {
     /** How busy its shared node is, or that of a reproducer if more so. Other followers do less, and one that is slow is passed over. */
     public int busiestPercent(int reproducers) {
         return Math.max(node.load().sharedPercent(), pulses.busiestPercent(reproducers));
+    }
+
+    /** Whether a follower's shared node has time to lead on cold code. One that is short of cores, or has just started, has none. */
+    public boolean hasTimeToLead(int replica) {
+        return pulses.busiestPercent(1 << replica) < MOST_PERCENT_OF_HEIR;
     }
 
     /** Whether its shared node's work and that of a node before it in line would together be too much for one thread. */

@@ -3,6 +3,7 @@ package dev.stillframe.core.group.consensus;
 import dev.stillframe.core.group.consensus.Message.TakeOver;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a leader should pass on the lead, and does it: stop proposing, let all commit, then tell the heir. */
@@ -51,10 +52,11 @@ final class Handover {
         }
     }
 
-    /** Hands over to the first in line that is willing and no reader, if there is one. */
-    boolean shed() {
+    /** Hands over to the first in line that is willing, has time and is no reader, if there is one. */
+    boolean shed(IntPredicate hasTime) {
         followers.stream()
-                .filter(follower -> isFit(follower) && !member.isReader(follower.replica))
+                .filter(follower ->
+                        isFit(follower) && !member.isReader(follower.replica) && hasTime.test(follower.replica))
                 .min(Comparator.comparingInt(follower -> member.rank(follower.replica)))
                 .ifPresent(heir -> begin(heir.replica));
         return underWay;

@@ -3,6 +3,7 @@ package dev.stillframe.core.group.consensus;
 import dev.stillframe.core.group.log.Entries;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Leads for one term: replicates, commits, and lets returning replicas join. */
@@ -122,8 +123,8 @@ final class Leadership implements Role {
                 .orElse(Long.MAX_VALUE);
     }
 
-    boolean shed() {
-        return handover.shed();
+    boolean shed(IntPredicate hasTime) {
+        return handover.shed(hasTime);
     }
 
     void insistOn(int named) {

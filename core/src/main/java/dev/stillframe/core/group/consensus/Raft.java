@@ -11,6 +11,7 @@ import dev.stillframe.core.group.log.LogWriter;
 import dev.stillframe.core.runtime.host.Disk;
 import dev.stillframe.core.runtime.host.Host;
 import java.io.IOException;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -292,9 +293,9 @@ public final class Raft {
     }
 
     /** Begins to hand the lead to a follower that has time for it. Returns false if it does not lead, or there is none. */
-    public boolean shedLead() {
+    public boolean shedLead(IntPredicate hasTime) {
         member.readClock();
-        return election.role() instanceof Leadership leadership && leadership.shed();
+        return election.role() instanceof Leadership leadership && leadership.shed(hasTime);
     }
 
     /** While on, it gives up the lead and campaigns only to pass on entries that others lack, but still votes and acknowledges. */

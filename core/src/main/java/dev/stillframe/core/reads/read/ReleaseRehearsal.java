@@ -7,7 +7,6 @@ import dev.stillframe.core.group.catalog.LoadedCatalogs;
 import dev.stillframe.core.group.catalog.Placement;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.reads.reuse.Reuse;
-import dev.stillframe.core.reads.store.Cursor;
 import dev.stillframe.core.reads.store.ResultRings;
 import dev.stillframe.core.runtime.call.Code;
 import dev.stillframe.core.runtime.call.Failure;
@@ -81,6 +80,7 @@ public final class ReleaseRehearsal {
     private final Node node;
     private final ResultRings results = new ResultRings(4 * RESULT_BYTES);
     private final LaneContext context;
+    private final FreshRelease fresh;
     private volatile long switchesBy;
     private @Nullable Intake intake;
     private @Nullable Run run;
@@ -102,8 +102,8 @@ public final class ReleaseRehearsal {
                 new RecentReads(node),
                 new Counters(),
                 ServiceLog.SILENT);
-        Cursor cursor = reads.store.cursor();
-        reads.frames.avoid(frame -> expectsSwitch(node.now()) && SwitchWatch.isAmidSwitch(reads, cursor, frame));
+        this.fresh = new FreshRelease(node, reads.store.cursor());
+        reads.frames.easeInto(fresh::runsAt);
     }
 
     /** Without a lane it only loads. */
@@ -132,6 +132,7 @@ public final class ReleaseRehearsal {
             run.deployer = deployer;
             run.lapsesAt = node.now() + LEASE_MICROS;
             switchesBy = node.now() + Cue.LONGEST_MICROS;
+            fresh.expect(release, switchesBy);
             node.host()
                     .jit()
                     .yieldToClients(node.topology().replicasOn(node.self()).isEmpty());

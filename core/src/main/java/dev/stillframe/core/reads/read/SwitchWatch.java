@@ -1,14 +1,8 @@
 package dev.stillframe.core.reads.read;
 
-import dev.stillframe.core.group.catalog.Catalog;
-import dev.stillframe.core.group.catalog.Deployment;
 import dev.stillframe.core.group.catalog.Release;
 import dev.stillframe.core.reads.chain.GroupState;
-import dev.stillframe.core.reads.store.Cursor;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Groups switch to a new release a few milliseconds apart. A read at a frame in between needs the general engine, which is cold, and which
@@ -40,10 +34,7 @@ final class SwitchWatch {
         // Looking also has the source guess that frame's code for the read.
         if (frame != judgedFrame || !source.remembersCode()) {
             judgedFrame = frame;
-            mixed = differ(reads, group -> {
-                GroupState state = source.stateOf(group, frame);
-                return state == null ? null : state.catalog();
-            });
+            mixed = isMixed(frame);
         }
         if (mixed) {
             // Reads of earlier frames come in between, so only a long gap shows that this is another switch.
@@ -53,24 +44,13 @@ final class SwitchWatch {
         return mixed && now < waitsUntil;
     }
 
-    /** For the replica's thread: whether the groups' rows name different releases at a frame, as far as the store has them. */
-    static boolean isAmidSwitch(Reads reads, Cursor cursor, long frame) {
-        byte[] key = Deployment.key();
-        return differ(
-                reads,
-                group -> cursor.find(group, key, key.length, frame) == Cursor.Found.FOUND
-                        ? reads.catalogs.ifLoaded(
-                                Arrays.copyOfRange(cursor.buffer(), cursor.offset(), cursor.offset() + cursor.length()))
-                        : null);
-    }
-
-    private static boolean differ(Reads reads, IntFunction<@Nullable Catalog> codeOfGroup) {
+    private boolean isMixed(long frame) {
         List<Release> first = null;
         for (int group : reads.node.topology().groupNumbers()) {
-            Catalog code = codeOfGroup.apply(group);
-            if (code != null && first == null) {
-                first = code.releases();
-            } else if (code != null && !code.releases().equals(first)) {
+            GroupState state = source.stateOf(group, frame);
+            if (state != null && first == null) {
+                first = state.catalog().releases();
+            } else if (state != null && !state.catalog().releases().equals(first)) {
                 return true;
             }
         }

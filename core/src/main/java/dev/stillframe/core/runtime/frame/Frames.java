@@ -62,7 +62,7 @@ public final class Frames {
     private final List<Sought> sought = new ArrayList<>();
     private final List<WaitingRead> waiting = new ArrayList<>();
     private Cover cover = Cover.NONE;
-    private LongPredicate amidSwitch = _ -> false;
+    private LongPredicate hasFreshCode = _ -> false;
     private long coverVersion = -1;
     private boolean fed;
     private boolean stableIsInStore;
@@ -105,9 +105,9 @@ public final class Frames {
         this.leastWallLead = new RecentLeast(stalenessMicros, wallLeadMicros, node.now());
     }
 
-    /** The replica's thread: names the frames at which only some groups run a new release, so that reads keep to one from before. */
-    public void avoid(LongPredicate framesAmidSwitch) {
-        amidSwitch = framesAmidSwitch;
+    /** The replica's thread: names the frames whose code has only just begun to run. Reads leave the last one before those by degrees. */
+    public void easeInto(LongPredicate framesWithFreshCode) {
+        hasFreshCode = framesWithFreshCode;
     }
 
     /** Any thread. A call whose frame is not chosen here must pass this too. */
@@ -370,7 +370,7 @@ public final class Frames {
             straggling = !ahead.includes(cover.all()) && ahead.tokensUpTo() < prompt;
             view = new View(
                     stable, ahead, cover, horizon.anchors, wallLeadMicros, leastWallLead.get(), clockOffset, jumpedAt);
-            refuge.note(stable, stableIsInStore && stable.includes(cover.all()) && !amidSwitch.test(stable.frame()));
+            refuge.note(stable, stableIsInStore && stable.includes(cover.all()), hasFreshCode.test(stable.frame()));
         }
     }
 

@@ -4,17 +4,26 @@ import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.runtime.node.Node;
 
 /**
- * A reader's last frame that was <em>whole</em>: in order for all groups, in its store, and not amid a switch of releases. The stable frame moves on
+ * A reader's last frame that was <em>whole</em>: in order for all groups, and in its store. The stable frame moves on
  * without a late group, and every read that touches that group would then fetch from it, wait and run again, just when it
  * is short of time. So reads keep to the whole frame for most of the staleness limit. They are judged as any others are.
+ *
+ * <p>After a deployment they keep to the last frame of the old release, each for another time, so that the new code gets its load by degrees.
  */
 final class LastCompleteFrame {
+    /** All reads keep to the old release for a fifth of {@link #mostAgeMicros}, and none for over four fifths. */
+    private static final int FIFTHS = 5;
+
+    private static final long SCATTER = 0x9E3779B97F4A7C15L;
+
     private final boolean reader;
     private final long mostAgeMicros;
     private Vantage lastWhole = Vantage.NONE;
 
     /** None while the stable frame is whole itself. */
     private volatile Vantage kept = Vantage.NONE;
+
+    private volatile boolean fading;
 
     LastCompleteFrame(Node node) {
         this.reader = node.settings().isReader();
@@ -28,7 +37,9 @@ final class LastCompleteFrame {
     }
 
     /** The replica's thread: takes each new stable frame. */
-    void note(Vantage stable, boolean whole) {
+    void note(Vantage stable, boolean complete, boolean hasFreshCode) {
+        boolean whole = complete && !hasFreshCode;
+        fading = complete && hasFreshCode;
         lastWhole = whole && reader ? stable : lastWhole;
         kept = whole ? Vantage.NONE : lastWhole;
     }
@@ -42,6 +53,13 @@ final class LastCompleteFrame {
     /** Any thread: the frame that a read should take instead of the stable one, if there is one. */
     Vantage at(long nowMicros) {
         Vantage whole = kept;
-        return whole.vouchedAt() >= nowMicros - mostAgeMicros ? whole : Vantage.NONE;
+        return whole.vouchedAt() >= nowMicros - mostAgeMicros && !(fading && hasFaded(whole, nowMicros))
+                ? whole
+                : Vantage.NONE;
+    }
+
+    private boolean hasFaded(Vantage whole, long nowMicros) {
+        long fifth = Math.max(1, mostAgeMicros / FIFTHS);
+        return nowMicros - whole.vouchedAt() > fifth + ((nowMicros * SCATTER) >>> Integer.SIZE) % (3 * fifth);
     }
 }
