@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -114,11 +115,9 @@ final class Journal {
         relyingMarks.remove(log.markedAs());
     }
 
-    /** Returns a log that keeps an old file from being deleted, and that the caller is to sync. */
-    @Nullable
-    Segments sync() throws IOException {
+    void sync() throws IOException {
         if (round.isEmpty()) {
-            return null;
+            return;
         }
         Segments oldest = relying.firstEntry().getKey();
         long unneeded = relying.firstEntry().getValue();
@@ -129,12 +128,29 @@ final class Journal {
         round.clear();
         if (files.canDropThrough(unneeded)) {
             files.dropThrough(unneeded);
-        } else if (!oldest.isWrittenAlone()) {
-            return unneeded < files.newestStart() ? oldest : null;
-        } else if (files.count() > MOST_WAITING_FILES) {
+        } else if (oldest.isWrittenAlone() && files.count() > MOST_WAITING_FILES) {
             keep(oldest);
         }
-        return null;
+    }
+
+    /** A log that keeps an old file from being deleted, and that the caller is to sync. */
+    @Nullable
+    Segments overdue() {
+        Map.Entry<Segments, Long> oldest = relying.firstEntry();
+        return oldest != null && !oldest.getKey().isWrittenAlone() && oldest.getValue() < files.newestStart()
+                ? oldest.getKey()
+                : null;
+    }
+
+    /** Whether there is work that would slow a round's sync, and is better done just after it. */
+    boolean wantsUpkeep() {
+        return overdue() != null || (rounds > 0 && files.wantsPadding(segmentBytes));
+    }
+
+    void padIfDue() throws IOException {
+        if (files.wantsPadding(segmentBytes)) {
+            files.pad();
+        }
     }
 
     /** Hears that a log has been synced, or has failed. */

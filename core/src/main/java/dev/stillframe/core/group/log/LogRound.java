@@ -29,8 +29,11 @@ final class LogRound {
     /** Whichever thread takes it out has the round. */
     private final AtomicReference<@Nullable Visit> visiting = new AtomicReference<>();
 
-    /** @param first comes before the writes, and may use the journal */
-    LogRound(Journal journal, List<LogWrite> writes, long nowMicros, Segments.Step first) {
+    /**
+     * @param upkeep whether to end with the journal's upkeep, which then usually has the round to itself
+     * @param first comes before the writes, and may use the journal
+     */
+    LogRound(Journal journal, List<LogWrite> writes, long nowMicros, boolean upkeep, Segments.Step first) {
         this.journal = journal;
         this.writes = writes;
         steps.add(new Step(null, first));
@@ -46,9 +49,12 @@ final class LogRound {
                 add(write, write::append, () -> {});
             }
         }
-        steps.add(new Step(null, this::sync));
+        steps.add(new Step(null, journal::sync));
         for (LogWrite write : writes) {
             add(write, write::finish, () -> journal.checkDiskIfFailed(write.segments()));
+        }
+        if (upkeep) {
+            steps.add(new Step(null, this::keepUp));
         }
     }
 
@@ -96,8 +102,11 @@ final class LogRound {
     }
 
     /** One overdue log is synced in a round, so that no round waits for all of them. */
-    private void sync() throws IOException {
-        Segments overdue = journal.sync();
+    private void keepUp() throws IOException {
+        if (writes.isEmpty()) {
+            journal.padIfDue();
+        }
+        Segments overdue = journal.overdue();
         if (overdue != null) {
             steps.add(new Step(new Visit(overdue, null, overdue::syncAndNoteEnd), () -> journal.settled(overdue)));
         }

@@ -148,12 +148,25 @@ final class Segment implements Closeable {
         boolean small = unwritten.size() > 0 && unwritten.size() < MAX_PADDING_BYTES / 4;
         write();
         if (small && size > allocated) {
-            // The next syncs are cheaper if the file does not grow. Doubling keeps a short log small.
-            int padding = (int) Math.min(size, MAX_PADDING_BYTES);
-            file.write(size, ZEROS, 0, padding);
-            allocated = size + padding;
+            pad();
         }
         file.sync();
+    }
+
+    boolean isNearlyFull() {
+        return allocated - size < padding() / 2;
+    }
+
+    /** The next syncs are cheaper if the file does not grow. */
+    void pad() throws IOException {
+        allocated = Math.max(allocated, size);
+        file.write(allocated, ZEROS, 0, padding());
+        allocated += padding();
+    }
+
+    /** Doubling keeps a short log small. */
+    private int padding() {
+        return (int) Math.min(size, MAX_PADDING_BYTES);
     }
 
     /** Makes these batches of a segment durable in it, and puts back those that it has lost. */

@@ -200,6 +200,16 @@ final class Segments implements Closeable {
         newest.sync();
     }
 
+    /** Whether the next few batches would make the newest file grow, though it is not about to end. */
+    boolean wantsPadding(long segmentBytes) {
+        return newest.isNearlyFull() && newest.size() < segmentBytes;
+    }
+
+    void pad() throws IOException {
+        newest.pad();
+        newest.sync();
+    }
+
     /** For a log that is to do without the journal. */
     void syncAndNoteEnd() throws IOException {
         sync();

@@ -31,6 +31,10 @@ public final class SharedLogs {
     private @Nullable LogRound round;
     private Runnable afterRound = () -> {};
     private boolean workerIsBusy;
+
+    /** Whether the last round has left work that its writes did not have to wait for. */
+    private boolean upkeepDue;
+
     private LogRound.@Nullable Visit seen;
     private long seenAt;
     private long now;
@@ -66,7 +70,7 @@ public final class SharedLogs {
 
     /** Starts a round, unless one is under way or nothing has gathered. Call it at the end of each turn. */
     public void flush() {
-        if (round != null || (gathered.isEmpty() && leaving.isEmpty())) {
+        if (round != null || (gathered.isEmpty() && leaving.isEmpty() && !upkeepDue)) {
             return;
         }
         List<LogWrite> writes = take(gathered, write -> !write.segments().isWrittenAlone());
@@ -76,12 +80,12 @@ public final class SharedLogs {
         List<Leaving> left = take(
                 leaving,
                 each -> writtenAlone.stream().noneMatch(log -> log.disk().equals(each.replica())));
-        if (!writes.isEmpty() || !left.isEmpty()) {
+        if (!writes.isEmpty() || !left.isEmpty() || upkeepDue) {
             afterRound = () -> left.forEach(each -> {
                 slow.removeIf(log -> log.disk().equals(each.replica()));
                 each.done().run();
             });
-            run(new LogRound(journal, writes, now, () -> {
+            run(new LogRound(journal, writes, now, upkeepDue, () -> {
                 for (Leaving each : left) {
                     each.change().run();
                 }
@@ -129,6 +133,7 @@ public final class SharedLogs {
             workerIsBusy &= !usual;
             leftBehind.ifPresentOrElse(this::returned, () -> {
                 round = null;
+                upkeepDue = !running.writes().isEmpty() && journal.wantsUpkeep();
                 afterRound.run();
                 running.writes().forEach(write -> write.done().run());
             });

@@ -341,11 +341,34 @@ class JournalTest {
     void twelveLogsTakeLittleMoreThanOneSyncARoundAndTheJournalStaysShort() throws IOException {
         var node = new Machine(1, 12);
         node.segmentBytes = 64 << 10;
+        node.idleQuarters = 0;
         node.start();
         node.syncs = 0;
         node.work(2_000);
         assertThat(node.syncs).isBetween(1_900L, 2_400L);
         assertThat(Segment.list(node.own)).hasSizeLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void noWriteWaitsForAnotherSyncIfThereIsTimeBetweenRounds() throws IOException {
+        var node = new Machine(1, 12);
+        node.segmentBytes = 256 << 10;
+        node.idleQuarters = 0;
+        node.start();
+        node.work(20);
+
+        int slowRounds = 0;
+        for (int round = 0; round < 2_000; round++) {
+            node.writer.flush();
+            node.syncs = 0;
+            node.work(1);
+            slowRounds += node.syncs > 1 ? 1 : 0;
+        }
+
+        assertThat(Segment.list(node.own).getFirst())
+                .as("the journal's oldest file")
+                .isGreaterThan(4);
+        assertThat(slowRounds).as("only those that begin a file").isLessThan(10);
     }
 
     private static Machine busyUntilPowerFails(int seed) throws IOException {
@@ -387,6 +410,10 @@ class JournalTest {
         long segmentBytes = 600;
         long stepsLeft = Long.MAX_VALUE;
         long syncs;
+
+        /** How often the journal has time for its upkeep between two rounds. */
+        int idleQuarters = 2;
+
         Worker spare = AT_ONCE;
         SharedLogs writer;
         /** Runs inside a call to a replica's folder, as the node's other threads would while that lasts. */
@@ -436,6 +463,9 @@ class JournalTest {
                     }
                 }
                 writer.flush();
+                if (random.nextInt(4) < idleQuarters) {
+                    writer.flush();
+                }
             }
         }
 
