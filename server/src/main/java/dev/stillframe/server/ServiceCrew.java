@@ -20,7 +20,7 @@ final class ServiceCrew {
     static final long PATIENCE_NANOS = 2_500_000;
 
     /** The work that is worth a thread of its own. */
-    static final long SHARE_NANOS = 1_000_000;
+    static final long SHARE_NANOS = 400_000;
 
     /** One job, from its submission until it is heard of or dropped. */
     final class Task {

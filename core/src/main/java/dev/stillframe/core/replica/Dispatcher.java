@@ -31,6 +31,7 @@ import dev.stillframe.core.updates.submit.Redirect;
 import dev.stillframe.core.updates.submit.Settled;
 import java.util.EnumSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the batches that peers send, and hands each message to its protocol, or on toward the node that it is for. */
 final class Dispatcher {
@@ -56,8 +57,10 @@ final class Dispatcher {
     private final Protocols protocols;
     private final Rides rides;
     private final Lull lull;
+    private final @Nullable Stride stride;
 
-    Dispatcher(Node node, Protocols protocols, Lull lull) {
+    Dispatcher(Node node, Protocols protocols, Lull lull, @Nullable Stride stride) {
+        this.stride = stride;
         this.lull = lull;
         this.node = node;
         this.protocols = protocols;
@@ -140,10 +143,10 @@ final class Dispatcher {
                     protocols.control.receiveTransfer(from, in);
                     break;
                 }
-                if (protocols.voter == null) {
+                if (protocols.voter == null || stride == null) {
                     throw new MalformedException("a node with no vote takes no " + tag);
                 }
-                if (VoterDispatcher.dispatch(node, protocols.voter, from, tag, in)) {
+                if (VoterDispatcher.dispatch(node, protocols.voter, stride, from, tag, in)) {
                     node.timers().wakeAt(node.now());
                 }
                 return;

@@ -28,6 +28,7 @@ public final class HostedReplica {
     private boolean tasked = true;
 
     private boolean opening;
+    private boolean pressed;
     private long dueAt;
     private long roundAt = Long.MAX_VALUE;
     private long announcedTerm;
@@ -137,6 +138,15 @@ public final class HostedReplica {
     void beginRound() {
         roundAt = Long.MAX_VALUE;
         take(Replica::beginRound);
+    }
+
+    /** Returns whether its node should send what it has before any turn. */
+    boolean step() {
+        pressed = false;
+        if (dueAt == 0 && !tasked) {
+            guard(running -> pressed = running.step());
+        }
+        return pressed;
     }
 
     void turnIfDue(Host clock) {

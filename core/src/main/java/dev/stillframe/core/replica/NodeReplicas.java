@@ -46,7 +46,7 @@ public final class NodeReplicas {
     /** How far apart its leaders' estimates of the timekeepers' round trip may be, and still lead to one round. */
     private static final long ROUND_SPREAD_MICROS = 1_500;
 
-    private static final int JOURNAL_SEGMENT_UNITS = 4;
+    private static final int JOURNAL_SEGMENT_UNITS = 8;
     private static final long BUSY_LINK_MICROS = 100_000;
 
     /** A folder that hangs at a start may only be slow, so a rolling restart must wait this long for its replica. */
@@ -286,6 +286,7 @@ public final class NodeReplicas {
         late.turn();
         contacts.turn(now());
         shedding.turn(timers.load(), now(), held);
+        takeSteps();
         beginRoundIfDue();
         long dueAt = pass();
         for (int passes = 1; dueAt == 0 && passes < MOST_PASSES; passes++) {
@@ -306,6 +307,17 @@ public final class NodeReplicas {
         awake = false;
         long ownMicros = timers.untilNextTurn();
         return Math.max(0, health.nextTurnBy(Math.clamp(dueAt, now(), now() + ownMicros)) - now());
+    }
+
+    /** What the blocks wait for comes before any turn, and leaves at once if turns are to follow. */
+    private void takeSteps() {
+        boolean pressed = false;
+        for (HostedReplica life : held) {
+            pressed |= life.step();
+        }
+        if (pressed && held.size() > 1) {
+            bundles.flush();
+        }
     }
 
     /** The first leader that needs the timekeepers for its next block takes the others along, so that one round serves all. */

@@ -76,6 +76,7 @@ public final class Replica {
 
     private final @Nullable Voter voter;
     private final Lull lull;
+    private final @Nullable Stride stride;
     private final Dispatcher dispatcher;
 
     private @Nullable Runnable drained;
@@ -86,7 +87,8 @@ public final class Replica {
         this.protocols = new Protocols(node, recovery);
         this.voter = protocols.voter;
         this.lull = new Lull(node, protocols);
-        this.dispatcher = new Dispatcher(node, protocols, lull);
+        this.stride = voter == null ? null : new Stride(node, voter.replication, protocols.reads, lull);
+        this.dispatcher = new Dispatcher(node, protocols, lull, stride);
     }
 
     /** Writes a new group's first state to an empty disk. Any other empty disk belongs to a blank replica. */
@@ -417,7 +419,9 @@ public final class Replica {
     /** In place of {@link #turn}, if the only events since the last were batches and the log's writes. It takes none unless they call for one. */
     public long turnAfterBatches() {
         node.timers().refresh();
-        if (node.timers().wakesWithin(0) || !node.outbox().isEmpty()) {
+        if ((stride != null && stride.forgoStep())
+                || node.timers().wakesWithin(0)
+                || !node.outbox().isEmpty()) {
             return takeTurn();
         }
         if (voter != null && voter.rowServer.count() > 0) {
@@ -441,7 +445,13 @@ public final class Replica {
         if (proposer != null) {
             proposer.seals().beginRound();
         }
-        flushUnlessTurnIsDue();
+        Objects.requireNonNull(stride).finish(true);
+    }
+
+    /** See {@link Stride#step}. */
+    boolean step() {
+        node.timers().refresh();
+        return stride != null && stride.step();
     }
 
     /** Gives a held replica the load of its node's thread. */
@@ -461,24 +471,19 @@ public final class Replica {
 
     /** Hears that a write of its log has ended. */
     void logWritten() {
-        node.timers().refresh();
-        if (voter == null || voter.replication.takeWrite()) {
-            node.timers().wakeIn(0);
-        }
-        flushUnlessTurnIsDue();
+        stepOrTurn(Stride::written);
     }
 
     void serviceJobEnded() {
-        node.timers().refresh();
-        if (voter == null || voter.replication.takeJob()) {
-            node.timers().wakeIn(0);
-        }
-        flushUnlessTurnIsDue();
+        stepOrTurn(Stride::jobEnded);
     }
 
-    private void flushUnlessTurnIsDue() {
-        if (!node.timers().wakesWithin(0) && !node.outbox().hasOwn()) {
-            node.outbox().flush();
+    private void stepOrTurn(Consumer<Stride> step) {
+        node.timers().refresh();
+        if (stride == null) {
+            node.timers().wakeIn(0);
+        } else {
+            step.accept(stride);
         }
     }
 

@@ -122,6 +122,11 @@ final class Replication implements Raft.Events {
         return proposer;
     }
 
+    @Nullable
+    Certifier certifier() {
+        return certifier;
+    }
+
     /** Whether it may stop without leaving its group to an election. */
     boolean hasHandedOver() {
         return !raft.isLeader() || node.settings().isSoleVoter();
@@ -165,37 +170,11 @@ final class Replication implements Raft.Events {
     /** Returns whether the report calls for a turn. */
     boolean receive(int from, Report report) {
         return certifier != null
-                && (certifier.receive(node.topology().replicaOf(from), report)
-                        || raft.commitIndex() > ledger.certified().height());
+                && (certifier.receive(node.topology().replicaOf(from), report) || hasUncertifiedCommit());
     }
 
-    /**
-     * Returns whether the end of a write calls for a turn. A follower in stride only has to acknowledge it. A leader's own seldom
-     * commits anything, since it comes before its followers'.
-     */
-    boolean takeWrite() {
-        if (certifier == null && isInStride() && raft.joined()) {
-            node.timers().wakeIn(raft.turn());
-            report();
-            return false;
-        }
-        if (proposer == null || !horizon.isCrowded()) {
-            return true;
-        }
-        node.timers().wakeIn(raft.turn());
-        return proposer == null || raft.commitIndex() > ledger.certified().height();
-    }
-
-    /** Returns whether the end of a service job calls for a turn. In stride, the block's proposal or finding only has to leave. */
-    boolean takeJob() {
-        if (!isInStride()) {
-            return true;
-        }
-        if (proposer != null) {
-            return !(proposer.awaitsFinding() && awaitsTick());
-        }
-        reproducer.turn();
-        return false;
+    boolean hasUncertifiedCommit() {
+        return raft.commitIndex() > ledger.certified().height();
     }
 
     /** Whether work for the next block can wait: in a crowd, this tick has had its block, and the next will have a turn. */
@@ -276,9 +255,18 @@ final class Replication implements Raft.Events {
         }
     }
 
+    private boolean mayCut() {
+        return applier.hasState() && clockPoll.isSure() && !missing.holdsBackLeader(true);
+    }
+
+    /** Whether a turn would find no reason for this leader to stop. */
+    boolean mayLead() {
+        return mayCut() && leaders.term(node.group()) <= raft.term();
+    }
+
     /** The second half: proposes, replicates, and tells the others. */
     void emit() {
-        if (proposer != null && applier.hasState() && clockPoll.isSure() && !missing.holdsBackLeader(true)) {
+        if (proposer != null && mayCut()) {
             proposer.cut();
         }
         node.timers().chores().run(this::keepHouse);
@@ -322,7 +310,7 @@ final class Replication implements Raft.Events {
         clockSearch.ask(raft.isLeader());
     }
 
-    private void report() {
+    void report() {
         if (raft.leader() >= 0) {
             reporter.report(node.sibling(raft.leader()), raft.term(), raft.lastIndex(), raft.joined());
             horizon.tellFormerSeals(node.sibling(raft.leader()));
@@ -420,7 +408,7 @@ final class Replication implements Raft.Events {
         reproducer.reset();
     }
 
-    private void certify() {
+    void certify() {
         if (applier.isRebuilding()) {
             return;
         }

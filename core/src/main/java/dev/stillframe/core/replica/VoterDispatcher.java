@@ -36,10 +36,21 @@ final class VoterDispatcher {
     private VoterDispatcher() {}
 
     /** Returns whether the message calls for a turn. Most of those that a busy leader gets decide nothing by themselves. */
-    static boolean dispatch(Node node, Voter voter, int from, Tag tag, Decoder in) {
+    static boolean dispatch(Node node, Voter voter, Stride stride, int from, Tag tag, Decoder in) {
         Replication replication = voter.replication;
         return switch (tag) {
-            case RAFT -> replication.raft.receive(node.topology().replicaOf(from), in);
+            case RAFT ->
+                replication.raft.receive(node.topology().replicaOf(from), in)
+                        && (replication.certifier() != null || stride.heard());
+            case PULSE ->
+                replication.reporter.receive(Pulse.read(in)) || replication.certifier() != null || stride.heard();
+            case FINDING -> {
+                Proposer proposer = replication.proposer();
+                if (proposer != null) {
+                    proposer.receive(node.topology().replicaOf(from), Finding.read(in));
+                }
+                yield proposer == null || stride.heard();
+            }
             case REPORT -> replication.receive(from, Report.read(in));
             case FETCH -> voter.rowServer.fetch(from, Fetch.read(in));
             default -> {
@@ -55,17 +66,11 @@ final class VoterDispatcher {
         Proposer proposer = replication.proposer();
         switch (tag) {
             case TRANSFER -> replication.applier.receiveTransfer(from, in);
-            case PULSE -> replication.reporter.receive(Pulse.read(in));
             case ASK -> replication.receive(from, Ask.read(in, topology));
             case PROPOSAL -> replication.reproducer.receive(from, Proposal.read(in));
             case MISSED_ROWS -> replication.foresight.receive(MissedRows.read(in));
             case SHORTAGE -> replication.room.receive(from, DiskRoom.Shortage.read(in));
             case GIVE_WAY -> node.precedence().giveWay(node.group(), node.now());
-            case FINDING -> {
-                if (proposer != null) {
-                    proposer.receive(topology.replicaOf(from), Finding.read(in));
-                }
-            }
             case SUBSCRIBE -> voter.feedServer.receive(from, Subscribe.read(in));
             case ASK_EXPORT -> voter.exportServer.receive(from, AskExport.read(in));
             case ASK_AMENDMENTS -> voter.exportServer.lentPages().receive(from, AskAmendments.read(in));

@@ -23,6 +23,13 @@ final class LockStepBugs {
                     "LockStepTest",
                     ONCE),
             bug(
+                    "the tick stays shorter than a round",
+                    "updates/propose/Crowding",
+                    "beyondLeast.lasts(node.now())",
+                    "false",
+                    "LockStepTest",
+                    "theTickFollowsARoundThatOutlastsIt"),
+            bug(
                     "borrowed room for keys is lent again",
                     "base/cluster/Memory",
                     "Math.min(shareBytes - keyBytes, Math.max(0, freeBytes))",

@@ -30,12 +30,12 @@ class LockStepTest {
     /** Each group gets about one update in a tick, so a third of the blocks are empty, and many updates just miss their round. */
     @Test
     void aFollowerInTheQuorumAnswersAboutOnceInATick() {
-        play(7_000);
+        play(7_000, 1_000);
         Machine follower = stage.cluster.machine(2).holder();
         Traffic before = follower.traffic();
         long height = height();
 
-        List<Stage.Reply> updates = play(1_000);
+        List<Stage.Reply> updates = play(1_000, 1_000);
 
         long ticks = height() - height;
         assertThat(ticks).isGreaterThan(100);
@@ -43,16 +43,30 @@ class LockStepTest {
         assertThat(updates).map(reply -> stage.await(reply).code()).containsOnly("ok");
     }
 
+    @Test
+    void theTickFollowsARoundThatOutlastsIt() {
+        for (int node = 0; node < 5; node++) {
+            stage.cluster.machine(node).holder().drive().slowBy(3_500);
+        }
+        play(12_000, 500);
+        long height = height();
+
+        List<Stage.Reply> updates = play(2_000, 500);
+
+        assertThat(height() - height).as("blocks in a second").isBetween(125L, 140L);
+        assertThat(updates).map(reply -> stage.await(reply).code()).containsOnly("ok");
+    }
+
     private long height() {
         return stage.cluster.awaitLeader(0).replica().status().height();
     }
 
-    private List<Stage.Reply> play(int millis) {
+    private List<Stage.Reply> play(int count, int apartMicros) {
         List<Stage.Reply> updates = new ArrayList<>();
         int door = stage.cluster.topology().readers().getFirst();
-        for (int passed = 0; passed < millis; passed++) {
+        for (int i = 0; i < count; i++) {
             updates.add(stage.startUpdate(door, "box.mark", random.nextInt(1000), null));
-            stage.cluster.timeline().runFor(random.nextInt(500, 1_500));
+            stage.cluster.timeline().runFor(random.nextInt(apartMicros / 2, apartMicros * 3 / 2));
         }
         return updates;
     }

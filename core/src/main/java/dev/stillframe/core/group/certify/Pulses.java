@@ -185,7 +185,9 @@ final class Pulses {
             return;
         }
         askedRoundAt = horizon.echoRoundAt();
-        askAllAt = all ? Long.MAX_VALUE : Math.min(askAllAt, node.now() + ECHO_MICROS);
+        // A thread that has a whole node's round to do is slow to echo, and to wake three more nodes would not help it.
+        long patienceMicros = Math.max(ECHO_MICROS, horizon.isInLockStep() ? 2 * horizon.blockIntervalMicros() : 0);
+        askAllAt = all ? Long.MAX_VALUE : Math.min(askAllAt, node.now() + patienceMicros);
         node.timers().wakeAt(askAllAt);
         for (int left = (all ? node.topology().voting() : node.topology().majority()) - 1; left > 0; left--) {
             Follower best = null;

@@ -33,7 +33,8 @@ public final class Reporter {
         this.start = node.host().random().nextLong();
     }
 
-    public void receive(Pulse pulse) {
+    /** Returns whether somebody waits for its echo, or for the height that it certifies. */
+    public boolean receive(Pulse pulse) {
         if (newest != null && pulse.term() > newest.term()) {
             // A forced election may have lost these heights, and they would keep out every mark of the new history
             // below them.
@@ -59,6 +60,7 @@ public final class Reporter {
             }
             waiting.add(pulse.certified());
         }
+        return echoOwed || (horizon.isEager() && !waiting.isEmpty());
     }
 
     /** Certifies each height that the leader has named and this replica has computed alike. */

@@ -150,6 +150,11 @@ public final class Inquiries {
         this.reads = reads;
     }
 
+    /** Whether any question that has yet to be sent is about a frame up to this one. */
+    public boolean hasUnsentUpTo(long frame) {
+        return gathered.stream().anyMatch(asked -> asked.terms.frame() <= frame);
+    }
+
     /**
      * {@code done} is called in a later turn, by the deadline. What the call spent has then been taken from the budget.
      * Questions in a row that share a budget go together.

@@ -10,7 +10,9 @@ public enum Crowd {
     NONE,
     /** Only a quorum gets each block at once, and groups seal ahead. Blocks are as frequent as ever. */
     THIN,
-    /** Blocks also come at half the crowded interval. */
+    /** Blocks also come at three eighths of the crowded interval, since a shared node's round for all its groups takes about that long. */
+    BUSY,
+    /** They come at half of it. */
     MEDIUM,
     /** They come at the whole of it. */
     DENSE,

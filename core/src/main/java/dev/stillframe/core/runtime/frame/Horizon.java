@@ -188,6 +188,7 @@ public final class Horizon {
                 node.settings().blockIntervalMicros(),
                 switch (crowd()) {
                     case NONE, THIN -> 0;
+                    case BUSY -> crowded * 3 / 8;
                     case MEDIUM -> crowded / 2;
                     case DENSE -> crowded;
                     case JAMMED -> 2 * crowded;

@@ -187,7 +187,7 @@ public final class Register {
     }
 
     /** Call it before the turn's batches leave. */
-    void turn() {
+    public void turn() {
         if (!open.isEmpty()) {
             open.entrySet().removeIf(each -> isOver(each.getKey(), each.getValue()));
         }

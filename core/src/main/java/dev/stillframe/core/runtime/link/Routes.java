@@ -53,7 +53,7 @@ public final class Routes {
 
     /** The way for a message that is about to be sent to a replica. */
     public Route to(int node) {
-        if (node == settings.self() || !settings.topology().hasNode(node)) {
+        if (!settings.topology().hasNode(node) || isInThisProcess(node)) {
             return Route.direct(node);
         }
         long now = host.monotonicMicros();
@@ -74,9 +74,7 @@ public final class Routes {
      * echo of a probe that went behind it. Otherwise copies fill a slow link faster than it empties.
      */
     public boolean mayRepeat(int node, long bytes, long sentAt) {
-        if (bytes < LARGE_BYTES
-                || node == settings.self()
-                || !settings.topology().hasNode(node)) {
+        if (bytes < LARGE_BYTES || !settings.topology().hasNode(node) || isInThisProcess(node)) {
             return true;
         }
         Way way = ways.computeIfAbsent(node, _ -> new Way(node, sentAt));
@@ -86,6 +84,10 @@ public final class Routes {
         way.probeAt = Math.min(way.probeAt, way.probedAt + PROBE_MICROS);
         var _ = to(node);
         return false;
+    }
+
+    private boolean isInThisProcess(int node) {
+        return settings.topology().holderOf(node) == settings.topology().holderOf(settings.self());
     }
 
     /** Hears that bytes have come straight from a node. */

@@ -26,9 +26,19 @@ public final class Chores {
         wanted = true;
     }
 
+    /** Whether an event has called for them. */
+    public boolean areWanted() {
+        return wanted;
+    }
+
+    /** Whether a turn that began now would have them. */
+    public boolean areDue() {
+        return wanted || timers.now() >= Math.min(askedAt, ranAt + PERIOD_MICROS);
+    }
+
     /** Decides whether this turn has them. */
     public void beginTurn(boolean mayWait) {
-        due = wanted || !mayWait || timers.now() >= Math.min(askedAt, ranAt + PERIOD_MICROS);
+        due = !mayWait || areDue();
         wanted = false;
         if (due) {
             ranAt = timers.now();

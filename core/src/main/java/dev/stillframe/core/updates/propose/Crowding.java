@@ -12,7 +12,7 @@ import dev.stillframe.core.runtime.node.Node;
  *
  * <p>A dense crowd gets half the longest interval while its blocks are certified within that time. Otherwise the machines are busy or
  * far apart, and the longest one saves much for a small part of the wait. Shared nodes send and sync once for all their groups, so they
- * get half as much in either case, for as long as {@link Strain} allows.
+ * get an interval about as long as their round, for as long as {@link Strain} allows. A shorter one would only put each round behind the last.
  */
 final class Crowding {
     private static final long WINDOW_MICROS = 500_000;
@@ -52,6 +52,7 @@ final class Crowding {
     private int arrivalsBefore;
     private long aloneUntil;
     private long lastSeal;
+    private final Slowness beyondLeast = new Slowness();
     private final Slowness beyondHalf = new Slowness();
     private final Slowness beyondWhole = new Slowness();
 
@@ -90,6 +91,7 @@ final class Crowding {
     /** Hears of an update, and whether another is under way in this group, or in any. */
     void arrived(boolean overlapsHere, boolean overlapsAnywhere) {
         if (node.now() >= windowEndsAt) {
+            beyondLeast.endWindow(node.now());
             beyondHalf.endWindow(node.now());
             beyondWhole.endWindow(node.now());
             decide();
@@ -115,6 +117,7 @@ final class Crowding {
             long tookMicros = node.clock().now() - stamp;
             long longest = node.limits().micros(Limit.CROWDED_BLOCK_INTERVAL_MS);
             if (tookMicros < Math.max(HOPELESS_MICROS, 2 * longest)) {
+                beyondLeast.count(tookMicros > node.settings().blockIntervalMicros());
                 beyondHalf.count(tookMicros > longest / 2);
                 beyondWhole.count(tookMicros > longest);
             }
@@ -145,13 +148,16 @@ final class Crowding {
         // In a larger cluster each round costs more, and this group has a smaller share of the updates.
         double size = Math.max(1, groups / USUAL_GROUPS);
         double density = perSecond * size * size / (DENSE_MULTIPLE * threshold);
-        if (beyondWhole.lasts(node.now()) || (density >= 1 && groups > MOST_ALIKE)) {
+        if (beyondWhole.lasts(node.now())) {
             return Crowd.DENSE;
         }
-        boolean slow = beyondHalf.lasts(node.now());
-        if (node.topology().isHeld(node.self()) && groups <= MOST_ALIKE) {
-            return density >= 0.5 && slow ? Crowd.MEDIUM : Crowd.THIN;
+        if (density < 0.5) {
+            return Crowd.THIN;
         }
-        return density >= 1 && slow ? Crowd.DENSE : density >= 0.5 ? Crowd.MEDIUM : Crowd.THIN;
+        boolean slow = beyondHalf.lasts(node.now()) || groups > MOST_ALIKE;
+        if (node.topology().isHeld(node.self())) {
+            return slow ? Crowd.MEDIUM : beyondLeast.lasts(node.now()) ? Crowd.BUSY : Crowd.THIN;
+        }
+        return density >= 1 && slow ? Crowd.DENSE : Crowd.MEDIUM;
     }
 }

@@ -462,8 +462,14 @@ public final class Proposer {
         node.timers().wakeIn(0);
     }
 
-    /** Acts on what has been certified and sealed, and says when the next block may be due. */
-    public void settle() {
+    /** Logs the blocks that have been reproduced, and returns whether that is all of them. */
+    public boolean logAllReproduced() {
+        pipeline.advance();
+        return pipeline.size() == 0;
+    }
+
+    /** Sends the replies that may go. */
+    public void answer() {
         long ownSeal = ledger.certified().stamp();
         if (!TimelineHistory.isGivenBy(leading.courier().run(), historyName)) {
             historyName = TimelineHistory.nameOf(ledger.certified().state());
@@ -472,6 +478,12 @@ public final class Proposer {
         crowding.sealed(ownSeal);
         leading.seals().certified(ownSeal);
         leading.replies().turn(leading.seals(), ownSeal);
+    }
+
+    /** Acts on what has been certified and sealed, and says when the next block may be due. */
+    public void settle() {
+        long ownSeal = ledger.certified().stamp();
+        answer();
         leading.seals().turn();
         leading.acknowledgements().turn(ownSeal);
         leading.loads().turn();

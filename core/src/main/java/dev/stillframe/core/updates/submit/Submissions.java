@@ -333,6 +333,12 @@ public final class Submissions {
         long interval = horizon.blockIntervalMicros();
         boolean gathers = horizon.isCrowded() && deadlineAt - node.now() > 4 * interval;
         long untilTick = interval - node.clock().now() % interval;
+        if (gathers && horizon.crowd() == Crowd.BUSY && interval < LEAST_GATHERING_MICROS) {
+            // No update misses a tick by this, since all go at once while the leader's round may be beginning.
+            return untilTick > interval / 3
+                    ? untilTick - interval / 3
+                    : untilTick > interval / 16 ? 0 : untilTick + interval * 2 / 3;
+        }
         // Those that just missed the first batch go in a second. Any later would likely miss the tick too.
         long first = interval / 4;
         long lead = untilTick >= first ? first : untilTick >= first / 2 ? first / 2 : first - interval;
