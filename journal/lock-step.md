@@ -56,7 +56,21 @@ The journal's own upkeep, which is growing its file and syncing a log so that an
 
 ## Measured
 
-MEASURED
+    ./stillframe bench workloads/peak.toml --groups 12 --replicas 7 --readers 2 --readers-apart --tls --scale 0.1 --rate 60000 --warmup 50 --seconds 17
+
+These are single runs on a quiet AMD EPYC machine of 32 cores, and no page was wrong. They had the crew, the shared round and the log's gathering, but steps only for jobs and writes, and neither early
+replies nor the later upkeep. Counters in the nodes cost some 20 thousandths of a core. The tick was fixed from outside.
+
+| With a tick of 7.5 ms | Voters' cores | A login's median, ms | Memory, GiB |
+|---|--:|--:|--:|
+| A `service` thread for each 1 ms of work | 3.29 | 15.0 | 20 |
+| **One for each 0.4 ms** | 3.32 | 14.1 | 20 |
+| The JDK's own inlining, with 1 ms. Its compilers were still busy | 3.35 | 14.3 | 21 |
+| G1 with 192 MB young, with 1 ms. Its heaps had no target, so the memory is not comparable | 2.88 | 14.5 | 33 |
+
+A first run with the default tick of the time had six elections, and went to 10 ms: 3.94 cores and 20.7 ms.
+
+With `updates.toml --rate 200000` and default limits, the same build served 20,000 updates a second with a p99 of 58 ms, in 6.9 cores, and passed. Its leads had spread over two nodes.
 
 ## Not built
 

@@ -207,7 +207,7 @@ final class Segments implements Closeable {
 
     void pad() throws IOException {
         newest.pad();
-        newest.sync();
+        sync();
     }
 
     /** For a log that is to do without the journal. */
