@@ -54,6 +54,7 @@ public abstract class Codec extends Part {
     private Copying copying = Copying.NEVER;
     private @Nullable Shortcuts shortcuts;
     private @Nullable FlatReader flatReader;
+    private @Nullable Packing packing;
     private volatile @Nullable KeyCodec key;
 
     Codec(Class<?> declared, String kind) {
@@ -157,6 +158,16 @@ public abstract class Codec extends Part {
         if (known == null) {
             known = new FlatReader(shortcuts(), new FlatBodies().of(this));
             flatReader = known;
+        }
+        return known;
+    }
+
+    /** As {@link #flatReader}. */
+    public final Packing packing() {
+        Packing known = packing;
+        if (known == null) {
+            known = new Packing(this, flatReader(), UnpackerGenerator.bodyOf(this));
+            packing = known;
         }
         return known;
     }

@@ -3,6 +3,7 @@ package dev.stillframe.core.reads.chain;
 import dev.stillframe.core.app.ServiceMethod;
 import dev.stillframe.core.codec.Template;
 import java.lang.invoke.MethodHandles;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One read's own code for being called: a copy of {@link MethodTemplate}. */
@@ -25,11 +26,14 @@ abstract class CompiledMethod {
         return method.entry().compiled instanceof CompiledMethod known ? known : compile(method);
     }
 
-    /** Threads that race here make copies that do the same, and have no state. */
+    /** A second copy would do the same, but the JIT would have to compile both, and could no longer tell which one a call reaches. */
     private static CompiledMethod compile(ServiceMethod method) {
-        CompiledMethod copy = TEMPLATE.copyFor(method);
-        method.entry().compiled = copy;
-        return copy;
+        synchronized (TEMPLATE) {
+            if (!(method.entry().compiled instanceof CompiledMethod)) {
+                method.entry().compiled = TEMPLATE.copyFor(method);
+            }
+            return (CompiledMethod) Objects.requireNonNull(method.entry().compiled);
+        }
     }
 
     /** Picks the shard, admits the argument, and makes the call. */

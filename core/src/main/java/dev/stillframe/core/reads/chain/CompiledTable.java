@@ -5,6 +5,7 @@ import dev.stillframe.core.app.TableType;
 import dev.stillframe.core.codec.Template;
 import dev.stillframe.core.reads.store.TableHandle;
 import java.lang.invoke.MethodHandles;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One table's own code for being read: a copy of {@link TableTemplate}. */
@@ -18,9 +19,12 @@ abstract class CompiledTable {
     }
 
     private static CompiledTable compile(TableType table) {
-        CompiledTable copy = TEMPLATE.copyFor(table);
-        table.compiled = copy;
-        return copy;
+        synchronized (TEMPLATE) {
+            if (!(table.compiled instanceof CompiledTable)) {
+                table.compiled = TEMPLATE.copyFor(table);
+            }
+            return (CompiledTable) Objects.requireNonNull(table.compiled);
+        }
     }
 
     /** A row's value, or null if there is none. */

@@ -23,6 +23,7 @@ final class MethodTemplate extends CompiledMethod {
             && Number.class.isAssignableFrom(SHARD_KEY.asValue().shortcuts().type());
     private static final Shortcuts ARGUMENT = METHOD.argument().shortcuts();
     private static final Shortcuts RESULT = METHOD.result().shortcuts();
+
     private static final boolean SHARES_ARGUMENT = METHOD.argument().isAlwaysShareable();
 
     MethodTemplate() {
@@ -81,7 +82,7 @@ final class MethodTemplate extends CompiledMethod {
     @Override
     @Nullable
     Object readResult(byte[] bytes, int offset, int length) {
-        return METHOD.result().flatReader().fromBytes(bytes, offset, length);
+        return METHOD.result().packing().read(bytes, offset, length);
     }
 
     @Override

@@ -323,7 +323,7 @@ final class Reuser {
             // Its callees have had the buffer since.
             key.set(callee.resultPrefix, argument);
             KeptResult.begin(entry, reusable.scopeOf(byNumber), key, freshness, own, dependencies, marks);
-            callee.method().result().writeAdmitted(result, entry);
+            callee.method().result().packing().write(result, entry);
             keep(reusable, key.hash(), entry, true);
         }
         return result;
