@@ -134,9 +134,12 @@ public final class FieldPath {
             }
             at = FlatReader.bodyStart(bytes, at);
             end = Math.min(end, at + size);
-            at = seek(bytes, at, end, fields[i].tag());
-            if (at < 0) {
-                return NO_NUMBER;
+            while (at < end && Fields.headAt(bytes, at) >>> Byte.SIZE != fields[i].tag()) {
+                size = FlatReader.bodyLength(bytes, at + Component.TAG_BYTES);
+                if (size < -1) {
+                    return NO_NUMBER;
+                }
+                at = FlatReader.bodyStart(bytes, at + Component.TAG_BYTES) + Math.max(size, 0);
             }
             if (at >= end) {
                 return i == fields.length - 1 && leaf.value.isPrimitive() ? 0 : NO_NUMBER;
@@ -145,26 +148,6 @@ public final class FieldPath {
         }
         int size = bytes[at] - 1;
         return size >= 0 && size <= Long.BYTES ? FlatReader.numberAt(bytes, at + 1, size) : NO_NUMBER;
-    }
-
-    /** Where the field with a tag starts, or the end or beyond if there is none. Negative after a field that is too long for this. */
-    private static int seek(byte[] bytes, int start, int end, int tag) {
-        int at = start;
-        while (at < end) {
-            long word = FlatReader.wordAt(bytes, at);
-            if (word >>> (Long.SIZE - Byte.SIZE * Component.TAG_BYTES) == tag) {
-                break;
-            }
-            int head = (byte) (word >>> Integer.SIZE);
-            if (head >= 0) {
-                at += Component.TAG_BYTES + Math.max(head, 1);
-            } else if ((head = FlatShape.longHeadIn(word)) >= 0) {
-                at += Component.TAG_BYTES + 1 + head;
-            } else {
-                return -1;
-            }
-        }
-        return at;
     }
 
     /** Moves from the start of a record to that of one of its fields, and returns false if it has none such. */

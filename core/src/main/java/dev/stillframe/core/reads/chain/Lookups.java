@@ -167,10 +167,10 @@ final class Lookups implements Guesser.Rows {
     }
 
     @Override
-    public int expect(TableHandle[] tables, int[] shards, long[] words, int from, int end) {
-        int stop = cursor == null ? from : cursor.expect(tables, shards, words, from, end, frame);
-        rowsExpected += cursor == null ? 0 : cursor.takeNamedCount();
-        return stop;
+    public boolean expect(TableHandle table, long word) {
+        boolean expected = cursor != null && cursor.expect(table, word, frame);
+        rowsExpected += expected ? 1 : 0;
+        return expected;
     }
 
     @Override

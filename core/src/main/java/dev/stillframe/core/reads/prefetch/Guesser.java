@@ -1,6 +1,5 @@
 package dev.stillframe.core.reads.prefetch;
 
-import dev.stillframe.core.app.ServiceType;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.codec.KeyWord;
@@ -25,12 +24,9 @@ public final class Guesser {
             return null;
         }
 
-        /**
-         * A quicker {@link #expect} for the rows from one place on, by their {@link KeyWord}s and their shards' tables. It skips negative
-         * words, and returns the first place whose row must be named by its bytes, or else the end.
-         */
-        default int expect(TableHandle[] tables, int[] shards, long[] words, int from, int end) {
-            return from;
+        /** A quicker {@link #expect}. Returns false if the row must be named by its bytes. */
+        default boolean expect(TableHandle table, long word) {
+            return false;
         }
 
         /** Names a kept result. */
@@ -79,8 +75,9 @@ public final class Guesser {
         for (Plan.Guess[] level : plan.levels) {
             for (Plan.Guess guess : level) {
                 TableHandle[] tables = handlesOf(guess, call);
-                locate(guess, calls, tables.length, 0);
-                TableHandle table = words[0] == ClueValues.UNKNOWN ? null : tables[shards[0]];
+                TableHandle table = wordOf(guess, 0, 1) == ClueValues.UNKNOWN
+                        ? null
+                        : tables[shardOf(guess, calls, 0, tables.length)];
                 boolean named = table != null && writeKey(guess, table, 0, 1);
                 Decoder row = table != null && named ? rows.peek(table.group(), key) : null;
                 for (int clue : guess.yields()) {
@@ -104,60 +101,28 @@ public final class Guesser {
         }
     }
 
-    /** Works out {@link #words} and {@link #shards} for one guess, from {@code first} on. Each loop is small enough to stay in registers. */
-    private void locate(Plan.Guess guess, Invocation[] calls, int shardCount, int first) {
-        int count = calls.length;
-        int[] parts = guess.key();
-        boolean byKeyAlone = guess.shard() == Plan.NO_CLUE || guess.shard() == parts[0];
-        if (parts.length == 1 && byKeyAlone) {
-            takeWords(parts, values.words, parts[0] * count, count, first);
-        } else {
-            joinParts(guess, count, first);
-            takeWords(parts, words, first, count, first);
-        }
-        if (guess.shard() != Plan.NO_CLUE && shardCount > 1) {
-            pickByKey(guess.service(), shardCount, guess.shard() * count, count, first);
-            return;
-        }
-        for (int call = 0; call < count; call++) {
-            int index = guess.index() == Plan.OWN_SHARD ? calls[call].shard().index() : guess.index();
-            // The service may have had more shards when this was learnt.
-            shards[first + call] = Math.min(index, shardCount - 1);
-        }
-    }
-
-    private void joinParts(Plan.Guess guess, int count, int first) {
+    /** The {@link KeyWord} of a guess's key for one call, or {@link ClueValues#UNKNOWN} if a clue is missing. */
+    private long wordOf(Plan.Guess guess, int call, int count) {
         int[] parts = guess.key();
         long[] clues = values.words;
-        for (int call = 0; call < count; call++) {
-            boolean lacksShard =
-                    guess.shard() != Plan.NO_CLUE && clues[guess.shard() * count + call] == ClueValues.UNKNOWN;
-            long word = lacksShard ? ClueValues.UNKNOWN : clues[parts[0] * count + call];
-            for (int part = 1; part < parts.length; part++) {
-                long next = clues[parts[part] * count + call];
-                word = (word | next) == ClueValues.UNKNOWN ? ClueValues.UNKNOWN : KeyWord.concat(word, next);
-            }
-            words[first + call] = word;
+        long word = clues[parts[0] * count + call];
+        for (int part = 1; part < parts.length; part++) {
+            long next = clues[parts[part] * count + call];
+            word = (word | next) == ClueValues.UNKNOWN ? ClueValues.UNKNOWN : KeyWord.concat(word, next);
         }
+        boolean byOtherClue = guess.shard() != Plan.NO_CLUE && guess.shard() != parts[0];
+        return byOtherClue && clues[guess.shard() * count + call] == ClueValues.UNKNOWN ? ClueValues.UNKNOWN : word;
     }
 
-    private void takeWords(int[] parts, long[] keys, int from, int count, int first) {
-        long[] located = words;
-        long last = ClueValues.UNKNOWN;
-        for (int call = 0; call < count; call++) {
-            long word = keys[from + call];
-            boolean repeated = word == last && word >= 0 && (word != KeyWord.NONE || repeats(parts, call, count));
-            located[first + call] = repeated ? REPEATED : word;
-            last = word;
+    private int shardOf(Plan.Guess guess, Invocation[] calls, int call, int shardCount) {
+        if (shardCount == 1) {
+            return 0;
         }
-    }
-
-    private void pickByKey(ServiceType service, int shardCount, int from, int count, int first) {
-        long[] hashes = values.shardHashes;
-        int[] picked = shards;
-        for (int call = 0; call < count; call++) {
-            picked[first + call] = service.shardOf(hashes[from + call], shardCount);
+        if (guess.shard() != Plan.NO_CLUE) {
+            return guess.service().shardOf(values.shardHashes[guess.shard() * calls.length + call], shardCount);
         }
+        // The service may have had more shards when this was learnt.
+        return Math.min(guess.index() == Plan.OWN_SHARD ? calls[call].shard().index() : guess.index(), shardCount - 1);
     }
 
     /** For a key that has no word. */
@@ -172,21 +137,24 @@ public final class Guesser {
 
     private void expect(Plan.Guess guess, Invocation[] calls, int first, Rows rows) {
         TableHandle[] tables = handlesOf(guess, calls[0]);
-        locate(guess, calls, tables.length, first);
-        int end = first + calls.length;
         boolean ofResults = guess.sought() instanceof Sought.Results;
-        for (int at = first; at < end; at++) {
-            if (!ofResults && !guess.scans() && (at = rows.expect(tables, shards, words, at, end)) == end) {
-                return;
-            }
-            if (words[at] < 0) {
+        long last = ClueValues.UNKNOWN;
+        // Lists are short, so one loop does it all.
+        for (int call = 0; call < calls.length; call++) {
+            long word = wordOf(guess, call, calls.length);
+            if (word < 0 || (word == last && (word != KeyWord.NONE || repeats(guess.key(), call, calls.length)))) {
+                words[first + call] = word < 0 ? word : REPEATED;
+                last = word;
                 continue;
             }
-            TableHandle table = tables[shards[at]];
-            if (ofResults && (words[at] != KeyWord.NONE || guess.endsOpen())) {
-                rows.expectResult(table.id(), words[at], guess.endsOpen());
-            } else {
-                expectByBytes(guess, table, at - first, calls.length, rows);
+            last = word;
+            words[first + call] = word;
+            shards[first + call] = shardOf(guess, calls, call, tables.length);
+            TableHandle table = tables[shards[first + call]];
+            if (ofResults && (word != KeyWord.NONE || guess.endsOpen())) {
+                rows.expectResult(table.id(), word, guess.endsOpen());
+            } else if (word == KeyWord.NONE || guess.scans() || !rows.expect(table, word)) {
+                expectByBytes(guess, table, call, calls.length, rows);
             }
         }
     }

@@ -183,27 +183,13 @@ public final class Cursor {
         }
     }
 
-    /**
-     * The same for the rows from one place on, by their {@link KeyWord}s and the places of their tables. It skips negative words, and
-     * returns the first place whose row must be named by its bytes, or else the end.
-     */
-    public int expect(TableHandle[] tables, int[] places, long[] words, int from, int end, long frame) {
-        int at = hashes.expect(tables, places, words, from, end, frame);
-        while (at < end && words[at] != KeyWord.NONE && open(tables[places[at]], frame) != null) {
-            int next = hashes.expect(tables, places, words, at, end, frame);
-            if (next == at) {
-                break;
-            }
-            at = next;
+    /** The same by a {@link KeyWord}. Returns false if the row must be named by its bytes. */
+    public boolean expect(TableHandle table, long keyWord, long frame) {
+        if ((!table.serves(frame, cells.drops()) && open(table, frame) == null) || table.partial) {
+            return false;
         }
-        return at;
-    }
-
-    /** How many rows have been named by their words since this was last called. */
-    public int takeNamedCount() {
-        int count = hashes.named;
-        hashes.named = 0;
-        return count;
+        hashes.expect(table, keyWord);
+        return true;
     }
 
     /** Names the key at which a scan is likely to start soon. */

@@ -24,9 +24,6 @@ final class HashReader {
     private final int[] forms = new int[MOST_EXPECTED];
     private int pointing;
 
-    /** Counts the rows that are expected by their words. */
-    int named;
-
     private boolean inLeaf;
 
     HashReader(Cells cells, Leaf leaf, Lines lines) {
@@ -121,21 +118,8 @@ final class HashReader {
         expect(index.addressOf(index.homeOf(form, word)), index.hasPointers, form, word);
     }
 
-    /** As {@link Cursor#expect(TableHandle[], int[], long[], int, int, long)}, but it stops at a handle that is out of date too. */
-    int expect(TableHandle[] tables, int[] places, long[] keyWords, int from, int end, long frame) {
-        int drops = cells.drops();
-        for (int at = from; at < end; at++) {
-            long word = keyWords[at];
-            if (word >= 0) {
-                TableHandle table = tables[places[at]];
-                if (word == KeyWord.NONE || table.partial || !table.serves(frame, drops)) {
-                    return at;
-                }
-                expect(table.homeOf(word), table.hasPointers, BY_KEY_WORD, word);
-                named++;
-            }
-        }
-        return end;
+    void expect(TableHandle table, long keyWord) {
+        expect(table.homeOf(keyWord), table.hasPointers, BY_KEY_WORD, keyWord);
     }
 
     private void expect(long address, boolean mayPoint, int form, long word) {
