@@ -77,6 +77,13 @@ final class CompiledBugs {
                     "code.push(level);",
                     "code.push(0);"),
             inCodec(
+                    "PackingTest",
+                    "aValueComesBackAsItsCodecWouldGiveItWhetherOrNotItIsPacked",
+                    "a packed text loses its wide characters",
+                    "Packing",
+                    "exact ? 2L",
+                    "exact || out.size() > 0 ? 2L"),
+            inCodec(
                     "PlainJsonTest",
                     "anyTextGivesWhatTheParserMakesOfIt",
                     "a number may start with a zero",

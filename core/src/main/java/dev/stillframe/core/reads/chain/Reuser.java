@@ -85,7 +85,7 @@ final class Reuser {
         expected.clear();
         updatingGroup = updating;
         reusedCalls = 0;
-        return rings.answers().hasRoom();
+        return rings.values().hasRoom() || rings.answers().hasRoom();
     }
 
     /** Records all that the read which has just begun depends on. */
