@@ -94,8 +94,8 @@ final class HealthBugs {
             bug(
                     "timekeepers are left for a moment's slowness",
                     "runtime/frame/EraSearch",
-                    "node.now() - distantSince >= DISTANT_FOR_MICROS",
-                    "distant",
+                    "horizon.isCrowded() ? DISTANT_FOR_MICROS : 0",
+                    "0",
                     POOR_LINKS,
                     "timekeepersThatAreSlowForAMomentStay"),
             bug(

@@ -36,13 +36,14 @@ final class EraSearch {
     /** Timekeepers are distant if rounds take longer than this. */
     private static final long DISTANT_MICROS = 50_000;
 
-    /** For this long, since a busy node answers as late for a moment, and a change of era sends every reader onto cold paths. */
+    /** In a crowd, for this long, since a busy node answers as late for a moment, and a change of era sends every reader onto cold paths. */
     private static final long DISTANT_FOR_MICROS = 500_000;
 
     /** How often a leader looks for nearer ones. An era rests this long after a first draw, and four times as long after each further one. */
     private static final long DRAW_MICROS = 4_000_000;
 
     private final Node node;
+    private final Horizon horizon;
     private final Eras eras;
     private final Register register;
     private final OrderGate gate;
@@ -64,6 +65,7 @@ final class EraSearch {
 
     EraSearch(Node node, Horizon horizon, OrderGate gate) {
         this.node = node;
+        this.horizon = horizon;
         this.eras = horizon.eras;
         this.register = horizon.register();
         this.gate = gate;
@@ -156,7 +158,7 @@ final class EraSearch {
     private boolean wantsNearer() {
         boolean distant = register.tripMicros() > DISTANT_MICROS && !isAnyGroupLate();
         distantSince = distant ? Math.min(distantSince, node.now()) : NEVER;
-        return node.now() - distantSince >= DISTANT_FOR_MICROS
+        return node.now() - distantSince >= (horizon.isCrowded() ? DISTANT_FOR_MICROS : 0)
                 && gate.waitingCount() > 0
                 && !eras.hasRival()
                 && node.now() >= drawAt
