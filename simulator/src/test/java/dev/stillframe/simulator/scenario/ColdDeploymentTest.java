@@ -45,9 +45,9 @@ class ColdDeploymentTest {
             stage.update(0, "posts.fill", from).result();
             stage.runFor(1_000);
         }
-        long oneReading = pagesLoadedToCheck(INDEX + " static final int VERSION = 2;");
+        long oneReading = pagesLoadedToCheck(INDEX, 2);
         assertThat(oneReading).isGreaterThan(100);
-        assertThat(pagesLoadedToCheck("")).isLessThan(oneReading * 3 / 2);
+        assertThat(pagesLoadedToCheck("", 3)).isGreaterThan(100).isLessThan(oneReading * 3 / 2);
     }
 
     @Test
@@ -94,8 +94,10 @@ class ColdDeploymentTest {
         }
     }
 
-    private long pagesLoadedToCheck(String members) {
-        byte[] jar = TestJars.compile(SOURCE.formatted(members));
+    /** Each version has another constructor for the rows, so that the table must be read. */
+    private long pagesLoadedToCheck(String members, int version) {
+        byte[] jar = TestJars.compile(SOURCE.formatted(members)
+                .replace("String text) {}", "String text) { Post { for (int i = 0; i < " + version + "; i++) {} } }"));
         stage.runFor(20_000);
         long before = pagesLoaded();
         assertThat(stage.administer(0, 0, new Command.Install(new Release("blog", Release.versionOf(jar), 1), jar))
