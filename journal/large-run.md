@@ -24,6 +24,7 @@ One machine shows that 12 groups serve the peak in about 10 cores. It cannot hol
 
 7. **Does a quarter of the size give a valid run that passes?** Since the runs below, calls share connections, updates' reads stay on readers, readers rehearse, and sections follow the shared nodes.
    If it does not pass, which thread, tunnel or generator fills first? The smallest cluster is seven machines for three sets of voters, eight readers and ten generators, all of which but the voters have four cores.
+   The first try was void, since some hosts withheld half of their cores. So the second starts a few machines more, keeps the steadiest, and has 13 readers.
 8. **Does the whole size?** It is tried only once a quarter passes and is valid.
 
 ## The runs
