@@ -40,6 +40,21 @@ The calm peak was run once on that commit and once on 0.5.0, in turn, on the sam
 
 The voters' tenth more was not traced. The witnesses' rows are the first suspect.
 
+## After the first round of work
+
+One run of the same command at `8d180057`, on 28 cores of a Xeon, **failed**. It checked 26.1 million pages, and none was wrong.
+
+| Fault | Before | Bad seconds | Target | What was seen |
+|---|--:|--:|--:|---|
+| A deployment and its rollback | 7 | **1** | 0 | |
+| A rolling restart | 3 | **1** | 0 | 122 calls got no connection |
+| The lossy leader | 19 | **7** | 2 | Updates resumed after 2.4 s, and nodes then "lost touch with the leader" for 8 s |
+| The late group | 21 | 0 | 2 | |
+| The lost zone | 11 | 1 | 2 | |
+| The freeze and the two kills | 0 | 0 | 2 each | |
+
+[What was behind those, and behind faults that overlap](overlapping-faults.md).
+
 ## Two causes that are gone
 
 | Trouble | The rule now | Not chosen |

@@ -23,7 +23,7 @@ It replaces `RoundTrips`, the leader's abstention, its ten minutes of reluctance
 no quorum depends on a verdict. `RandomFaultsTest` gives replicas random opinions, and the random and market runs have links that stall and crawl as TCP's do.
 
 Three kinds of slowness must not count, since they would follow the lead: a thread that stood still, which each ping reports; a link that is full; and mere silence, which the timeouts
-handle. Should trouble follow the lead all the same, demotions come after 1, 4, 16, 64 and 256 s.
+handle. Should trouble follow the lead all the same, demotions come after 1, 4, 16, 64 and 256 s. Nodes that [fall ill together](overlapping-faults.md) do not count as that.
 
 These are simulated: 2 groups of 3 on shared nodes, 200 updates a second, a fifth of the leader's packets lost, and 12 seeds.
 
@@ -65,7 +65,7 @@ connection in the generator, and 9,074 were `overloaded`. The likely cause is th
 
 ## What is left
 
-- Slow updates must not use up connections. And just after its lateness had ended, the late group named a new era, in a second that was bad. Why is not known.
+- Slow updates must not use up connections.
 - Updates that find too many waiting for a late group are still refused as `overloaded`, with the reason `waiting_calls`.
 - A cold successor. With four cores for five processes, the lead left the lossy node at once, and its successor then compiled for 20 s. Starved nodes also excuse each other, so the verdict took 14 s.
 - An election in a late group costs about 1.2 s of slow pages in the simulator. So does the forced loss of its timekeepers.

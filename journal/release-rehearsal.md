@@ -53,8 +53,6 @@ The deployment took 22 s and **cost 4 bad seconds**, where the target is none. T
 | The leading node stood still for about a second while its groups judged the jar | In a busy group, each long step of judging is followed by a pause twice as long, for all of the node's groups |
 | Reads with a new token, and updates' reads, do not wait out the switch. They left compiled code, and the JVM discarded 47 methods | Every other pass of a rehearsal has 48 reads, and gives half of the groups another placement of the same release |
 
-To let reads keep to the last frame before the switch would spare them the wait. It was not built, since a lane's copy of that frame would miss the news that the clock which dated it is no longer trusted.
-
 **Neither change showed a gain at the peak.** One more run, at `8a48ffad`, cost 5 bad seconds, and no page of 3.1 million was wrong. The rollback took 4.0 s in all, and failed no call.
 
 | Seconds | Good pages | What happened |
@@ -68,7 +66,8 @@ the first one's switch and the second one's loading. The second's switch came af
 
 ## What is left
 
-- Leaders still judge a jar on the replica's thread, with code that has never run. That is now the larger cost.
-- Reads that wait out the switch come back in one burst, and updates' reads do not wait.
+The stall at the start was [traced to the compilers](overlapping-faults.md), and reads now move to the new release by degrees.
+
+- Leaders still judge a jar on the replica's thread, with code that has never run. That took about 80 ms of the thread at the peak.
 - Voters only load the jar. Their updates run cold after the switch.
 - A cluster without readers rehearses nothing.

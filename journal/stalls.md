@@ -75,7 +75,7 @@ those connections has not been tried.
 | A reader freezes, with its links up | Updates wait 0.8 s. Above about 1,700 a second in one group, the leader's limit of 512 long waits refuses some meanwhile |
 | The readers are gone, and a group is silent too | The limit of 32 runs is lifted, or the dead group's reads would keep all the room |
 | A group is 1.2 s late | In the simulator the reader's feed fell further behind than the leader's seals, so a tenth of such updates still ran on the leader |
-| The feed is over 40 ms late | Up to 200 rows a second are fetched in its stead, and their reads use the general engine |
+| The feed is over 40 ms late | Up to 200 rows a second are fetched in its stead, and their reads use the general engine. [A crowd of reads now waits longer](overlapping-faults.md) |
 
 ## The other heuristics for load
 
