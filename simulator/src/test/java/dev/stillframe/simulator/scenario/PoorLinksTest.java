@@ -102,10 +102,10 @@ class PoorLinksTest {
         Set<Integer> keepers = cluster.nodes(
                 node -> node != first && !cluster.topology().isHeld(node) && gauge(node, "timekeeper") == 1);
 
-        cluster.network().add(LinkFault.lag(keepers, Set.of(first), 60_000));
-        shop.runFor(250);
+        cluster.network().add(LinkFault.lag(keepers, cluster.nodes(_ -> true), 60_000));
+        shop.runFor(130);
         cluster.network().heal();
-        shop.runFor(500);
+        shop.runFor(1_500);
 
         assertThat(gauge(first, "era")).isEqualTo(era);
     }
