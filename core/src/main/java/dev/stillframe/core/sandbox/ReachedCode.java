@@ -125,7 +125,7 @@ final class ReachedCode {
         }
     }
 
-    /** An enum's instances can all be had from its class. */
+    /** An enum's instances can all be had from its class, and so from any of them. */
     void instantiate(String name) {
         write(name);
         ClassNode type = classes.get(name);
@@ -139,15 +139,16 @@ final class ReachedCode {
             Class<?> outside = own == null ? Classes.outside(ancestor) : null;
             write(ancestor);
             if (own != null) {
+                write(own.superName, own.interfaces);
+                if (own.superName.equals("java/lang/Enum")) {
+                    values.addConstantsOf(ancestor);
+                }
                 own.fields.stream()
                         .filter(field -> !Bytecode.has(field.access, Opcodes.ACC_STATIC))
                         .forEach(field -> write(field.name, field.desc));
             } else if (outside != null) {
                 Arrays.stream(outside.getMethods()).map(Method::getName).forEach(known::add);
             }
-        }
-        if (type.superName.equals("java/lang/Enum")) {
-            values.addConstantsOf(name);
         }
     }
 
@@ -168,6 +169,9 @@ final class ReachedCode {
         write(owner, lambda ? "" : name, descriptor);
         if (owner.equals(Bytecode.GUEST + "Zones")) {
             write(jar.zones);
+        } else if (owner.equals(Bytecode.GUEST + "Formats") && name.equals("ofPattern")) {
+            // It refuses some patterns in a jar that names a zone anywhere.
+            write(jar.zones.isEmpty());
         }
         if (!direct) {
             invoked.add(name + descriptor);

@@ -119,6 +119,35 @@ class RereadTest {
                 .isTrue();
     }
 
+    /** In each case the function's own instructions stay the same, and what it does with a row changes. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "" + row.last()                                                     | List<Draft> last | List<Final> last
+            EnumSet.complementOf(EnumSet.of(FIRST)).toString()                  | }, LOW           | }, LOW, NONE
+            java.time.format.DateTimeFormatter.ofPattern("z").format(start())   | ZoneOffset.UTC;  | ZoneId.of("Asia/Tokyo");
+            """)
+    void anEditThatOnlyThePlatformOrTheJdkLooksAtDoes(String key, String before, String after) {
+        String source = """
+                @Application(name = "shop", services = Shop.class) class App {}
+                enum Level { HIGH { int rank() { return 1; } }, LOW; int rank() { return 0; } }
+                record Draft(String text) {}
+                record Final(String text) {}
+                record Item(List<Draft> drafts, List<Final> finals, List<Draft> last) {}
+                @Service(name = "shop") class Shop {
+                    static final Level FIRST = Level.HIGH;
+                    static ZonedDateTime start() { return Instant.EPOCH.atZone(ZoneOffset.ofHours(0)); }
+                    static final ZoneId OTHER = ZoneOffset.UTC;
+                    static final Table<Integer, Item> T = Table.of("t", Integer.class, Item.class);
+                    static final Index<String, Integer, Item> I = T.index("i", String.class, row -> %s);
+                }
+                """.formatted(key);
+        Program deployed = load(source);
+
+        assertThat(tableOf(load(source)).mayRefuseRowsOf(deployed)).isFalse();
+        assertThat(tableOf(load(source.replace(before, after))).mayRefuseRowsOf(deployed))
+                .isTrue();
+    }
+
     private static boolean rereadsAfter(String source) {
         Program next = load(source);
         boolean rereads = tableOf(next).mayRefuseRowsOf(DEPLOYED);
