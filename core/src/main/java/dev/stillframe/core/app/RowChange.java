@@ -124,9 +124,10 @@ public final class RowChange implements Document {
             throw new Rejected(
                     DIFFERS, before == null ? "there is no such row" : "what holds " + fieldName + " is null");
         }
-        boolean expected = forced || areEqual(field.codec(), field.in(before), was);
+        boolean expected =
+                forced || (field.isWhole() ? areAlike(before, was) : lookAlike(field.codec(), field.in(before), was));
         Object after = replacedIn(before, expected);
-        if (areEqual(table.value(), before, after)) {
+        if (expected ? areEqual(table.value(), before, after) : areAlike(before, after)) {
             return null;
         }
         if (!expected) {
@@ -156,6 +157,16 @@ public final class RowChange implements Document {
                 DIFFERS,
                 (field.isWhole() ? was == null ? "the row exists, and is " : "the row is " : fieldName + " is ")
                         + (now.length() > MOST_SHOWN_CHARS ? now.substring(0, MOST_SHOWN_CHARS) + "..." : now));
+    }
+
+    /** Of rows, where null stands for none. */
+    private boolean areAlike(@Nullable Object one, @Nullable Object other) {
+        return (one == null) == (other == null) && lookAlike(table.value(), one, other);
+    }
+
+    /** An admin can tell values only by their JSON, in which a null {@code Optional} is as an empty one. */
+    private static boolean lookAlike(Codec codec, @Nullable Object one, @Nullable Object other) {
+        return areEqual(codec, one, other) || Arrays.equals(codec.toJson(one), codec.toJson(other));
     }
 
     /** A record's own {@code equals} may call different values equal, and an array's calls equal ones different. */

@@ -9,6 +9,7 @@ import dev.stillframe.api.ShardKey;
 import dev.stillframe.api.Table;
 import dev.stillframe.api.Update;
 import java.math.BigDecimal;
+import java.util.Optional;
 
 @Application(name = "clinic", services = Clinic.Patients.class)
 public final class Clinic {
@@ -25,6 +26,8 @@ public final class Clinic {
     }
 
     record Bed(String ward, String name) {}
+
+    record Stay(int nights, Optional<String> note) {}
 
     record Scan(@ShardKey int id, int bytes) {}
 
@@ -45,6 +48,8 @@ public final class Clinic {
                 .unique();
         static final Table<Integer, byte[]> SCANS =
                 Table.of("scans", Integer.class, byte[].class).shardedByKey();
+        static final Table<Integer, Stay> STAYS =
+                Table.of("stays", Integer.class, Stay.class).shardedByKey();
         static final Table<String, Integer> DESKS =
                 Table.of("desks", String.class, Integer.class).perShard();
 
@@ -53,6 +58,12 @@ public final class Clinic {
         @Exposed
         public static int count(Read cx, @ShardKey String ward) {
             return cx.scanPrefix(PATIENTS, 100, ward).size();
+        }
+
+        @Exposed
+        @SuppressWarnings({"NullAway", "NullOptional"})
+        public static void admit(Update cx, @ShardKey int id) {
+            cx.put(STAYS, id, new Stay(1, null));
         }
 
         @Exposed

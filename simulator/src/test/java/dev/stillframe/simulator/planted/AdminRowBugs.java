@@ -23,8 +23,8 @@ final class AdminRowBugs {
             scripted(
                     "a repeated change is refused",
                     CHANGE,
-                    "areEqual(table.value(), before, after)",
-                    "expected && areEqual(table.value(), before, after)",
+                    ": areAlike(before, after)",
+                    ": false",
                     "aChangeNeedsTheValueThatItExpectsAndMayBeRepeated"),
             scripted(
                     "a change cannot claim a unique key",

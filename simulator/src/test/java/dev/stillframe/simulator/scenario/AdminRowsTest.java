@@ -17,6 +17,7 @@ import dev.stillframe.simulator.SimulatedWatch;
 import dev.stillframe.simulator.clinic.Clinic;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What an admin can see and change of a table that no method exposes. */
@@ -50,6 +51,26 @@ class AdminRowsTest {
         assertThat(change("'delete':true,'was':" + ANN).outcome()).isEqualTo("'unchanged'");
         assertThat(change("'field':'age','force':true,'value':1").message()).isEqualTo("there is no such row");
         stage.assertUnharmed();
+    }
+
+    /** An {@code Optional} that is null is shown as an empty one is. */
+    @Test
+    void aRowHasTheValueThatItIsShownWith() {
+        for (int id = 0; id < 3; id++) {
+            stage.update(0, "patients.admit", id).body();
+        }
+        JsonNode shown = rows("stays", "'key':0").result().at("/rows/0/value");
+
+        assertThat(Stream.of(
+                                "'key':0,'value':" + shown,
+                                "'key':0,'delete':true,'was':" + shown,
+                                "'key':1,'field':'note','was':'x','value':null",
+                                "'key':1,'field':'note','was':null,'value':'x'",
+                                "'key':2,'field':'note','was':null,'value':null",
+                                "'key':2,'field':'note','was':null,'value':null")
+                        .map(members -> stage.update(0, "patients.stays#change", "{" + members + "}")
+                                .outcome()))
+                .containsExactly("'unchanged'", "'changed'", "'unchanged'", "'changed'", "'changed'", "'unchanged'");
     }
 
     @Test
