@@ -66,6 +66,15 @@ test("a read sends its options and gives a typed answer", async (t) => {
   assert.deepEqual(names.flatMap(node.header), ["fresh", "true", "true", "00-ab-cd-01", "12", undefined]);
 });
 
+test("an update asks for its trace and gives it", async (t) => {
+  const node = await mockNode(t, [reply(200, '{"result":1,"heights":{},"frame":"5","token":"t5","trace":{"runs":1}}')]);
+
+  const got = await clientOf(node).update("a", "b", {}, { trace: true });
+
+  assert.deepEqual(node.header("stillframe-trace"), ["true"]);
+  assert.deepEqual(got.trace, { runs: 1 });
+});
+
 test("keeps the token of the newest frame, to the last digit", async (t) => {
   const big = 2n ** 60n;
   const frames = [9, big, big + 1n, big, big + 1n];

@@ -130,6 +130,17 @@ class StillframeClientTest {
     }
 
     @Test
+    void anUpdateAsksForItsTraceAndGivesIt() throws IOException {
+        MockNode node = node(
+                reply(200, "{\"result\":1,\"heights\":{},\"frame\":\"5\",\"token\":\"t5\",\"trace\":{\"runs\":1}}"));
+
+        Answer<Integer> answer = client(node.url()).update("a", "b", null, Integer.class, Options.DEFAULT.withTrace());
+
+        assertThat(node.seen.getFirst().header("Stillframe-Trace")).isEqualTo("true");
+        assertThat(answer.trace()).isPresent();
+    }
+
+    @Test
     void keepsTheTokenOfTheNewestFrame() throws IOException {
         MockNode node =
                 node(answer(9, "1"), answer(10, "1"), answer(8, "1"), answer(10, "1"), answer(8, "1"), answer(11, "1"));

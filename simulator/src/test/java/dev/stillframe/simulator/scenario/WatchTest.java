@@ -196,6 +196,15 @@ class WatchTest {
     @Test
     void aChangeThatTheFeedMissedIsNotMissedByAWatch() {
         stage.shortenLogs();
+        assertThat(restartsOfAFeedThatMissesAChange()).isPositive();
+    }
+
+    @Test
+    void norIsOneThatTheFeedGetsFromTheLog() {
+        assertThat(restartsOfAFeedThatMissesAChange()).isZero();
+    }
+
+    private long restartsOfAFeedThatMissesAChange() {
         Client client = settled(READER, "front.page 1");
         client.ready = false;
         long restarts = stage.count(Counter.FEED_RESTARTS);
@@ -204,11 +213,12 @@ class WatchTest {
         stage.runFor(120_000);
         stage.cluster.network().heal();
         stage.runFor(10_000);
-        assertThat(stage.count(Counter.FEED_RESTARTS)).isGreaterThan(restarts);
+        restarts = stage.count(Counter.FEED_RESTARTS) - restarts;
 
         client.ready = true;
         stage.runFor(1_000);
         assertThat(client.answers).containsExactly("1");
+        return restarts;
     }
 
     @Test
