@@ -63,6 +63,14 @@ final class RehearsalBugs {
                     "readsWithNoTokenMoveToTheNewVersionByDegreesAndNoneWaits"),
             new ScriptedBug(
                     new PlantedBug(
+                            "Rehearsal: the old release refuses a new field",
+                            "runtime/frame/LastCompleteFrame.java",
+                            "ofOldRelease = hasFreshCode;",
+                            ""),
+                    "ReleaseRehearsalTest",
+                    "afterTheDeploymentTheOldVersionAnswersNoCallWithItsTokenAndRefusesNoneThatTheNewOneTakes"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Rehearsal: the switch finds no catalog ready",
                             "reads/read/ReleaseRehearsal.java",
                             "reads.catalogs.expect(current.release);",

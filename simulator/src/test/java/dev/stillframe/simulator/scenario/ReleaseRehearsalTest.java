@@ -26,6 +26,7 @@ class ReleaseRehearsalTest {
     private static final int OTHER_READER = 7;
     private static final byte[] FIRST = version(1, "");
     private static final byte[] SECOND = version(2, "");
+    private static final byte[] WIDER = version(2, "", ", @Added int more", "query.key() + query.more()");
 
     private final Stage stage = new Stage(FIRST, new Topology(2, 3).withReadersApart(2), Limits.DEFAULTS, 1 << 30, 1);
     private final Machine reader = stage.cluster.machine(READER);
@@ -35,17 +36,25 @@ class ReleaseRehearsalTest {
     private boolean withTokens;
 
     private static byte[] version(int number, String statement) {
+        return version(number, statement, "", "query.key()");
+    }
+
+    private static byte[] version(int number, String statement, String moreFields, String found) {
         return TestJars.compile("""
                 @Application(name = "shop", services = {Front.class, Back.class}) class Shop {}
 
                 @Service(name = "front") class Front {
                     @Exposed public static int page(Read cx, int key) { %2$s return 10 * %1$d + cx.call(Back::part, key); }
+
+                    public record Query(int key%3$s) {}
+
+                    @Exposed public static int find(Read cx, Query query) { return %4$s; }
                 }
 
                 @Service(name = "back") class Back {
                     public static int part(Read cx, int key) { return %1$d; }
                 }
-                """.formatted(number, statement));
+                """.formatted(number, statement, moreFields, found));
     }
 
     @Test
@@ -94,6 +103,23 @@ class ReleaseRehearsalTest {
                 .as("reads, 2 ms apart, while both versions answer")
                 .isBetween(250, 600);
         assertThat(outcomes.subList(outcomes.size() - 100, outcomes.size())).containsOnly("22");
+    }
+
+    @Test
+    void afterTheDeploymentTheOldVersionAnswersNoCallWithItsTokenAndRefusesNoneThatTheNewOneTakes() {
+        makeBusy();
+        List<Response> deployed = deploy(WIDER);
+        serveUntil(() -> !deployed.isEmpty());
+        String token = Stage.parse(((Answer) deployed.getFirst()).json()).get("token").asText();
+
+        assertThat(stage.readAfter(token, READER, "front.page", 1).outcome()).isEqualTo("22");
+        assertThat(stage.read(READER, "front.find", "{'key':1,'more':2}").outcome())
+                .isEqualTo("3");
+        assertThat(stage.read(READER, "front.find", "{'key':1,'less':2}").outcome())
+                .startsWith("bad_request");
+        assertThat(stage.read(READER, "front.page", 1).outcome())
+                .as("the old version still has reads")
+                .isEqualTo("11");
     }
 
     @Test

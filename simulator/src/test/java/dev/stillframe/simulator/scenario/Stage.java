@@ -374,7 +374,7 @@ final class Stage {
         return argument.toString().replace('\'', '"').getBytes(UTF_8);
     }
 
-    private static JsonNode parse(byte[] json) {
+    static JsonNode parse(byte[] json) {
         try {
             return JSON.readTree(json);
         } catch (IOException e) {

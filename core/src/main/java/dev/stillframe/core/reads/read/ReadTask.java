@@ -358,8 +358,7 @@ final class ReadTask extends Task {
         }
         if (work instanceof Work.Watched) {
             observe(ran, failure);
-        } else if (code == Code.NOT_FOUND && !fresh) {
-            // The frame may be from just before an acknowledged deployment. A fresh one is not.
+        } else if (!fresh && choice().mayPredateCall(code)) {
             begin(true);
         } else if (code == Code.UNAVAILABLE && mayMoveOn() && choice().moveOn()) {
             movedOn = true;

@@ -194,8 +194,7 @@ public final class WatchStream {
     private void judge() {
         Move gathered = Objects.requireNonNull(move);
         Failure refusal = gathered.refusal();
-        if (refusal != null && refusal.code() == Code.NOT_FOUND && !fresh) {
-            // The frame may be from just before an acknowledged deployment. A fresh one is not.
+        if (refusal != null && !fresh && choice().mayPredateCall(refusal.code())) {
             fresh = true;
             choose(false);
         } else if (refusal != null) {

@@ -60,6 +60,7 @@ public final class Choice {
     /** Whether the frame may be no block's stamp, and nothing has shown that any group ran then. */
     private boolean guessed;
 
+    private boolean keptToOldRelease;
     private boolean toldTime;
     private long needed;
     private int lacking = Topology.NO_GROUP;
@@ -86,6 +87,7 @@ public final class Choice {
         }
         Vantage kept = frames.refuge().at(arrivedAt);
         if (kept.suits(token, since, arrivedAt)) {
+            keptToOldRelease = frames.refuge().isOfOldRelease();
             return run(kept.frame(), kept);
         }
 
@@ -111,6 +113,12 @@ public final class Choice {
 
     public long frame() {
         return frame;
+    }
+
+    /** Whether a call may have been refused only because its frame is from before an acknowledged deployment. A fresh frame never is. */
+    public boolean mayPredateCall(@Nullable Code refusal) {
+        return refusal == Code.NOT_FOUND
+                || (keptToOldRelease && (refusal == Code.BAD_REQUEST || refusal == Code.UNAUTHORIZED));
     }
 
     /** Judges a run that touched these groups, whether it ended in a result or in a refusal that depends on state. */

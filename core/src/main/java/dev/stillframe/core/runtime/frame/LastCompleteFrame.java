@@ -24,6 +24,7 @@ final class LastCompleteFrame {
     private volatile Vantage kept = Vantage.NONE;
 
     private volatile boolean fading;
+    private volatile boolean ofOldRelease;
 
     LastCompleteFrame(Node node) {
         this.reader = node.settings().isReader();
@@ -40,6 +41,7 @@ final class LastCompleteFrame {
     void note(Vantage stable, boolean complete, boolean hasFreshCode) {
         boolean whole = complete && !hasFreshCode;
         fading = complete && hasFreshCode;
+        ofOldRelease = hasFreshCode;
         lastWhole = whole && reader ? stable : lastWhole;
         kept = whole ? Vantage.NONE : lastWhole;
     }
@@ -56,6 +58,11 @@ final class LastCompleteFrame {
         return whole.vouchedAt() >= nowMicros - mostAgeMicros && !(fading && hasFaded(whole, nowMicros))
                 ? whole
                 : Vantage.NONE;
+    }
+
+    /** Any thread: whether that frame is known to be from before a deployment. */
+    boolean isOfOldRelease() {
+        return ofOldRelease;
     }
 
     private boolean hasFaded(Vantage whole, long nowMicros) {
