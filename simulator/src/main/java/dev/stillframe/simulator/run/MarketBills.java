@@ -102,6 +102,8 @@ final class MarketBills {
                 .forEach(number -> committed.add(number.asInt()));
         block.path("messages")
                 .valueStream()
+                // Errands have numbers too, but no owners.
+                .filter(message -> message.at("/argument/owner").isInt())
                 .map(message -> message.at("/argument/number"))
                 .filter(JsonNode::isInt)
                 .forEach(number -> calledBack.add(number.asInt()));

@@ -110,7 +110,8 @@ class ReleaseRehearsalTest {
         makeBusy();
         List<Response> deployed = deploy(WIDER);
         serveUntil(() -> !deployed.isEmpty());
-        String token = Stage.parse(((Answer) deployed.getFirst()).json()).get("token").asText();
+        String token =
+                Stage.parse(((Answer) deployed.getFirst()).json()).get("token").asText();
 
         assertThat(stage.readAfter(token, READER, "front.page", 1).outcome()).isEqualTo("22");
         assertThat(stage.read(READER, "front.find", "{'key':1,'more':2}").outcome())
