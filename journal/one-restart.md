@@ -1,5 +1,7 @@
 # Upgrading by one restart of the whole cluster
 
+This is the way up to 0.6.0. Later releases [need no pause](upgrades-with-no-pause.md).
+
 ## The problem
 
 0.3.0 ran beside 0.2.0 until `stillframe upgrade`. That took 63 comparisons with the cluster version, and 22 bugs existed only under the

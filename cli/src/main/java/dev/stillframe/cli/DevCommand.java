@@ -42,7 +42,7 @@ final class DevCommand implements Callable<Integer> {
         if (!config.members().stream().map(Member::host).allMatch(Member::isLoopback)) {
             throw new ClusterException(shape.dir + " has nodes on other hosts. Start each with `stillframe node`");
         }
-        if (folder.recordedVersion() < Version.CURRENT) {
+        if (folder.recordedVersion() < Version.OLDEST) {
             System.err.println("This cluster is of an earlier release. Its nodes will wait for `stillframe upgrade"
                     + " --cluster " + shape.dir + "`, so run that in another terminal.");
         }

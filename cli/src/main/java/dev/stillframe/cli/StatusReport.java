@@ -14,8 +14,8 @@ import dev.stillframe.cluster.KeyCheck;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeStatus;
 import dev.stillframe.cluster.Preparation;
+import dev.stillframe.cluster.VersionRise;
 import dev.stillframe.core.base.cluster.Topology;
-import dev.stillframe.core.base.cluster.Version;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,7 +32,8 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
 
     ObjectNode json() {
         ObjectNode report = JsonNodeFactory.instance.objectNode();
-        report.put("epoch", config.topology().epoch()).put("cluster_version", Version.CURRENT);
+        report.put("epoch", config.topology().epoch())
+                .put("cluster_version", config.changes().version());
         var list = report.putArray("nodes");
         for (NodeStatus node : nodes) {
             Member member = node.member();
@@ -118,6 +119,7 @@ record StatusReport(ClusterConfig config, List<NodeStatus> nodes) {
     private List<String> advice() {
         var lines = new ArrayList<String>();
         Topology topology = config.topology();
+        lines.addAll(VersionRise.adviceOn(nodesThat(node -> !topology.isHeld(node))));
         for (String application : applications().keySet()) {
             Map<String, List<String>> groupsByVersion = nodes.stream()
                     .filter(NodeStatus::isLeader)

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
         name = "upgrade",
         description = "Takes a cluster of an earlier release to this one, once all nodes have been restarted on it.",
         footer =
-                "Until this command has seen every node prepared, the earlier release can run again. Afterwards it cannot.")
+                "Until this command has found every node on this release, the earlier release can run again. Afterwards it cannot.")
 final class UpgradeCommand implements Runnable {
     @Mixin
     ClusterOption cluster = new ClusterOption();
@@ -70,10 +70,14 @@ final class UpgradeCommand implements Runnable {
     }
 
     private void upgrade() {
+        boolean pauses = cluster.open().recordedVersion() < Version.OLDEST;
         System.out.println(
                 Upgrade.run(cluster.open(), new Upgrade.Consent(empty, declareLater, neverGrew), wait.watch())
-                        ? "The cluster is now at version " + Version.CURRENT + ", and every node is ready."
-                                + " Copy cluster.toml to every host."
-                        : "The cluster is at version " + Version.CURRENT + " already.");
+                        ? "The cluster is now at version " + Version.NEWEST
+                                + (pauses
+                                        ? ", and every node is ready." + " Copy cluster.toml to every host."
+                                        : ". No node can go back to an earlier release.")
+                        : "The cluster is at version " + Version.NEWEST + " already, which is the newest of "
+                                + Version.release() + ".");
     }
 }

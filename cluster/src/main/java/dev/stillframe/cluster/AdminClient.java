@@ -149,6 +149,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** Refuses a copy of the cluster file from before a change that any of these nodes has taken. */
     List<NodeStatus> requireCurrent(List<NodeStatus> nodes) {
+        nodes.forEach(node -> UnknownVersionException.check("the cluster", node.clusterVersion()));
         if (nodes.stream().anyMatch(node -> node.epoch() > config.topology().epoch())) {
             throw new ClusterException("the cluster's nodes have changed" + Roster.OUT_OF_DATE);
         }

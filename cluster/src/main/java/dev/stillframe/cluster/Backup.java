@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -99,7 +100,7 @@ public record Backup(
     private static Topology topology(Fields fields, Fields digests) {
         Topology shape = ClusterFile.shape(fields);
         int founding = (int) fields.number("founding_groups", 1, shape.groupBound());
-        fields.number("version", 2, Version.CURRENT);
+        UnknownVersionException.check("this backup", fields.number("version", 2, Integer.MAX_VALUE));
         return Restoration.topologyOf(
                 shape.groupBound(), shape.replicas(), founding, group -> digests.has(Topology.groupName(group)));
     }
@@ -128,9 +129,10 @@ public record Backup(
 
     /** Checks the copies, and only then writes the manifest. Returns how many messages were in flight. */
     public long finish() {
-        long inFlight = check(_ -> {}, null);
+        var version = new LongAccumulator(Math::max, Version.OLDEST);
+        long inFlight = check(header -> version.accumulate(header.regime().version()), null);
         try {
-            writeManifest();
+            writeManifest(version.get());
         } catch (IOException e) {
             throw ClusterException.of("cannot write a backup to " + path, e);
         }
@@ -216,6 +218,9 @@ public record Backup(
 
     private AppliedBlock verified(int group, Checkpoint saved) {
         AppliedBlock block = AppliedBlock.of(saved);
+        UnknownVersionException.check(
+                "the state of " + Topology.groupName(group),
+                block.header().regime().version());
         if (!Arrays.equals(block.digest(), digestOf(group)) || block.stamp() > frame) {
             throw new MalformedException("it is not the state that " + MANIFEST + " names");
         }
@@ -226,12 +231,12 @@ public record Backup(
         return digests.get(topology.groupNumbers().indexOf(group));
     }
 
-    private void writeManifest() throws IOException {
+    private void writeManifest(long version) throws IOException {
         var text = new StringBuilder(
                 "# A backup of a Stillframe cluster. `stillframe restore` makes a new one from it.\n");
         text.append("format = " + FORMAT + "\nframe = " + frame + "\n");
         text.append("groups = " + topology.groupBound() + "\nreplicas = " + topology.voting() + "\n");
-        text.append("founding_groups = " + topology.foundingGroups() + "\nversion = " + Version.CURRENT + "\n");
+        text.append("founding_groups = " + topology.foundingGroups() + "\nversion = " + version + "\n");
         text.append(KeyText.KEYS_REQUIRED + " = " + Objects.requireNonNull(keysRequired) + "\n");
         int headLength = text.length();
         text.append("\n[digests]\n");

@@ -8,6 +8,7 @@ import dev.stillframe.core.base.cluster.NodeSets;
 import dev.stillframe.core.base.cluster.Seat;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -21,17 +22,24 @@ import org.jspecify.annotations.Nullable;
  * @param signers what proofs are judged by
  * @param from what the nodes run under until the file's new nodes have started, or null if the file's epoch has begun
  * @param addressEpoch as a {@link Roster} has it
+ * @param version the same
  */
 public record Changes(
         String unfinished,
         List<Integer> moving,
         Signers signers,
         @Nullable Topology from,
-        long addressEpoch) {
+        long addressEpoch,
+        int version) {
     private static final String FROM = "unfinished_from";
     private static final String HELD_BY = " on ";
 
     public static final Changes NONE = new Changes("", List.of(), Signers.NONE, null, 0);
+
+    public Changes(
+            String unfinished, List<Integer> moving, Signers signers, @Nullable Topology from, long addressEpoch) {
+        this(unfinished, moving, signers, from, addressEpoch, Version.OLDEST);
+    }
 
     static Changes read(Fields file, Roster roster) {
         String unfinished = file.has("unfinished") ? file.text("unfinished") : "";
@@ -45,7 +53,8 @@ public record Changes(
                 moving,
                 roster.signers(),
                 file.has(FROM) ? earlier(file.table(FROM), roster.topology()) : null,
-                roster.addressEpoch());
+                roster.addressEpoch(),
+                roster.version());
     }
 
     private static Topology earlier(Fields table, Topology now) {
@@ -76,7 +85,7 @@ public record Changes(
 
     /** With nothing under way. */
     Changes finished() {
-        return new Changes("", List.of(), signers, null, addressEpoch);
+        return new Changes("", List.of(), signers, null, addressEpoch, version);
     }
 
     /** With what the controller says is under way. */
@@ -95,20 +104,30 @@ public record Changes(
                                 .toList(),
                         signers,
                         progress.now().epoch() < ofFile.epoch() ? progress.now() : null,
-                        addressEpoch);
+                        addressEpoch,
+                        version);
     }
 
     Changes begun() {
-        return new Changes(unfinished, moving, signers, null, addressEpoch);
+        return new Changes(unfinished, moving, signers, null, addressEpoch, version);
     }
 
     Changes with(Signers changed) {
-        return new Changes(unfinished, moving, changed, from, addressEpoch);
+        return new Changes(unfinished, moving, changed, from, addressEpoch, version);
+    }
+
+    Changes atVersion(int changed) {
+        return new Changes(unfinished, moving, signers, from, addressEpoch, changed);
     }
 
     Changes and(Roster roster) {
         return new Changes(
-                unfinished, moving, signers.and(roster.signers()), from, Math.max(addressEpoch, roster.addressEpoch()));
+                unfinished,
+                moving,
+                signers.and(roster.signers()),
+                from,
+                Math.max(addressEpoch, roster.addressEpoch()),
+                Math.max(version, roster.version()));
     }
 
     /** For the upgrade, after whose frame every proof must name its epoch. */

@@ -71,13 +71,17 @@ public record ClusterConfig(
     }
 
     public Roster roster() {
-        return new Roster(topology, everyMember, changes.signers(), changes.addressEpoch());
+        return new Roster(topology, everyMember, changes.signers(), changes.addressEpoch(), changes.version());
     }
 
     /** It keeps its own dates of keys, and adds the roster's. */
     public ClusterConfig with(Roster roster) {
         return new ClusterConfig(
                 roster.topology(), tls, limits, roster.everyMember(), clientKeys, names, changes.and(roster), keyNotes);
+    }
+
+    public ClusterConfig atVersion(int version) {
+        return with(changes.atVersion(version));
     }
 
     ClusterConfig with(Changes changed) {

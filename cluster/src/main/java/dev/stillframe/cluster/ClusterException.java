@@ -9,7 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.regex.Pattern;
 
 /** A problem that an operator can put right. Its message names the cause, and is shown without a stack trace. */
-public final class ClusterException extends RuntimeException {
+public sealed class ClusterException extends RuntimeException permits UnknownVersionException {
     private static final Pattern KEY = Pattern.compile("sfk_\\p{XDigit}{8,}");
 
     public ClusterException(String message) {

@@ -43,7 +43,7 @@ final class ClusterFileText {
         String names =
                 config.names().stream().collect(joining("\", \"", "names = [\"", "\"] # in every certificate\n"));
         return "# A Stillframe cluster. It holds no secrets.\n"
-                + RosterText.head(config.topology())
+                + RosterText.head(config.topology(), config.changes().version())
                 + ("tls = " + config.tls() + " # TLS, and a key for every call. Only loopback may go without.\n")
                 + (config.names().isEmpty() ? "" : names)
                 + config.changes().toToml(config.topology());
@@ -98,13 +98,13 @@ final class ClusterFileText {
         return ClusterFolder.open(folder.path());
     }
 
-    /** The same, and in the same write it raises the file's version, which nothing else does. */
+    /** The same, and in the same write it raises the version of a file from before {@link Version#OLDEST}, which nothing else does. */
     static void upgrade(ClusterFolder folder, ClusterConfig changed) {
         edit(folder, text -> {
             String rewritten = rewritten(text, _ -> changed);
             Map<String, Object> old = TomlEdit.tree(rewritten);
             old.keySet().retainAll(List.of("version"));
-            return TomlEdit.apply(rewritten, old, "version = " + Version.CURRENT + "\n");
+            return TomlEdit.apply(rewritten, old, "version = " + Version.OLDEST + "\n");
         });
     }
 
@@ -154,7 +154,7 @@ final class ClusterFileText {
         edit(folder, text -> {
             ClusterConfig found = parse(text);
             List<ClientKey> keys = change.apply(found.clientKeys());
-            if (RosterText.versionOf(fields(text)) < Version.CURRENT) {
+            if (RosterText.versionOf(fields(text)) < Version.OLDEST) {
                 // An earlier release could not read what notes a revocation.
                 if (!keys.containsAll(found.clientKeys())) {
                     var _ = folder.requireUpgraded();

@@ -48,7 +48,7 @@ public record ClusterFolder(Path path, ClusterConfig config) {
 
     /** For a command that writes what an earlier release could not read. */
     ClusterFolder requireUpgraded() {
-        if (recordedVersion() < Version.CURRENT) {
+        if (recordedVersion() < Version.OLDEST) {
             throw new ClusterException("this cluster.toml is from before `stillframe upgrade` to " + Version.release()
                     + ". While the cluster runs an earlier release, use that release's command. Otherwise run"
                     + " `stillframe upgrade` in this folder first");

@@ -29,6 +29,7 @@ record FileEdit(ClusterConfig edited, ClusterConfig folders, Roster running) {
         Topology now = running.topology();
         Topology wanted = edited.topology();
         if (wanted.epoch() != now.epoch()
+                || edited.changes().version() != running.version()
                 || edited.changes().addressEpoch() != running.addressEpoch()
                 || edited.everyMember().stream()
                         .anyMatch(member -> member.generation() < running.generationOf(member.node()))) {

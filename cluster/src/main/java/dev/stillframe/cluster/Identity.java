@@ -55,7 +55,7 @@ public record Identity(
                 topology.epoch(),
                 topology.groupNumbers().size(),
                 topology.replicas(),
-                Version.CURRENT,
+                Version.OLDEST,
                 inferred);
     }
 
@@ -105,11 +105,11 @@ public record Identity(
         return lowest;
     }
 
-    /** Notes that the data is of this release's cluster version. */
+    /** Notes that the data is of a cluster version that this release runs under. Only the roster follows later rises. */
     public static void raiseVersion(DataFolder data) throws IOException {
         for (String mark : marksIn(data)) {
             Identity old = read(data, mark);
-            if (old.version == Version.CURRENT) {
+            if (old.version >= Version.OLDEST) {
                 continue;
             }
             new Identity(
@@ -119,7 +119,7 @@ public record Identity(
                             old.epoch,
                             old.groups,
                             old.replicas,
-                            Version.CURRENT,
+                            Version.OLDEST,
                             old.inferred)
                     .write(data, mark);
         }
@@ -198,10 +198,7 @@ public record Identity(
     }
 
     private void requireFits(Identity told, NodeFolder folder) {
-        if (version > told.version) {
-            throw new ClusterException("this data is of cluster version " + version + ", and Stillframe "
-                    + Version.release() + " runs only under " + told.version);
-        }
+        UnknownVersionException.check("this data", version);
         if (!cluster.equals(told.cluster)) {
             throw new ClusterException(
                     "this data was written by another cluster, whose cluster.key differs." + " " + startAfresh(folder)

@@ -18,7 +18,7 @@ public final class KeyAgreement {
 
     /** @param secret the founding one, which all nodes have at any step of a rotation */
     public static long shareOf(Member process, ClientKey key, byte[] secret) {
-        Encoder text = new Encoder().bytes(secret).string(NAME).varint(Version.CURRENT);
+        Encoder text = new Encoder().bytes(secret).string(NAME).varint(Version.OLDEST);
         text.string(process.id()).bytes(key.sha256());
         return ByteBuffer.wrap(Sha256.of(text.toBytes())).getLong();
     }

@@ -212,7 +212,7 @@ public final class KeyCheck {
     /** Only a node that has answered as itself is told, and then asked again. */
     private static List<Finding> exchange(ClusterFolder folder, AdminClient admin) {
         List<Member> members = folder.config().processes();
-        if (folder.recordedVersion() < Version.CURRENT) {
+        if (folder.recordedVersion() < Version.OLDEST) {
             return ask(folder, admin, members);
         }
         Keyring own = folder.config().keyFile().keyring();

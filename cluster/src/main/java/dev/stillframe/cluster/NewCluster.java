@@ -1,6 +1,7 @@
 package dev.stillframe.cluster;
 
 import dev.stillframe.core.base.cluster.Secrets;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.keys.KeyFile;
 import dev.stillframe.core.runtime.call.Request;
 import java.io.IOException;
@@ -52,7 +53,7 @@ final class NewCluster {
                             roster.everyMember(),
                             clientKeys,
                             plan.names(),
-                            Changes.NONE,
+                            Changes.NONE.atVersion(Version.NEWEST),
                             KeyFile.first(KeyText.tablesOf(clientKeys), needsKeys && !plan.tls())
                                     .notes()));
             writeNodes(folder, signingKeys, seed != null);

@@ -183,7 +183,16 @@ public record NodeStatus(Member member, JsonNode json) {
         return json.path("settled_epoch").asLong(-1);
     }
 
-    /** The cluster version of its release, or 0 if it is down or does not say. */
+    public String release() {
+        return json.path("version").asText();
+    }
+
+    /** The version that it runs under, or 0 if it is down, waits for an upgrade, or is of a release before 0.6.0. */
+    public int clusterVersion() {
+        return json.path("cluster_version").asInt();
+    }
+
+    /** The newest cluster version of its release, or 0 if it is down or does not say. */
     public int newestVersion() {
         return json.path("newest_cluster_version").asInt();
     }

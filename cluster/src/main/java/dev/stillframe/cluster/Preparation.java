@@ -62,7 +62,7 @@ public record Preparation(
                 .put("id", id)
                 .put("role", prepared == null ? PREPARING : PREPARED)
                 .put("version", Version.release())
-                .put("newest_cluster_version", Version.CURRENT)
+                .put("newest_cluster_version", Version.NEWEST)
                 .put("epoch", epoch)
                 .put(KeyAgreement.NAME, Long.toString(keyShare))
                 .put("ready", false);
@@ -94,7 +94,7 @@ public record Preparation(
 
     /** A node of an earlier release may be waiting for that release's upgrade. */
     private static boolean hasRole(NodeStatus node, String role) {
-        return node.newestVersion() == Version.CURRENT && node.role().equals(role);
+        return node.newestVersion() >= Version.OLDEST && node.role().equals(role);
     }
 
     static Preparation of(NodeStatus node) {

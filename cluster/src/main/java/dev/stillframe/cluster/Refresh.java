@@ -47,6 +47,7 @@ public record Refresh(List<Roster> heard, Keyring keys) {
             List<NodeStatus> up = there.survey(unasked).stream()
                     .filter(node -> !node.isDown() && !node.isUnknown())
                     .toList();
+            up.forEach(node -> UnknownVersionException.check("the cluster", node.clusterVersion()));
             heard.addAll(there.rostersStillGivenBy(up));
             keys = keys.and(
                     KeyExchange.hear(there, up.stream().map(NodeStatus::member).toList()));

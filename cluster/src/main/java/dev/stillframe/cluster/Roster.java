@@ -9,6 +9,7 @@ import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Transition;
+import dev.stillframe.core.base.cluster.Version;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,8 +24,9 @@ import java.util.stream.Collectors;
  *
  * @param everyMember by node number, with those that have left
  * @param addressEpoch the last in which {@code stillframe apply} set the addresses, or 0
+ * @param version the cluster's. It is {@link Version#OLDEST} for a text from before that
  */
-public record Roster(Topology topology, List<Member> everyMember, Signers signers, long addressEpoch) {
+public record Roster(Topology topology, List<Member> everyMember, Signers signers, long addressEpoch, int version) {
     /** Ends the refusal of a roster that an operator made from an old cluster file. */
     public static final String OUT_OF_DATE =
             ", so this copy of cluster.toml is out of date. `stillframe config --save` updates it";
@@ -46,12 +48,20 @@ public record Roster(Topology topology, List<Member> everyMember, Signers signer
         this(topology, everyMember, Signers.NONE, 0);
     }
 
+    public Roster(Topology topology, List<Member> everyMember, Signers signers, long addressEpoch) {
+        this(topology, everyMember, signers, addressEpoch, Version.OLDEST);
+    }
+
+    public Roster atVersion(int changed) {
+        return new Roster(topology, everyMember, signers, addressEpoch, changed);
+    }
+
     Roster with(Topology changed, List<Member> members) {
-        return new Roster(changed, List.copyOf(members), signers, addressEpoch);
+        return new Roster(changed, List.copyOf(members), signers, addressEpoch, version);
     }
 
     Roster with(Signers changed) {
-        return new Roster(topology, everyMember, changed, addressEpoch);
+        return new Roster(topology, everyMember, changed, addressEpoch, version);
     }
 
     /** The cluster version under which this text was written. */
@@ -94,7 +104,8 @@ public record Roster(Topology topology, List<Member> everyMember, Signers signer
                 later.topology,
                 List.copyOf(members),
                 signers.and(heard.signers),
-                Math.max(addressEpoch, heard.addressEpoch));
+                Math.max(addressEpoch, heard.addressEpoch),
+                Math.max(version, heard.version));
     }
 
     /**
@@ -118,7 +129,7 @@ public record Roster(Topology topology, List<Member> everyMember, Signers signer
                     || (planned.addressEpoch > addressEpoch && planned.hasMachineOf(everyMember.get(node)));
             members.add((isNews ? planned : this).everyMember.get(node));
         }
-        return new Roster(next, List.copyOf(members), dates, Math.max(addressEpoch, planned.addressEpoch));
+        return new Roster(next, List.copyOf(members), dates, Math.max(addressEpoch, planned.addressEpoch), version);
     }
 
     /** Whether each process that the epoch brings follows the last machine that this roster knows in its seat. */
@@ -220,8 +231,8 @@ public record Roster(Topology topology, List<Member> everyMember, Signers signer
     public byte[] toBytes() {
         return everyMember.stream()
                 .map(member -> RosterText.of(member, topology))
-                .collect(
-                        Collectors.joining("", RosterText.head(topology) + RosterText.notes(signers, addressEpoch), ""))
+                .collect(Collectors.joining(
+                        "", RosterText.head(topology, version) + RosterText.notes(signers, addressEpoch), ""))
                 .getBytes(UTF_8);
     }
 }

@@ -32,7 +32,7 @@ final class RosterText {
 
     private RosterText() {}
 
-    static String head(Topology topology) {
+    static String head(Topology topology, int version) {
         return """
                 format = %s
                 # Only commands may change these, and which nodes there are. A node refuses a file that its data contradicts.
@@ -49,7 +49,7 @@ final class RosterText {
                         topology.voting(),
                         topology.foundingGroups(),
                         topology.epoch(),
-                        Version.CURRENT);
+                        version);
     }
 
     static String notes(Signers signers, long addressEpoch) {
@@ -89,6 +89,7 @@ final class RosterText {
     }
 
     static Roster read(Fields file, boolean tls) {
+        int version = Math.max(Version.OLDEST, UnknownVersionException.check("the cluster", versionOf(file)));
         long format = file.number("format", 1, Integer.MAX_VALUE);
         if (format > FORMAT) {
             throw file.wrong("format", "1 or " + FORMAT + " for this version of Stillframe");
@@ -102,7 +103,7 @@ final class RosterText {
             claim(owners, member, member.linkPort());
         }
         long addressEpoch = file.has(ADDRESS_EPOCH) ? file.number(ADDRESS_EPOCH, 0, Long.MAX_VALUE) : 0;
-        return new Roster(roster.topology(), roster.everyMember(), SignersText.read(file), addressEpoch);
+        return new Roster(roster.topology(), roster.everyMember(), SignersText.read(file), addressEpoch, version);
     }
 
     /** The cluster version that a file records, or 1 if it is from before there were any. An older file's nodes mean what they did. */
@@ -111,11 +112,6 @@ final class RosterText {
     }
 
     private static Roster readNumbered(Fields file, Topology shape, boolean tls) {
-        int version = versionOf(file);
-        if (version > Version.CURRENT) {
-            throw new ClusterException("the cluster has recorded version " + version + ", and Stillframe "
-                    + Version.release() + " runs only under " + Version.CURRENT);
-        }
         var listed = new TreeMap<Integer, Listed>();
         int count = file.tables("nodes").size()
                 + file.tables("former_nodes").size()

@@ -37,7 +37,7 @@ public final class StaleFile {
     /** For a stopped cluster whose nodes are in this folder: it takes a later epoch from their disks, as after a repair. */
     public static ClusterFolder mendFromDisks(ClusterFolder folder) {
         ClusterConfig file = folder.config();
-        if (folder.recordedVersion() < Version.CURRENT) {
+        if (folder.recordedVersion() < Version.OLDEST) {
             return folder;
         }
         var later = new ArrayList<Roster>();
@@ -81,7 +81,7 @@ public final class StaleFile {
     }
 
     private static ClusterFolder current(ClusterFolder folder, boolean save) {
-        if (folder.recordedVersion() < Version.CURRENT
+        if (folder.recordedVersion() < Version.OLDEST
                 || !Files.isReadable(folder.path().resolve(ClusterFolder.ADMIN_KEY))) {
             return folder;
         }
@@ -140,6 +140,7 @@ public final class StaleFile {
 
     private static boolean knowsMore(Roster told, Roster file) {
         return told.topology().epoch() > file.topology().epoch()
+                || told.version() > file.version()
                 || told.addressEpoch() > file.addressEpoch()
                 || told.everyMember().stream().anyMatch(node -> node.generation() > file.generationOf(node.node()));
     }

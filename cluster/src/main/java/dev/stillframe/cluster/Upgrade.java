@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * Takes a cluster whose nodes have been restarted on this release to its cluster version. It decides only once every node has
- * prepared its new files. The decision is the new version in {@code cluster.toml}, and all that follows can be repeated.
+ * prepared its new files. The decision is the new version in {@code cluster.toml}, and all that follows can be repeated. That
+ * pause leads to {@link Version#OLDEST}, and {@link VersionRise} from there to the newest.
  */
 public final class Upgrade {
     private static final int LAST_VERSION_THAT_GREW_FROM_ONE = 3;
@@ -49,22 +50,35 @@ public final class Upgrade {
         try (var admin = new AdminClient(folder)) {
             ClusterConfig known = asTheNodesKnowIt(folder, admin);
             var upgrade = new Upgrade(new ClusterFolder(folder.path(), known), admin.with(known), watch);
-            if (folder.recordedVersion() < Version.CURRENT) {
+            if (folder.recordedVersion() < Version.OLDEST) {
                 upgrade.decide(consent);
+            } else if (upgrade.raisesVersion()) {
+                return true;
             } else if (upgrade.tellTheWaiting().isEmpty()) {
                 return false;
             }
             watch.await("the nodes to go on, and be ready", upgrade::tellTheWaiting);
             Keyring keys = ClusterFolder.open(folder.path()).config().keyFile().keyring();
             known.processes().forEach(node -> KeyExchange.tell(upgrade.admin, node, keys));
+            var _ = upgrade.raisesVersion();
             return true;
         }
+    }
+
+    private boolean raisesVersion() {
+        List<NodeStatus> nodes = status();
+        nodes.forEach(node -> UnknownVersionException.check("the cluster", node.clusterVersion()));
+        boolean due = VersionRise.isDue(nodes) && nodes.stream().noneMatch(Preparation::isWaiting);
+        if (due) {
+            VersionRise.run(folder, watch);
+        }
+        return due;
     }
 
     /** Once a cluster has gone on and has keys of its own, a copy from before the upgrade has nothing to add. */
     private static ClusterConfig asTheNodesKnowIt(ClusterFolder folder, AdminClient admin) {
         ClusterConfig file = folder.config();
-        return folder.recordedVersion() < Version.CURRENT
+        return folder.recordedVersion() < Version.OLDEST
                         && KeyExchange.hear(admin, file.processes()).hasBegun()
                 ? Refresh.askAll(file, admin).appliedTo(file)
                 : file;
@@ -98,7 +112,7 @@ public final class Upgrade {
                         ? config.with(config.changes().withOldProofsUntil(lastFrame))
                         : config);
         watch.progress()
-                .accept("cluster.toml now has version " + Version.CURRENT + ", and there is no way back. If this"
+                .accept("cluster.toml now has version " + Version.OLDEST + ", and there is no way back. If this"
                         + " command is interrupted, run it again.");
     }
 
@@ -117,11 +131,11 @@ public final class Upgrade {
 
     /** Only a decision, from this folder or another, can have let it. */
     private static boolean hasGoneOn(NodeStatus node) {
-        return node.takesNoKeyYet() || (node.newestVersion() == Version.CURRENT && !Preparation.isWaiting(node));
+        return node.takesNoKeyYet() || (node.newestVersion() >= Version.OLDEST && !Preparation.isWaiting(node));
     }
 
     static boolean runsEarlierVersion(NodeStatus node) {
-        return !node.isDown() && !node.takesNoKeyYet() && node.newestVersion() < Version.CURRENT;
+        return !node.isDown() && !node.takesNoKeyYet() && node.newestVersion() < Version.OLDEST;
     }
 
     private void requireFinishedChanges() {

@@ -48,11 +48,11 @@ class KeyLifeTest {
     }
 
     private ClusterConfig upgraded(String text) throws IOException {
-        Files.writeString(dir.resolve(ClusterFile.NAME), text.replace("version = " + Version.CURRENT, "version = 5"));
+        Files.writeString(dir.resolve(ClusterFile.NAME), text.replace("version = " + Version.OLDEST, "version = 5"));
         ClusterFolder old = ClusterFolder.open(dir);
         ClusterFileText.upgrade(old, old.config());
         ClusterFolder now = ClusterFolder.open(dir);
-        assertThat(now.recordedVersion()).isEqualTo(Version.CURRENT);
+        assertThat(now.recordedVersion()).isEqualTo(Version.OLDEST);
         assertThat(ClusterFileText.of(now.config().limits()))
                 .isEqualTo(ClusterFileText.of(old.config().limits()));
         return now.config();

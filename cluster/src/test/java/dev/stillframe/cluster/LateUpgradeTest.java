@@ -27,7 +27,7 @@ class LateUpgradeTest {
         ClusterConfig config =
                 plan.withFirstPort(FreePorts.find(plan.ports())).create(dir).config();
         Path file = dir.resolve(ClusterFile.NAME);
-        Files.writeString(file, Files.readString(file).replace("version = " + Version.CURRENT, "version = 3"));
+        Files.writeString(file, Files.readString(file).replace("version = " + Version.OLDEST, "version = 3"));
         HttpServer node = restarting(config.url(config.member(0)).getPort());
 
         try {
@@ -47,7 +47,7 @@ class LateUpgradeTest {
         server.createContext("/", exchange -> {
             boolean ready = answers.incrementAndGet() > ANSWERS_WITHOUT_CLOCK;
             byte[] body = "{\"role\":\"follower\",\"newest_cluster_version\":%d,\"ready\":%b,\"stamp\":\"%d\"}"
-                    .formatted(Version.CURRENT, ready, ready ? CLOCK : 0)
+                    .formatted(Version.OLDEST, ready, ready ? CLOCK : 0)
                     .getBytes(UTF_8);
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);

@@ -2,6 +2,7 @@ package dev.stillframe.server;
 
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Member;
+import dev.stillframe.cluster.UnknownVersionException;
 import dev.stillframe.core.group.state.DamagedPage;
 import dev.stillframe.server.logging.LineLoggerProvider;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import org.slf4j.LoggerFactory;
 /** Ends the process at once. A replica that has failed cannot know its own state, but a restart can recover it. */
 final class Halt {
     private static final Logger LOG = LoggerFactory.getLogger(Halt.class);
+    private static final int REFUSED = 1;
     private static final int SOFTWARE_ERROR = 70;
     private static final int IO_ERROR = 74;
     private static final int REPLACED = 78;
@@ -42,6 +44,11 @@ final class Halt {
     static void removed() {
         LOG.info("stopping for good: this node was removed from the cluster");
         with(REPLACED);
+    }
+
+    static void outdated(UnknownVersionException why) {
+        LOG.error("stopping: {}", why.getMessage());
+        with(REFUSED);
     }
 
     static void with(int status) {

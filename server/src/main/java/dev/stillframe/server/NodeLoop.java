@@ -9,6 +9,7 @@ import dev.stillframe.cluster.Identity;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Roster;
+import dev.stillframe.cluster.UnknownVersionException;
 import dev.stillframe.core.across.change.Change;
 import dev.stillframe.core.base.cluster.Kinship;
 import dev.stillframe.core.base.cluster.Memory;
@@ -672,6 +673,11 @@ final class NodeLoop {
             } catch (Throwable failure) {
                 Halt.because(failure);
             }
+        }
+
+        @Override
+        public void outdated(UnknownVersionException why) {
+            Halt.outdated(why);
         }
 
         @Override

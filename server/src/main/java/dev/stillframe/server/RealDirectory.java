@@ -4,10 +4,12 @@ import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.FirstData;
 import dev.stillframe.cluster.NodeFolder;
+import dev.stillframe.cluster.UnknownVersionException;
 import dev.stillframe.core.base.cluster.Epoch;
 import dev.stillframe.core.base.cluster.Place;
 import dev.stillframe.core.base.cluster.Signers;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.server.link.Links;
@@ -62,6 +64,20 @@ final class RealDirectory implements Directory {
     @Override
     public Signers signers() {
         return membership.config().changes().signers();
+    }
+
+    @Override
+    public int version() {
+        return membership.config().changes().version();
+    }
+
+    @Override
+    public void raiseVersion(int version) {
+        if (version > Version.NEWEST) {
+            Halt.outdated(new UnknownVersionException("the cluster", version));
+        }
+        loop.execute(() ->
+                Halt.onFailure(() -> links.take(membership.config().roster().atVersion(version))));
     }
 
     @Override

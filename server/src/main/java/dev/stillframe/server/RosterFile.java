@@ -54,7 +54,7 @@ record RosterFile(NodeFolder folder, DataFolder data) {
         data.delete(NEXT);
         requireMember(roster);
         warnOfIgnoredLines(roster);
-        return folder.config().with(roster);
+        return folder.config().with(roster).atVersion(roster.version());
     }
 
     /** An old file cannot be told from an edited one. */
@@ -129,7 +129,9 @@ record RosterFile(NodeFolder folder, DataFolder data) {
         Roster roster = folder.config().roster();
         for (String name : List.of(NAME, NEXT)) {
             Roster known = read(name);
-            roster = known == null ? roster : merge(roster, known);
+            // An edit of the file must not raise the version past the gate. If it has really risen, the peers will say
+            // so.
+            roster = known == null ? roster : merge(roster, known).atVersion(known.version());
         }
         return roster;
     }

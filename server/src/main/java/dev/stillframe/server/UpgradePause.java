@@ -7,6 +7,7 @@ import dev.stillframe.cluster.KeyText;
 import dev.stillframe.cluster.NodeFolder;
 import dev.stillframe.cluster.Preparation;
 import dev.stillframe.cluster.RevocationsFile;
+import dev.stillframe.cluster.UnknownVersionException;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.cluster.Version;
@@ -104,7 +105,7 @@ final class UpgradePause implements Inbox {
 
     /** Never returns. It throws if this release cannot take the data, which is then as it was. */
     void run() throws IOException {
-        LOG.info("this disk is not of cluster version {}: preparing for the upgrade", Version.CURRENT);
+        LOG.info("this disk is not of cluster version {}: preparing for the upgrade", Version.OLDEST);
         routes.prepared(prepare());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> Halt.with(0), "stop"));
         if (!conversion.isDecided()) {
@@ -117,7 +118,7 @@ final class UpgradePause implements Inbox {
         } catch (IOException | ClusterException e) {
             Halt.because(e);
         }
-        LOG.info("going on under cluster version {}. No earlier release can run on this disk", Version.CURRENT);
+        LOG.info("going on under cluster version {}. No earlier release can run on this disk", Version.OLDEST);
         Restart.now();
     }
 
@@ -180,6 +181,11 @@ final class UpgradePause implements Inbox {
     @Override
     public void receive(int node, byte[] batch, int length) {
         // It takes part in nothing, and a batch may always be lost.
+    }
+
+    @Override
+    public void outdated(UnknownVersionException why) {
+        Halt.outdated(why);
     }
 
     @Override

@@ -3,7 +3,9 @@ package dev.stillframe.simulator;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Signers;
+import dev.stillframe.core.base.cluster.Software;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.replica.HostedReplica;
 import dev.stillframe.core.replica.NodeReplicas;
 import dev.stillframe.core.replica.Replica;
@@ -59,6 +61,9 @@ public final class Machine {
     private Topology known;
 
     private Signers signers = Signers.NONE;
+    private int version = Version.NEWEST;
+    private Software installed = Software.THIS;
+    private Software running = Software.THIS;
 
     /** By group, the first state that it was given for its replica of a new one. */
     private final Map<Integer, byte[]> foundings = new HashMap<>();
@@ -133,6 +138,32 @@ public final class Machine {
         return holder.signers;
     }
 
+    /** The cluster's version, as its disk says. */
+    public int version() {
+        return holder.version;
+    }
+
+    /** The release that its process runs, or last ran. */
+    public Software software() {
+        return holder.running;
+    }
+
+    /** For its next start. Every release has the same code here. */
+    public void install(Software release) {
+        holder.installed = release;
+    }
+
+    /** Returns false, and has the process end, if its release does not know that version. */
+    boolean learnVersion(int heard) {
+        if (heard > running.newestVersion()) {
+            note("hears of version " + heard + ", which it does not know");
+            Objects.requireNonNull(process).after(0, this::kill);
+            return false;
+        }
+        version = Math.max(version, heard);
+        return true;
+    }
+
     Map<Integer, byte[]> foundings() {
         return foundings;
     }
@@ -146,6 +177,7 @@ public final class Machine {
     public void forgetEpochs() {
         known = given;
         signers = Signers.NONE;
+        version = Version.NEWEST;
     }
 
     /** Tells a running process of a topology. If that leaves it out, it stops for good. */
@@ -246,7 +278,11 @@ public final class Machine {
     public void startWith(byte @Nullable [] wrongJar) {
         if (!holder.equals(this)) {
             holder.startWith(wrongJar);
-        } else if (process == null && isProcessIn(known) && cluster.holdsSeat(this)) {
+        } else if (process == null
+                && isProcessIn(known)
+                && cluster.holdsSeat(this)
+                && version <= installed.newestVersion()) {
+            running = installed;
             note(wrongJar == null ? "starts" : "starts with the wrong code");
             clocks.restartAt(random.nextLong(1, MOST_UPTIME_MICROS));
             try {
@@ -358,13 +394,13 @@ public final class Machine {
     }
 
     /** As on a real link, the sender's topology comes first, and a node that nobody has announced is turned away. */
-    void receive(int from, Topology theirs, Signers dates, byte[] batch) {
+    void receive(int from, Topology theirs, Signers dates, int theirVersion, byte[] batch) {
         if (process != null) {
             traffic = traffic.received(batch.length);
             NodeReplicas replicas = process.replicas();
             process.postBatch(replica -> {
                 processor.received(from, batch.length);
-                if (known.admits(from, theirs.epoch())) {
+                if (known.admits(from, theirs.epoch()) && learnVersion(theirVersion)) {
                     learn(theirs, dates, replica);
                     if (theirs.epoch() <= settings.topology().epoch()) {
                         replicas.receive(from, batch, batch.length);

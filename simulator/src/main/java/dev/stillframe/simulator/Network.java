@@ -122,6 +122,7 @@ public final class Network {
         int from = sender.node();
         Topology topology = sender.settings().topology();
         Signers signers = sender.signers();
+        int version = sender.version();
         long lagMicros = 0;
         long jitterMicros = 0;
         int copies = 1;
@@ -146,7 +147,7 @@ public final class Network {
         lastArrivalMicros[from][to] = inOrderMicros;
         for (int copy = 0; copy < copies; copy++) {
             long arrivalMicros = inOrderMicros + lagMicros + random.nextLong(jitterMicros + 1);
-            cluster.timeline().at(arrivalMicros, () -> arrive(sender, topology, signers, to, batch));
+            cluster.timeline().at(arrivalMicros, () -> arrive(sender, topology, signers, version, to, batch));
         }
     }
 
@@ -173,14 +174,15 @@ public final class Network {
         return random.nextLong(LEAST_LATENCY_MICROS, MOST_LATENCY_MICROS);
     }
 
-    private void arrive(Machine sender, Topology topology, Signers signers, int to, byte[] batch) {
+    private void arrive(Machine sender, Topology topology, Signers signers, int version, int to, byte[] batch) {
         int from = sender.node();
         if (!cluster.holdsSeat(sender)) {
             return;
         }
         Machine receiver = cluster.processAt(to);
         if (receiver.isUp()) {
-            receiver.receive(from, topology, signers, lostKind == null ? batch : without(lostKind, batch, topology));
+            receiver.receive(
+                    from, topology, signers, version, lostKind == null ? batch : without(lostKind, batch, topology));
         } else if (random.nextDouble() < HINT_CHANCE / 10) {
             hint(from, to);
         }

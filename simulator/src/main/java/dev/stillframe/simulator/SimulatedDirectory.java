@@ -25,6 +25,16 @@ record SimulatedDirectory(SimulatedCluster cluster, ReplicaProcess process, Mach
     }
 
     @Override
+    public int version() {
+        return machine.version();
+    }
+
+    @Override
+    public void raiseVersion(int version) {
+        process.after(0, () -> process.post(_ -> machine.learnVersion(version)));
+    }
+
+    @Override
     public Map<Integer, Place> places() {
         return cluster.spread().places();
     }

@@ -2,6 +2,7 @@ package dev.stillframe.simulator;
 
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.base.cluster.Software;
 import dev.stillframe.core.runtime.call.Request;
 import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.host.Disk;
@@ -102,6 +103,11 @@ final class SimulatedHost implements Host {
     @Override
     public Directory directory() {
         return new SimulatedDirectory(cluster, process, machine.holder());
+    }
+
+    @Override
+    public Software software() {
+        return machine.software();
     }
 
     @Override

@@ -91,7 +91,7 @@ class ConversionTest {
             folder.config().processes().stream().skip(1).forEach(node -> cluster.nodes.start(node.node()));
             assertThat(Cli.run("upgrade", "--wait-s", 90, "--cluster", operators)
                             .output())
-                    .contains("now at version " + Version.CURRENT);
+                    .contains("now at version " + Version.OLDEST);
             assertHoldsEverything(cluster, Recording.FIFTH_RELEASE);
         }
     }
@@ -176,7 +176,7 @@ class ConversionTest {
             assertHoldsEverything(cluster, Recording.FIRST_RELEASE);
             assertThat(data.resolve("prepared")).doesNotExist();
             assertThat(data.resolve("converted")).doesNotExist();
-            assertThat(data.resolve("identity.toml")).content().contains("version = " + Version.CURRENT);
+            assertThat(data.resolve("identity.toml")).content().contains("version = " + Version.OLDEST);
         }
     }
 
@@ -192,7 +192,7 @@ class ConversionTest {
                     .contains("nothing was changed", "--never-grew");
             assertThat(Cli.run("upgrade", "--declare-later", "--never-grew", "--wait-s", 60, "--cluster", folder.path())
                             .output())
-                    .contains("now at version " + Version.CURRENT);
+                    .contains("now at version " + Version.OLDEST);
             assertThat(Cli.run("upgrade", "--wait-s", 60, "--cluster", folder.path())
                             .output())
                     .contains("already");
@@ -204,7 +204,7 @@ class ConversionTest {
                     NodeStatus status = host.admin().status(1);
                     return !status.isDown() && !Preparation.isWaiting(status);
                 });
-                assertThat(late.resolve("g1-r0/data/roster.toml")).content().contains("version = " + Version.CURRENT);
+                assertThat(late.resolve("g1-r0/data/roster.toml")).content().contains("version = " + Version.OLDEST);
             }
         }
     }

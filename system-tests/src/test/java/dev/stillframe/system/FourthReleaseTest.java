@@ -102,7 +102,7 @@ class FourthReleaseTest {
     private void decide() throws IOException {
         Starts.edit(
                 folder.path().resolve(ClusterFile.NAME),
-                text -> text.replace("version = 4", "version = " + Version.CURRENT));
+                text -> text.replace("version = 4", "version = " + Version.OLDEST));
     }
 
     /** The recording has 200 orders in g1, whose ids came from the count of g0. */

@@ -58,7 +58,7 @@ public final class Conversion {
 
     /** Whether a height's state may have rows in an earlier version's form. A new group's has none. */
     public static boolean isDue(AppliedBlock block) {
-        return block.header().regime().version() < Version.CURRENT
+        return block.header().regime().version() < Version.OLDEST
                 && !Arrays.equals(block.header().root(), Snapshot.EMPTY.rootHash());
     }
 
@@ -83,7 +83,7 @@ public final class Conversion {
         if (begunTerm != raft.term()) {
             begunTerm = raft.term();
             begunAt = node.now();
-            LOG.info("converts its group's state to cluster version {}, and takes no work meanwhile", Version.CURRENT);
+            LOG.info("converts its group's state to cluster version {}, and takes no work meanwhile", Version.OLDEST);
         }
         var opening = new Commands(
                 Header.FORMAT,
@@ -94,7 +94,7 @@ public final class Conversion {
                 List.of());
         var run = new BlockRun(node.settings(), Tip.of(tip), raft.term(), opening, Catalog.EMPTY);
         if (advance(run)) {
-            run.apply(new Item.Enter(new Regime(Version.CURRENT, run.regime().epoch())));
+            run.apply(new Item.Enter(new Regime(Version.OLDEST, run.regime().epoch())));
             LOG.info("has converted the state in {} ms", (node.now() - begunAt) / 1000);
         }
         run.commands().items().forEach(Conversion::requireUnseenByReads);

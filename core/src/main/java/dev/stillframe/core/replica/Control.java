@@ -136,6 +136,8 @@ final class Control {
                 voter == null ? 0 : voter.ledger.certified().height(),
                 node.clock().now(),
                 shunning.misses(call.suspect()) ? call.suspect() : Topology.NO_NODE,
-                shunning.shunned());
+                shunning.shunned(),
+                node.host().software(),
+                node.clusterVersion());
     }
 }

@@ -7,5 +7,6 @@ import dev.stillframe.core.base.cluster.Topology;
  *
  * @param settledEpoch the epoch under which its group has committed an entry, if it leads and knows so, or else -1
  * @param empty whether it is a replica that started with no data, and has got none since
+ * @param version the cluster's
  */
-public record MembershipStatus(Topology topology, boolean reader, long settledEpoch, boolean empty) {}
+public record MembershipStatus(Topology topology, boolean reader, long settledEpoch, boolean empty, int version) {}

@@ -220,7 +220,8 @@ public final class Replica {
                 node.topology(),
                 node.settings().isReader(),
                 voter == null ? -1 : voter.replication.raft.settledEpoch(),
-                voter != null && voter.replication.raft.isEmpty());
+                voter != null && voter.replication.raft.isEmpty(),
+                node.clusterVersion());
     }
 
     /** Takes a client's call. {@code done} is called exactly once, by the deadline. */

@@ -3,6 +3,7 @@ package dev.stillframe.core.replica;
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
 import dev.stillframe.core.base.cluster.MemoryLedger;
+import dev.stillframe.core.base.cluster.Software;
 import dev.stillframe.core.group.ledger.DiskLedger;
 import dev.stillframe.core.group.log.LogWriter;
 import dev.stillframe.core.group.state.DamagedPage;
@@ -155,6 +156,11 @@ final class SeatHost implements Host, Node.Sharing, LogWriter.Sharing, DiskLedge
     @Override
     public @Nullable Directory directory() {
         return node.host.directory();
+    }
+
+    @Override
+    public Software software() {
+        return node.host.software();
     }
 
     @Override

@@ -54,21 +54,21 @@ public record Conversion(NodeFolder folder, DataFolder data) {
     /** An empty disk beside an old cluster file waits too, since the cluster may yet go back to the old release. */
     public boolean isDue() throws IOException {
         return !hasGoneOn()
-                && Identity.versionOf(data) < Version.CURRENT
+                && Identity.versionOf(data) < Version.OLDEST
                 && (!data.list().isEmpty() || !isDecided());
     }
 
     /** Whether this node's cluster file is, by now, from after {@code stillframe upgrade}, and still this cluster's. */
     public boolean isDecided() {
         Path file = folder.clusterFile();
-        return ClusterFolder.versionIn(file) == Version.CURRENT
+        return ClusterFolder.versionIn(file) >= Version.OLDEST
                 && ClusterFile.read(file).everyMember().stream()
                         .anyMatch(member -> Arrays.equals(
                                 member.publicKey(), folder.member().publicKey()));
     }
 
     private boolean hasGoneOn() throws IOException {
-        return rosterVersion() >= Version.CURRENT;
+        return rosterVersion() >= Version.OLDEST;
     }
 
     private int rosterVersion() throws IOException {
@@ -146,7 +146,7 @@ public record Conversion(NodeFolder folder, DataFolder data) {
     /** For the process that has prepared, just before it goes on. */
     public void vouch() throws IOException {
         if (Files.isDirectory(path(PREPARED))) {
-            data.writeText(VOUCHER, Integer.toString(Version.CURRENT));
+            data.writeText(VOUCHER, Integer.toString(Version.OLDEST));
         }
     }
 

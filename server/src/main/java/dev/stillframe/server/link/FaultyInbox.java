@@ -3,6 +3,7 @@ package dev.stillframe.server.link;
 import dev.stillframe.cluster.ClusterConfig;
 import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Faults;
+import dev.stillframe.cluster.UnknownVersionException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -59,6 +60,11 @@ public final class FaultyInbox implements Inbox {
 
     public boolean drops(int node) {
         return dropped.get(node);
+    }
+
+    @Override
+    public void outdated(UnknownVersionException why) {
+        inbox.outdated(why);
     }
 
     @Override

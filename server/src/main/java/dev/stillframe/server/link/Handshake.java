@@ -25,7 +25,7 @@ import javax.crypto.spec.SecretKeySpec;
  * no use on another connection.
  *
  * <pre>
- * dialler:  hello = magic, version, cluster version twice, epoch, from, to, whether it is ready, nonce
+ * dialler:  hello = magic, version, its release's oldest and newest cluster version, epoch, from, to, whether it is ready, nonce
  * acceptor: nonce, HMAC(acceptor, hello, nonce)
  * dialler:  HMAC(dialler, hello, nonce)
  * </pre>
@@ -110,8 +110,8 @@ final class Handshake {
             hello = ByteBuffer.allocate(HELLO_BYTES)
                     .putInt(MAGIC)
                     .putInt(VERSION)
-                    .putInt(Version.CURRENT) // Earlier releases read a range here, and so can say why they refuse.
-                    .putInt(Version.CURRENT)
+                    .putInt(Version.OLDEST)
+                    .putInt(Version.NEWEST)
                     .putLong(identity.topology().get().epoch())
                     .putInt(identity.self())
                     .putInt(peer)
@@ -149,9 +149,9 @@ final class Handshake {
         int oldest = in.getInt();
         int newest = in.getInt();
         require(
-                oldest == Version.CURRENT && newest == Version.CURRENT,
-                "its release has cluster version " + newest + ", and this one " + Version.CURRENT
-                        + ". All nodes must run releases of one cluster version");
+                oldest <= Version.NEWEST && newest >= Version.OLDEST,
+                "its release has cluster version " + newest + ", and this one " + Version.NEWEST
+                        + ". Those two cannot run side by side");
         long epoch = in.getLong();
         int from = in.getInt();
         Topology topology = identity.topology().get();

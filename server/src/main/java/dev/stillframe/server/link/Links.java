@@ -5,6 +5,7 @@ import dev.stillframe.cluster.ClusterException;
 import dev.stillframe.cluster.Holder;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.Roster;
+import dev.stillframe.cluster.UnknownVersionException;
 import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.server.net.Tls;
@@ -177,11 +178,11 @@ public final class Links {
         ousted.forEach(node -> peers[node].ousted());
     }
 
-    /** Takes an operator's roster, unless it is out of date. */
+    /** Takes an operator's roster, unless it is out of date. Only the controller raises the version. */
     public void announce(byte[] text) {
         Roster roster = Roster.parse(text, membership.config());
         membership.requireCurrent(roster);
-        take(roster);
+        take(roster.atVersion(membership.config().changes().version()));
     }
 
     /** Peers that turned this node away may now listen. */
@@ -345,7 +346,13 @@ public final class Links {
         /** A running node's roster always has its own generation. */
         @Override
         public final void noticed(int node, byte[] notice) {
-            Notice heard = Notice.parse(notice, membership.config());
+            Notice heard;
+            try {
+                heard = Notice.parse(notice, membership.config());
+            } catch (UnknownVersionException e) {
+                inbox.outdated(e);
+                throw e;
+            }
             Roster roster = heard.roster();
             learn(roster);
             if (roster.generationOf(node) < membership.member(node).generation()) {

@@ -138,12 +138,17 @@ public final class Membership {
                 .toList();
         boolean sameNodes = ousted.isEmpty()
                 && merged.topology().epoch() == before.topology().epoch();
-        boolean sameNotes = merged.signers().equals(before.signers()) && merged.addressEpoch() == before.addressEpoch();
+        boolean sameNotes = merged.signers().equals(before.signers())
+                && merged.addressEpoch() == before.addressEpoch()
+                && merged.version() == before.version();
         if ((sameNodes && sameNotes) || !take.test(merged)) {
             return List.of();
         }
         config = config.with(merged);
         notice = new Notice(merged, keys, vouched).toBytes();
+        if (merged.version() > before.version()) {
+            LOG.info("the cluster is now at version {}", merged.version());
+        }
         if (!sameNodes) {
             LOG.info("the cluster is now {}", merged.topology());
         }

@@ -19,13 +19,12 @@ record Notice(Roster roster, Keyring keys, boolean vouched) {
 
     static Notice parse(byte[] bytes, ClusterConfig config) {
         String[] parts = new String(bytes, UTF_8).split(SEPARATOR, -1);
+        // First, since it says whether the rest is of a version that this release knows.
+        Roster roster = Roster.parse(parts[0].getBytes(UTF_8), config);
         if (parts.length != 3) {
             throw new MalformedException("its notice has " + parts.length + " parts");
         }
-        return new Notice(
-                Roster.parse(parts[0].getBytes(UTF_8), config),
-                Keyring.parse(Base64.getDecoder().decode(parts[1])),
-                Boolean.parseBoolean(parts[2]));
+        return new Notice(roster, Keyring.parse(Base64.getDecoder().decode(parts[1])), Boolean.parseBoolean(parts[2]));
     }
 
     byte[] toBytes() {

@@ -52,9 +52,12 @@ final class PrometheusText {
                 "stillframe_reader",
                 "1 if the node is a reader",
                 reading.membership().reader() ? 1 : 0);
-        gauge("stillframe_epoch", "counts the changes of nodes and version that it knows of", (double)
+        gauge("stillframe_epoch", "counts the changes of nodes that it knows of", (double)
                 reading.membership().topology().epoch());
-        gauge("stillframe_cluster_version", "the version that the cluster has recorded", Version.CURRENT);
+        gauge(
+                "stillframe_cluster_version",
+                "the version that the cluster has recorded",
+                reading.membership().version());
         metrics.add(InfoSnapshot.builder()
                 .name("stillframe_build")
                 .help("the release that the node runs")

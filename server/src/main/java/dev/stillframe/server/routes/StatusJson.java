@@ -34,7 +34,8 @@ final class StatusJson {
             out.writeStringField("role", status.role());
             out.writeBooleanField("reader", reading.membership().reader());
             out.writeStringField("version", Version.release());
-            out.writeNumberField("newest_cluster_version", Version.CURRENT);
+            out.writeNumberField("newest_cluster_version", Version.NEWEST);
+            out.writeNumberField("cluster_version", reading.membership().version());
             out.writeNumberField("epoch", reading.membership().topology().epoch());
             out.writeNumberField("settled_epoch", reading.membership().settledEpoch());
             out.writeBooleanField("empty", reading.membership().empty());

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -108,6 +110,25 @@ class LinkFuzzTest {
 
         assertThat(dialler.failures.getFirst()).hasMessageContaining("does not have this cluster's key");
         assertThat(acceptor.established).isFalse();
+    }
+
+    @Example
+    void onlyAReleaseThatSharesAClusterVersionIsAnswered() {
+        assertThat(answersTo(Version.NEWEST, Version.NEWEST + 1)).hasSize(1);
+        for (int apart : new int[] {Version.OLDEST - 1, Version.NEWEST + 1}) {
+            assertThatThrownBy(() -> answersTo(apart, apart)).hasMessageContaining("cannot run side by side");
+        }
+    }
+
+    private static List<byte[]> answersTo(int oldest, int newest) {
+        List<byte[]> sent = new ArrayList<>();
+        Handshake.dialling(End.identity(0, SECRET), 1).begin(sent::add);
+        byte[] hello = ByteBuffer.wrap(sent.removeFirst())
+                .putInt(8, oldest)
+                .putInt(12, newest)
+                .array();
+        Handshake.accepting(End.identity(1, SECRET)).receive(hello, sent::add);
+        return sent;
     }
 
     @Example

@@ -10,10 +10,12 @@ import dev.stillframe.cluster.Faults;
 import dev.stillframe.cluster.FreePorts;
 import dev.stillframe.cluster.Member;
 import dev.stillframe.cluster.Roster;
+import dev.stillframe.cluster.UnknownVersionException;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.NextEpoch;
 import dev.stillframe.core.base.cluster.Secrets;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.MalformedException;
 import dev.stillframe.server.net.Polling;
 import dev.stillframe.server.net.Tls;
@@ -65,6 +67,20 @@ class LinksTest {
         until(() -> a.batches.size() == 1);
 
         assertThat(b.batches).containsExactly(new byte[] {1}, new byte[] {2});
+    }
+
+    @Test
+    void aLaterVersionIsHeardOfAheadOfAnyBatchUnderIt() {
+        b.listen();
+        a.send(1);
+        until(() -> b.batches.size() == 1);
+
+        a.links.take(config.roster().atVersion(Version.NEWEST + 1));
+        a.send(2);
+        until(() -> !b.outdated.isEmpty() && a.downs > 0);
+
+        assertThat(b.outdated.getFirst()).contains("is at version " + (Version.NEWEST + 1));
+        assertThat(b.batches).containsExactly(new byte[] {1});
     }
 
     @Test
@@ -365,6 +381,7 @@ class LinksTest {
     private final class Side implements Inbox {
         final List<byte[]> batches = new ArrayList<>();
         final List<Long> epochs = new ArrayList<>();
+        final List<String> outdated = new ArrayList<>();
         final Membership membership;
         final int self;
         final Links links;
@@ -395,6 +412,11 @@ class LinksTest {
             }
             batches.add(Arrays.copyOf(batch, length));
             epochs.add(membership.topology().epoch());
+        }
+
+        @Override
+        public void outdated(UnknownVersionException why) {
+            outdated.add(why.getMessage());
         }
 
         @Override

@@ -60,6 +60,7 @@ class ScriptedBugsTest {
                     StrainBugs.ALL,
                     LockStepBugs.ALL,
                     UpdateBugs.ALL,
+                    UpgradeBugs.ALL,
                     UserBugs.ALL)
             .flatMap(List::stream)
             .toList();

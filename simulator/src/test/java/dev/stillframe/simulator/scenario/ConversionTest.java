@@ -183,7 +183,7 @@ class ConversionTest {
     /** Whether it has certified the conversion's first block, and not its last. */
     private static boolean isConverting(Machine leader) {
         Header certified = Header.read(new Decoder(leader.replica().founding()));
-        return certified.format() == Header.FORMAT && certified.regime().version() < Version.CURRENT;
+        return certified.format() == Header.FORMAT && certified.regime().version() < Version.OLDEST;
     }
 
     private static void strike(SimulatedCluster cluster, Machine leader, SplittableRandom random) {

@@ -11,7 +11,9 @@ import dev.stillframe.core.app.ApplicationJar;
 import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
+import dev.stillframe.core.base.cluster.Software;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.MalformedException;
@@ -201,7 +203,7 @@ class LinkMessageFuzzTest {
         new WitnessNote.Answer(1, List.of(new NamedSeal(1, 1))).write(testimony);
         recent.put(Tag.WITNESS, new ArrayDeque<>(List.of(new Sent(3, 0, testimony.toBytes()))));
         var standing = new Encoder();
-        new Standing(1, true, true, 0, 1, 1, -1, -1).write(standing);
+        new Standing(1, true, true, 0, 1, 1, -1, -1, Software.THIS, Version.NEWEST).write(standing);
         recent.put(
                 Tag.CONTROL,
                 new ArrayDeque<>(List.of(new Sent(3, cluster.awaitLeader(0).node(), standing.toBytes()))));

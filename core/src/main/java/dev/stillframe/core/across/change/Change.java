@@ -107,7 +107,7 @@ public record Change(
         return isUndoing() && !joined.isEmpty() ? agreed.backToItsAddition(refused) : agreed;
     }
 
-    /** For a step whose machines no node can take. */
+    /** Begun, with no epoch to announce: for an upgrade that is decided, and for a step whose machines no node can take. */
     public Change withoutStepAt(Topology now) {
         var kept = new Step(new Epoch(now, wish.signers(), new byte[0]), new byte[0]);
         return new Change(

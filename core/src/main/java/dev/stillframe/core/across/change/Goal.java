@@ -79,6 +79,14 @@ public sealed interface Goal {
         }
     }
 
+    /** A later cluster version. It takes no epoch, since a version only rises, and so no two accounts of it can disagree. */
+    record Upgrade(int version) implements Goal {
+        @Override
+        public @Nullable Topology next(Topology now) {
+            return null;
+        }
+    }
+
     default boolean isRepair() {
         return this instanceof Handover handover && handover.repair();
     }
@@ -99,12 +107,13 @@ public sealed interface Goal {
     }
 
     static Goal read(Decoder in) {
-        return switch (in.below(6)) {
+        return switch (in.below(7)) {
             case 0 -> new None();
             case 1 -> new OneEpoch(Topology.read(in));
             case 2 -> new WithoutGroup(in.below(Topology.MOST_GROUPS), in.bool());
             case 3 -> new Size(1 + in.below(Topology.MOST_REPLICAS));
             case 5 -> new Handover(in.below(Integer.MAX_VALUE), in.below(Integer.MAX_VALUE), in.bool());
+            case 6 -> new Upgrade(in.below(Integer.MAX_VALUE));
             default -> new Layout(in.below(Topology.MOST_GROUPS + 1), in.below(Topology.MOST_REPLICAS));
         };
     }
@@ -112,6 +121,7 @@ public sealed interface Goal {
     default void write(Encoder out) {
         switch (this) {
             case None _ -> out.u8(0);
+            case Upgrade upgrade -> out.u8(6).varint(upgrade.version());
             case Handover handover ->
                 out.u8(5).varint(handover.process()).varint(handover.spare()).bool(handover.repair());
             case OneEpoch one -> one.wanted().write(out.u8(1));

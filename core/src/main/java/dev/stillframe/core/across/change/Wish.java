@@ -39,7 +39,7 @@ public record Wish(
 
     /** Whether the cluster has moved on, and has the shape that it asks for. */
     public boolean isMetBy(Topology now) {
-        if (now.epoch() <= from.epoch() || goal.next(now) != null) {
+        if (now.epoch() <= from.epoch() || goal.next(now) != null || goal instanceof Goal.Upgrade) {
             return false;
         }
         return !(goal instanceof Goal.OneEpoch(Topology wanted))

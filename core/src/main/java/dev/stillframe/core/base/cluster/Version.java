@@ -1,15 +1,26 @@
 package dev.stillframe.core.base.cluster;
 
 /**
- * This release of Stillframe, and the one cluster version that it runs under. A cluster version stands for all formats and
- * behaviour that nodes share. A release that changes any takes the next number, and is taken by one restart of the whole cluster.
+ * This release of Stillframe, and the cluster versions that it runs under. A cluster version stands for all formats and behaviour
+ * that nodes share. A release may add to those only under the next number, and uses nothing new until the cluster has that number.
+ * So it runs beside the release before it. "Adding to a format" in docs/formats.md has the rules.
  */
 public final class Version {
-    public static final int CURRENT = 6;
+    /** A cluster that is older than this comes to it by one restart of all its nodes. */
+    public static final int OLDEST = 6;
+
+    /** A new cluster has this one, and {@code stillframe upgrade} raises a running cluster to it. */
+    public static final int NEWEST = 6;
 
     private Version() {}
 
     public static String release() {
         return "0.6.0";
+    }
+
+    /** The refusal of something, such as "this data", whose version is above {@link #NEWEST}. */
+    public static String whyUnknown(String what, long version) {
+        return what + " is at version " + version + ", and Stillframe " + release() + " knows none above " + NEWEST
+                + ". Use the later release that `stillframe upgrade` took the cluster to";
     }
 }

@@ -20,6 +20,12 @@ public interface Directory {
 
     Signers signers();
 
+    /** The cluster's version, which never falls. A link carries it ahead of any batch. Any thread may ask. */
+    int version();
+
+    /** Stores a later one, and tells it to each peer. It ends the process if its release does not know that version. */
+    void raiseVersion(int version);
+
     /** Where each process runs. A replacement changes that with no new epoch. */
     Map<Integer, Place> places();
 

@@ -2,6 +2,7 @@ package dev.stillframe.core.runtime.host;
 
 import dev.stillframe.core.app.InvalidApplication;
 import dev.stillframe.core.app.Program;
+import dev.stillframe.core.base.cluster.Software;
 import dev.stillframe.core.runtime.call.Request;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ public interface Host {
     /** Null for a host whose cluster never changes. */
     default @Nullable Directory directory() {
         return null;
+    }
+
+    /** Any thread may ask. */
+    default Software software() {
+        return Software.THIS;
     }
 
     /** For a host that has no threads for lanes: what a step of this read takes there. */

@@ -6,6 +6,7 @@ import dev.stillframe.core.base.cluster.MemoryLedger;
 import dev.stillframe.core.base.cluster.Settings;
 import dev.stillframe.core.base.cluster.Spread;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.cluster.Version;
 import dev.stillframe.core.runtime.health.Health;
 import dev.stillframe.core.runtime.host.Directory;
 import dev.stillframe.core.runtime.host.Host;
@@ -86,6 +87,12 @@ public record Node(
 
     public Topology topology() {
         return settings.topology();
+    }
+
+    /** A message that a version has added may be sent once this has reached it. Rows go by their block's regime. */
+    public int clusterVersion() {
+        Directory directory = host.directory();
+        return directory == null ? Version.OLDEST : directory.version();
     }
 
     public Limits limits() {

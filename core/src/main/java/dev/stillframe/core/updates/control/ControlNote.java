@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.control;
 
+import dev.stillframe.core.base.cluster.Software;
 import dev.stillframe.core.base.cluster.Topology;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
@@ -79,7 +80,16 @@ public sealed interface ControlNote extends LinkMessage
             case 0 -> new Call(in.i64(), readNode(in), in.bool());
             case 1 ->
                 new Standing(
-                        in.i64(), in.bool(), in.bool(), in.i64(), in.varint(), in.i64(), readNode(in), readNode(in));
+                        in.i64(),
+                        in.bool(),
+                        in.bool(),
+                        in.i64(),
+                        in.varint(),
+                        in.i64(),
+                        readNode(in),
+                        readNode(in),
+                        Software.read(in),
+                        in.below(Integer.MAX_VALUE));
             case 2 -> new Stop(in.i64());
             case 3 -> new Leave(in.i64());
             case 4 -> new Found(in.below(Topology.MOST_GROUPS), in.bytes());
@@ -124,6 +134,7 @@ public sealed interface ControlNote extends LinkMessage
                         .varint(standing.height())
                         .i64(standing.clockMicros());
                 writeNode(standing.shunned(), writeNode(standing.missing(), out));
+                standing.software().write(out).varint(standing.version());
             }
             case Stop stop -> out.u8(2).i64(stop.epoch());
             case Leave leave -> out.u8(3).i64(leave.epoch());

@@ -284,6 +284,9 @@ public final class Controller {
         if (change.isOvertakenBy(now)) {
             return write(change, change.overtaken());
         }
+        if (change.wish().goal() instanceof Goal.Upgrade(int version)) {
+            return upgrade(change, version);
+        }
         Step pending = change.pendingAt(now);
         Topology base = change.baseAt(now);
         Topology next = change.wish().goal().next(base);
@@ -293,6 +296,18 @@ public final class Controller {
             return announce(change, pending, work);
         }
         return next == null ? finish(change) : prepare(change, new Transition(base, next), work);
+    }
+
+    /** The row has the decision before any node has the version. So an upgrade that was refused has left no trace. */
+    private @Nullable Wait upgrade(Change change, int version) {
+        var gate = new Gate(node, directory, roll);
+        if (change.hasBegun() || directory.version() >= version) {
+            return first(() -> gate.untilRaised(version), () -> write(change, change.fulfilled()));
+        }
+        return first(roll::untilAllAreHeard, () -> {
+            String refusal = gate.whyShut(version);
+            return write(change, refusal == null ? change.withoutStepAt(node.topology()) : change.refusing(refusal));
+        });
     }
 
     private @Nullable Wait prepare(Change change, Transition transition, Work work) {
@@ -320,7 +335,7 @@ public final class Controller {
                         first(
                                 () -> copying.untilDone(goal, true),
                                 () -> work.vacating().untilDone(transition.moved(), isAttended()));
-                    case Goal.OneEpoch _, Goal.None _ -> null;
+                    case Goal.OneEpoch _, Goal.None _, Goal.Upgrade _ -> null;
                 },
                 () -> write(change, change.agreeing(transition.before(), stepOf(change, transition))));
     }

@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.control;
 
+import dev.stillframe.core.base.cluster.Software;
 import dev.stillframe.core.base.cluster.Topology;
 
 /**
@@ -10,6 +11,7 @@ import dev.stillframe.core.base.cluster.Topology;
  * @param height of its last certified block
  * @param missing the process that it was asked about, if it has not heard from that lately either, or else {@link Topology#NO_NODE}
  * @param shunned the process whose messages it drops, or the same
+ * @param version the cluster's, as it has stored it
  */
 public record Standing(
         long askedAt,
@@ -19,5 +21,7 @@ public record Standing(
         long height,
         long clockMicros,
         int missing,
-        int shunned)
+        int shunned,
+        Software software,
+        int version)
         implements ControlNote {}

@@ -142,13 +142,7 @@ public final class BlockBuilder {
         this.run = new BlockRun(node.settings(), previous, leading.term(), opening, catalog);
         this.gate = new WriteGate(run);
         this.keyRoom = new KeyRoom(node.settings(), run, previous.tree());
-        if (run.regime().version() != Version.CURRENT) {
-            // Any other state has been converted before its group has a leader that takes work.
-            if (!Arrays.equals(previous.tree().rootHash(), Snapshot.EMPTY.rootHash())) {
-                throw new IllegalStateException("only the first block of a new group may enter the cluster version");
-            }
-            add(new Item.Enter(new Regime(Version.CURRENT, run.regime().epoch())));
-        }
+        enterClusterVersion(previous);
         this.time = BlockTime.correct(previous.stamp(), run, node);
         TimelineHistory.note(run.state(), leading.courier().run(), previous.stamp());
         if (FinalStop.isIn(run.state())) {
@@ -158,6 +152,20 @@ public final class BlockBuilder {
             add(new Item.Grace(Identity.Attempt.longestMicros(node.limits())));
             StampGaps.note(run.state(), previous.stamp(), run.stamp());
             noteOutage();
+        }
+    }
+
+    private void enterClusterVersion(Tip previous) {
+        long version = run.regime().version();
+        // Any older state has been converted before its group has a leader that takes work.
+        if (version < Version.OLDEST && !Arrays.equals(previous.tree().rootHash(), Snapshot.EMPTY.rootHash())) {
+            throw new IllegalStateException("only the first block of a new group may enter the cluster version");
+        }
+        if (version > node.host().software().newestVersion()) {
+            throw new IllegalStateException(Version.whyUnknown("its group's state", version));
+        }
+        if (version < node.clusterVersion()) {
+            add(new Item.Enter(new Regime(node.clusterVersion(), run.regime().epoch())));
         }
     }
 
@@ -519,7 +527,13 @@ public final class BlockBuilder {
         return new Product(
                 new BlockRun.Finished(block, finished.outcome()),
                 payload,
-                checked ? Proposal.of(block.header(), run.commands(), run.checks()) : null);
+                checked
+                        ? Proposal.of(
+                                block.header(),
+                                run.commands(),
+                                run.checks(),
+                                node.host().software())
+                        : null);
     }
 
     public void hashed(Product made) {

@@ -272,6 +272,11 @@ final class Pipeline {
                         fingerprint,
                         Code.UNAVAILABLE,
                         "came out differently on two replicas, and no third could say which is right");
+            case RELEASES_DIFFER ->
+                quarantine.disputed(
+                        fingerprint,
+                        Code.UNAVAILABLE,
+                        "came out differently on two releases of Stillframe, which its group's replicas run side by side");
         }
     }
 }

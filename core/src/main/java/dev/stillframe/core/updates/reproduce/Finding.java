@@ -17,7 +17,10 @@ public record Finding(byte[] digest, Kind kind, int update, long own) implements
     public enum Kind {
         SAME,
         DIFFERENT,
-        STALLED
+        STALLED,
+
+        /** It came out differently under another release than the leader's, so neither replica need be damaged. */
+        OTHER_RELEASE
     }
 
     public static Finding read(Decoder in) {

@@ -59,7 +59,8 @@ public final class Panel {
     public enum Cause {
         STALLED,
         ALL_DIFFER,
-        NO_THIRD_REPLICA
+        NO_THIRD_REPLICA,
+        RELEASES_DIFFER
     }
 
     /** One block's findings. */
@@ -205,6 +206,12 @@ public final class Panel {
     }
 
     private @Nullable Decision decisionOf(Hearing hearing) {
+        // No count of replicas can say which release is right.
+        for (Finding finding : hearing.against.values()) {
+            if (finding.kind() == Finding.Kind.OTHER_RELEASE && finding.update() < hearing.proposal.checks().length) {
+                return new Unsettled(finding.update(), Cause.RELEASES_DIFFER);
+            }
+        }
         if (hearing.reproduced || node.topology().voting() == 1) {
             return new Reproduced();
         }
@@ -217,7 +224,8 @@ public final class Panel {
             if (finding.kind() == Finding.Kind.STALLED) {
                 return new Unsettled(finding.update(), Cause.STALLED);
             }
-            if (!outcomes.add(List.of((long) finding.update(), finding.own()))) {
+            if (finding.kind() == Finding.Kind.DIFFERENT
+                    && !outcomes.add(List.of((long) finding.update(), finding.own()))) {
                 return new Outvoted();
             }
             first = Math.min(first, finding.update());

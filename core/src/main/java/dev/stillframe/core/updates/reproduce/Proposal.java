@@ -1,5 +1,6 @@
 package dev.stillframe.core.updates.reproduce;
 
+import dev.stillframe.core.base.cluster.Software;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.base.wire.Encoder;
 import dev.stillframe.core.base.wire.Sha256;
@@ -15,22 +16,25 @@ import dev.stillframe.core.updates.block.Commands;
  * @param digest the leader's outcome
  * @param checks each update's {@link Execution#check}, or 0 if the leader failed it without a run
  * @param commands encoded {@link Commands}
+ * @param release the {@link Software#mark} of the leader
  */
-public record Proposal(long height, long term, byte[] previous, byte[] digest, int[] checks, byte[] commands)
+public record Proposal(
+        long height, long term, byte[] previous, byte[] digest, int[] checks, byte[] commands, int release)
         implements LinkMessage {
-    public static Proposal of(Header header, Commands commands, int[] checks) {
+    public static Proposal of(Header header, Commands commands, int[] checks, Software leaders) {
         return new Proposal(
                 header.height(),
                 header.term(),
                 header.previous(),
                 header.digest(),
                 checks,
-                commands.write(new Encoder(1024)).toBytes());
+                commands.write(new Encoder(1024)).toBytes(),
+                leaders.mark());
     }
 
     public static Proposal read(Decoder in) {
         return new Proposal(
-                in.varint(), in.varint(), in.raw(Sha256.BYTES), in.raw(Sha256.BYTES), in.ints(), in.bytes());
+                in.varint(), in.varint(), in.raw(Sha256.BYTES), in.raw(Sha256.BYTES), in.ints(), in.bytes(), in.i32());
     }
 
     @Override
@@ -40,6 +44,12 @@ public record Proposal(long height, long term, byte[] previous, byte[] digest, i
 
     @Override
     public void write(Encoder out) {
-        out.varint(height).varint(term).raw(previous).raw(digest).ints(checks).bytes(commands);
+        out.varint(height)
+                .varint(term)
+                .raw(previous)
+                .raw(digest)
+                .ints(checks)
+                .bytes(commands)
+                .i32(release);
     }
 }

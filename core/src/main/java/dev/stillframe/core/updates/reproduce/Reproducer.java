@@ -17,16 +17,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A follower's side: it runs the proposals that it is sent, one at a time, and tells their leader how they came out. A
  * block that it computed differently, and that reaches the log all the same, was reproduced by another replica. So this one
- * is outvoted.
+ * is outvoted, unless the leader runs another release.
  *
  * <p>While a large block is hashed, the next may run ahead on its writes. Such a run counts for nothing, and nobody hears of it, until
  * the block before has proved to be the leader's.
  */
 public final class Reproducer {
+    private static final Logger LOG = LoggerFactory.getLogger(Reproducer.class);
     private static final int MOST_KEPT = 2 * Panel.MOST_UNDECIDED;
 
     /** More than a leader leaves undecided, so it waits for none of those that are dropped. */
@@ -165,6 +168,12 @@ public final class Reproducer {
         if (own != null) {
             logged.take(own.outcome());
         }
+        if (each.ended.finding().kind() == Finding.Kind.OTHER_RELEASE) {
+            node.counters().increment(Counter.DISPUTES);
+            LOG.warn(
+                    "computed height {} differently from its leader's release, and takes the log's outcome",
+                    each.height);
+        }
         outvoted |= each.ended.finding().kind() == Finding.Kind.DIFFERENT;
         return true;
     }
@@ -241,7 +250,7 @@ public final class Reproducer {
             return;
         }
         next.waiting = null;
-        var rerun = new Rerun(node.settings(), proposal, tip, catalog);
+        var rerun = new Rerun(node.settings(), node.host().software(), proposal, tip, catalog);
         running = true;
         jobs.submit(new ServiceJobs.Job<Optional<Rerun.Ended>>() {
             @Override

@@ -1,6 +1,7 @@
 package dev.stillframe.core.updates.reproduce;
 
 import dev.stillframe.core.base.cluster.Settings;
+import dev.stillframe.core.base.cluster.Software;
 import dev.stillframe.core.base.wire.Decoder;
 import dev.stillframe.core.group.catalog.Catalog;
 import dev.stillframe.core.group.ledger.AppliedBlock;
@@ -32,14 +33,16 @@ final class Rerun {
     private final Settings settings;
     private final Tip previous;
     private final Catalog catalog;
+    private final Finding.Kind differing;
     private int update;
     private @Nullable BlockRun closed;
 
-    Rerun(Settings settings, Proposal proposal, Tip previous, Catalog catalog) {
+    Rerun(Settings settings, Software own, Proposal proposal, Tip previous, Catalog catalog) {
         this.proposal = proposal;
         this.settings = settings;
         this.previous = previous;
         this.catalog = catalog;
+        this.differing = proposal.release() == own.mark() ? Finding.Kind.DIFFERENT : Finding.Kind.OTHER_RELEASE;
     }
 
     /** Returns null if every update came out as on the leader, so that only the digest can tell. */
@@ -56,7 +59,7 @@ final class Rerun {
             Execution execution = expected == 0 ? null : execute(run, next, guard);
             int check = execution == null ? 0 : execution.check();
             if (check != expected) {
-                return new Ended(finding(Finding.Kind.DIFFERENT, check), null);
+                return new Ended(finding(differing, check), null);
             }
             run.commit(next, execution);
             update++;
@@ -81,7 +84,7 @@ final class Rerun {
         byte[] digest = finished.applied().digest();
         return Arrays.equals(digest, proposal.digest())
                 ? new Ended(finding(Finding.Kind.SAME, 0), computed(before, finished))
-                : new Ended(finding(Finding.Kind.DIFFERENT, new Decoder(digest).i64()), null);
+                : new Ended(finding(differing, new Decoder(digest).i64()), null);
     }
 
     Ended stalled() {

@@ -1,0 +1,52 @@
+# Upgrades with no pause
+
+**The problem.** Each new cluster version took [one restart of the whole cluster](one-restart.md), and 41 s with no page at the peak's size. Only the
+older of two releases can make that unnecessary, so 0.6.0 must do its part before anybody knows what the next will add.
+
+## The rule
+
+A release runs under two cluster versions, and uses nothing of the newer until the cluster has it. The version only rises, at one gate.
+
+| State | Owner | After a crash |
+|---|---|---|
+| The cluster's version | Every node's roster. Links carry it ahead of any batch, and the higher one wins | Stored before anybody hears of it |
+| The decision to raise it | The controller's row, as a change that has begun | The next leader raises it, and asks nobody again |
+| Which release a node runs | Its answer to the roll call, at most a second old | Asked again |
+| The version of a group's state | Each block's header. A leader enters the cluster's version in its next block | It is in the log |
+
+1. **The gate opens only if every process has just said that it knows the version.** A silent one may return on any release, so it shuts the gate too.
+2. **The row has the decision before any node has the version.** So a refusal means that every node can still go back.
+3. **No node gets a message of a version that it lacks.** One whose release does not know the version exits when it reads or hears the number.
+4. **Only the controller raises it.** A node with a roster ignores the number in its `cluster.toml`, and in a command's roster. An empty disk must believe its file, as after `init`.
+5. **A finding from another release outvotes nobody.** If it names an update, that update is refused.
+
+A node can still go back between its answer and the decision. It then exits, and must be started on the new release.
+
+## The options
+
+| Question | Taken | Not taken, and why |
+|---|---|---|
+| Is the rise an epoch? | No | An agreed epoch cannot be withdrawn. If a node went back before the announcement, every change and repair would wait behind it |
+| Who decides? | An operator | The last node's restart. Nobody could then watch the new release and still go back |
+| How is a node's release known? | By the roll call | A row for each node. It would be stale for exactly the nodes that matter, those that are down |
+| Must both releases reproduce each block? | No. The first finding that agrees logs it, as ever | It would find every difference. But each update would wait for the JVM that has just started, and the log holds outcomes, so either release's is safe |
+| Where is a header of a later version refused? | In backups, through which archives are restored too, and by a leader | In the header's parser. A node would take the refusal for damage, and set its files aside |
+
+Kept rows, moments and proofs needed no change. The first two hold changes as bytes, and a proof has a format number of its own.
+
+## What was checked
+
+`VersionGateTest` and `DisputeOfReleasesTest` have a story for each rule, and each of 9 planted bugs fails one (`-Dplanted='An upgrade.*'`).
+The simulator's next release is this code under another name and number.
+
+`upgrade-with-no-pause` builds a real one by patching the sources, with one new row and one new message.
+It restarts three shared nodes, a reader and a spare 18 times in all.
+
+On 24 busy cores, at 100 pages and 10 updates a second, none of 20,136 pages was wrong and no update failed. `upgrade` took 3 s. Four pages found no connection at a stopping node,
+since the generator never tries another. So the script now judges failures by a Java client with its default options.
+
+## What remains
+
+1. **Nothing makes the next release gate its additions,** but the test of formats and that script. Once there is a next release, the script should run the two real ones.
+2. **A leader that is alone on its release, and whose blocks differ in no update but in their digest,** has nothing to refuse and nobody to confirm it. Its group takes no updates until that node is restarted on the others' release.
+3. **Random and market seeds raise no version.** The gate's own seeds have power cuts, nodes that go back, and a rival wish.

@@ -1,0 +1,82 @@
+package dev.stillframe.simulator.planted;
+
+import java.util.List;
+
+/** The scripted bugs in upgrades with no pause. */
+final class UpgradeBugs {
+    private static final String GATE = "updates/control/Gate.java";
+    private static final String PANEL = "updates/reproduce/Panel.java";
+    private static final String UPGRADE = "VersionGateTest";
+    private static final String DISPUTE = "DisputeOfReleasesTest";
+
+    static final List<ScriptedBug> ALL = List.of(
+            bug(
+                    "overlooks an old node",
+                    GATE,
+                    "newestVersion() < version",
+                    "newestVersion() < 0",
+                    UPGRADE,
+                    "anyOneOldNodeKeepsTheGateShut"),
+            bug(
+                    "overlooks spares",
+                    GATE,
+                    "int process : now.processes()",
+                    "int process : now.processes().stream().filter(each -> !now.isSpare(each)).toList()",
+                    UPGRADE,
+                    "anyOneOldNodeKeepsTheGateShut"),
+            bug(
+                    "overlooks a node that is down",
+                    GATE,
+                    "obstacles.add(now.nodeName(process) + \" does not answer\");",
+                    "continue;",
+                    UPGRADE,
+                    "soDoesANodeThatIsDownThoughItLastRanTheNewRelease"),
+            bug(
+                    "raises the version before the row has the decision",
+                    "updates/control/Controller.java",
+                    "String refusal = gate.whyShut(version);",
+                    "String refusal = gate.whyShut(version); if (refusal == null) { return gate.untilRaised(version); }",
+                    UPGRADE,
+                    "anUpgradeIsNeverRefusedOnceANodeHasTheVersion"),
+            bug(
+                    "lets a block enter its leader's newest version",
+                    "runtime/node/Node.java",
+                    "directory.version();",
+                    "host.software().newestVersion();",
+                    UPGRADE,
+                    "nodesGoForwardAndBackUntilTheVersionRisesAndThenEveryGroupEntersIt"),
+            bug(
+                    "leaves the groups at the old version",
+                    "updates/lead/BlockBuilder.java",
+                    "version < node.clusterVersion()",
+                    "version < Version.OLDEST",
+                    UPGRADE,
+                    "nodesGoForwardAndBackUntilTheVersionRisesAndThenEveryGroupEntersIt"),
+            bug(
+                    "settles a dispute of releases by a count",
+                    PANEL,
+                    "finding.kind() == Finding.Kind.OTHER_RELEASE",
+                    "finding.kind() == null",
+                    DISPUTE,
+                    "theLeadersReleaseDoesNotWinByItsMajority"),
+            bug(
+                    "takes another release for a damaged replica",
+                    "updates/reproduce/Rerun.java",
+                    "proposal.release() == own.mark()",
+                    "own != null",
+                    DISPUTE,
+                    "norIsALeaderOutvotedByTheOtherRelease"),
+            bug(
+                    "outvotes a follower of another release",
+                    "updates/reproduce/Reproducer.java",
+                    "kind() == Finding.Kind.DIFFERENT",
+                    "kind() != Finding.Kind.SAME",
+                    DISPUTE,
+                    "aReplicaThatDiffersOnlyAfterTheBlockWasLoggedTakesTheLogsOutcome"));
+
+    private UpgradeBugs() {}
+
+    private static ScriptedBug bug(String name, String file, String right, String wrong, String test, String method) {
+        return new ScriptedBug(new PlantedBug("An upgrade " + name, file, right, wrong), test, method);
+    }
+}
