@@ -60,7 +60,10 @@ One run on 24 Xeon cores cost 0 for the deployment and 1 for its rollback. **The
 | `deployment-fails-pages`, bad seconds of each deployment | 0 and 5; 0 and 3 | 1 and 1; 1 and 4. It still fails |
 | `cold-restart-under-load`, where the target is 20 | 50 | 39, and 61 on the starved host. It still fails |
 | `lossy-leader-keeps-its-place` | Failed | Passed, in one run |
-| `crawling-leader-stops-updates`, the longest gap in updates | 1.0 s, in one run | 2.9 and 3.0 s, which fails |
+| `crawling-leader-stops-updates`, the longest gap in updates | 1.0 s, in one run | 1.1, 1.4, 2.9 and 3.0 s. It passes its set-up now, and fails |
+
+The low priority might have kept a cold successor cold, so two of those runs had twins that differed only in leaving compilers at `nice` 0. All four ran at once, each on its own five cores.
+The twins had 10 and 12 bad seconds, against 0 and 2. But the other two runs with the low priority had 11 and 12, so five cores can still tip over.
 
 ## What is left
 
