@@ -46,6 +46,8 @@ class RandomFaultsTest {
         /** Disks that have lost something, and whose replicas have not joined since. */
         private final Set<Machine> damaged = new HashSet<>();
 
+        private boolean calm;
+
         Storm(long seed) {
             size = SIZES[(int) (seed % SIZES.length)];
             group = new Group(size, seed, Group.SMALL_HEAP);
@@ -58,7 +60,7 @@ class RandomFaultsTest {
             // Each seed has its own pace, and leaves out its own kinds of fault.
             int paceMillis = 10 << random.nextInt(6);
             int kinds = random.ints(2).reduce(0, (some, more) -> some | more);
-            for (int step = 0; step < 200; step++) {
+            for (int step = 0; step < 240; step++) {
                 int kind = random.nextInt(25);
                 if ((kinds >> kind & 1) == 1) {
                     strike(kind, random.nextInt(3) == 0 ? group.leader().orElseGet(this::anyone) : anyone());
@@ -73,8 +75,6 @@ class RandomFaultsTest {
                 }
                 damaged.removeIf(each -> each.isUp() && each.raft.joined());
             }
-            // Until the last clean stop has ended.
-            group.run(2_000);
             calm();
             group.millisToCommit();
             group.runUntil(group::isSettled);
@@ -109,13 +109,19 @@ class RandomFaultsTest {
                     int ill = random.nextInt(1 << size);
                     group.machines.stream().filter(_ -> random.nextInt(4) > 0).forEach(each -> each.thinksIll = ill);
                 }
-                case 20, 21, 22 ->
-                    victim.stopCleanly(() -> backups.get(victim.index).add(victim.backUp()));
+                case 20, 21, 22 -> victim.stopCleanly(() -> stopped(victim));
                 case 23 ->
                     damage(
                             victim,
                             () -> victim.rollBack(backups.get(victim.index).getLast()));
                 default -> victim.input(raft -> raft.linkDown(random.nextInt(size)));
+            }
+        }
+
+        private void stopped(Machine victim) {
+            backups.get(victim.index).add(victim.backUp());
+            if (calm) {
+                victim.start();
             }
         }
 
@@ -143,6 +149,7 @@ class RandomFaultsTest {
         }
 
         private void calm() {
+            calm = true;
             group.heal();
             group.jitterMicros = 200;
             for (Machine each : group.machines) {
