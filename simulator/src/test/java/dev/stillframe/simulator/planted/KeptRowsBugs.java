@@ -58,6 +58,12 @@ final class KeptRowsBugs {
                     "false",
                     "anErasedFieldLeavesTheFile"),
             bug(
+                    "an emptied table is saved with its old keys",
+                    "reads/kept/Saving",
+                    "if (excerpt.hasRows())",
+                    "if (true)",
+                    "aDroppedTableLeavesNoKeyInTheFile"),
+            bug(
                     "a file is never written anew",
                     "reads/kept/GroupFiles",
                     "else if (isDue(current))",

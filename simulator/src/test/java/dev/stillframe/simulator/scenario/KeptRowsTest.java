@@ -54,6 +54,19 @@ class KeptRowsTest {
             """;
     private static final byte[] JAR =
             TestJars.compile(SHOP.formatted(", String pin", ", key == 5 ? \"secret-pin\" : \"\""));
+    private static final int GUESTS = 4_000;
+
+    /** Its reader saves 2 KiB of a table at a time. */
+    private static final long SMALL_HEAP = 32 << 20;
+
+    private static final String WITH_GUESTS = SHOP.formatted(", String pin", ", \"secret-pin\"")
+            .replace("class Notes {", """
+                    class Notes {
+                        static final Table<String, Boolean> GUESTS = Table.of("guests", String.class, Boolean.class);
+                        @Exposed public static void invite(Update cx, int first) {
+                            for (int n = first; n < first + 1000; n++) { cx.put(GUESTS, "secret-guest".repeat(16) + n, true); }
+                        }
+                    """);
 
     private final SplittableRandom random = new SplittableRandom(1);
     private TreeMap<Integer, String> notes = new TreeMap<>();
@@ -238,6 +251,21 @@ class KeptRowsTest {
     }
 
     @Test
+    void aDroppedTableLeavesNoKeyInTheFile() throws IOException {
+        begin(Limits.DEFAULTS, 1, SMALL_HEAP);
+        dropGuests();
+    }
+
+    @Test
+    void norIfSomeOfItGoesToDisk() throws IOException {
+        begin(Limits.DEFAULTS, 1, SMALL_HEAP);
+        reader.kill();
+        stage.cluster.setScratchQuirks(new ScratchQuirks(1 << 30, 1024, 150_000, 0));
+        restart();
+        dropGuests();
+    }
+
+    @Test
     void aReaderWhoseDiskFailsOrFillsGoesOnWithoutFilesAndLaterMakesThemAgain() {
         begin(Limits.DEFAULTS, 1);
         for (Runnable trouble : List.<Runnable>of(
@@ -257,6 +285,23 @@ class KeptRowsTest {
         restart();
         assertHoldsTheNotes();
         assertThat(count(Counter.ROWS_COPIED)).isZero();
+    }
+
+    private void dropGuests() throws IOException {
+        stage.cluster.deploy(TestJars.compile(WITH_GUESTS), 1);
+        for (int first = 0; first < GUESTS; first += 1_000) {
+            stage.update(DOOR, "notes.invite", first).body();
+        }
+        stage.runFor(3_000);
+        assertThat(contents(FILE)).contains("secret-guest");
+
+        stage.cluster.deploy(JAR, 1);
+        stage.await(stage.startDrop("notes.guests")).body();
+        stage.runFor(2_000);
+        assertThat(contents(FILE)).contains("first").doesNotContain("secret-guest");
+        reader.kill();
+        restart();
+        assertHoldsTheNotes();
     }
 
     private void killAgainAndAgain() {

@@ -115,6 +115,10 @@ public final class GroupFiles {
                 .toList();
     }
 
+    void giveUp(Table table) {
+        rows.dropWhole(table);
+    }
+
     boolean has(Contents file) {
         return file == current || file == draft;
     }

@@ -3,7 +3,6 @@ package dev.stillframe.core.reads.kept;
 import dev.stillframe.core.group.ledger.Header;
 import dev.stillframe.core.reads.store.Excerpt;
 import dev.stillframe.core.reads.store.Store;
-import dev.stillframe.core.runtime.metrics.Counter;
 import dev.stillframe.core.runtime.node.Node;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -144,7 +143,6 @@ public final class KeptRows {
         if (saved != null) {
             long busyPace = saved.hasPages() ? BUSY_PAGE_BYTES_PER_MICRO : BUSY_BYTES_PER_MICRO;
             saveAt = node.now() + saved.bytes() / (idle ? IDLE_BYTES_PER_MICRO : busyPace);
-            node.counters().add(Counter.STORE_SAVED_BYTES, saved.bytes());
         }
         if (now != null && (saved != null || over)) {
             now.group.addSteps(steps, over ? now.file : null);

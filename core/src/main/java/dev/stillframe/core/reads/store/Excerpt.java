@@ -46,6 +46,7 @@ public final class Excerpt {
 
     private int count;
     private long bytes;
+    private boolean leavesHaveRows;
     private volatile State state = State.AWAITS_PAGES;
 
     /** For the store's writer. */
@@ -128,10 +129,13 @@ public final class Excerpt {
         return !pages.isEmpty();
     }
 
+    public boolean hasRows() {
+        checkReady();
+        return pages.isEmpty() ? leavesHaveRows : rows().count() > 0;
+    }
+
     public void write(Encoder out) {
-        if (state != State.READY) {
-            throw new IllegalStateException("an excerpt lacks some of its pages");
-        }
+        checkReady();
         out.i64(table.id()).bytes(from).optionalBytes(to);
         if (aligned && pages.isEmpty()) {
             out.varint(count).raw(leaves.buffer(), 0, leaves.size());
@@ -140,10 +144,17 @@ public final class Excerpt {
         }
     }
 
+    private void checkReady() {
+        if (state != State.READY) {
+            throw new IllegalStateException("an excerpt lacks some of its pages");
+        }
+    }
+
     /** A leaf with no rows is left out, and the one before it takes its keys, unless a page might then answer for those. */
     private void take(Leaf leaf, Map<Long, ScratchFile.Extent> unread) {
         long base = leaf.base();
         bytes += leaf.sizeBytes();
+        leavesHaveRows |= leaf.count() > 0;
         if (count == 0 || leaf.count() > 0 || base != Page.NONE || !pages.isEmpty()) {
             count++;
             leaves.varint(leaf.sizeBytes()).raw(leaf.bytes(), 0, leaf.sizeBytes());
@@ -167,6 +178,12 @@ public final class Excerpt {
     }
 
     private Packer repacked() {
+        Packer packer = new Packer();
+        packer.pack(rows(), table.prefix().length, true);
+        return packer;
+    }
+
+    private RowList rows() {
         byte[] prefix = table.prefix();
         Leaf leaf = new Leaf(store.cells);
         List<byte[]> fences = new ArrayList<>();
@@ -193,9 +210,7 @@ public final class Excerpt {
                 });
             }
         }
-        Packer packer = new Packer();
-        packer.pack(all, prefix.length, true);
-        return packer;
+        return all;
     }
 
     private Decoder copies() {
