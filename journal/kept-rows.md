@@ -63,6 +63,8 @@ reader's 2.3. The replica's thread copies the leaves, and took 0.2 cores in all.
 
 - Blocks were written twice a second, so a bulk load of 80 MB a second passed the bound on the heap, and the files were given up. They now go as soon as 256 KiB wait.
 - Rows on disk were saved as fast as those in memory, which took 6,000 reads a second from a disk that the lanes were short of.
+- The file that followed a `drop` had some of the table's keys (bug 2980). An emptied table's leaves still begin at its old keys, and an excerpt names its two ends. Passing over empty leaves
+  cured only tables in memory. So a reader looks for a row before it saves a table, and gives up a long one that has none. That reads each table's first excerpt twice.
 
 ## What stands in the way
 

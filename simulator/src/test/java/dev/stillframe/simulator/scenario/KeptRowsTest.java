@@ -59,8 +59,8 @@ class KeptRowsTest {
     /** Its reader saves 2 KiB of a table at a time. */
     private static final long SMALL_HEAP = 32 << 20;
 
-    private static final String WITH_GUESTS = SHOP.formatted(", String pin", ", \"secret-pin\"")
-            .replace("class Notes {", """
+    private static final String WITH_GUESTS =
+            SHOP.formatted(", String pin", ", \"secret-pin\"").replace("class Notes {", """
                     class Notes {
                         static final Table<String, Boolean> GUESTS = Table.of("guests", String.class, Boolean.class);
                         @Exposed public static void invite(Update cx, int first) {
