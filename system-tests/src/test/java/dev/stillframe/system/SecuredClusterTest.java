@@ -4,6 +4,7 @@ import static dev.stillframe.system.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.stillframe.client.Options;
 import dev.stillframe.client.StillframeClient;
 import dev.stillframe.cluster.AdminClient;
 import dev.stillframe.cluster.ClientKeys;
@@ -21,6 +22,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +110,8 @@ class SecuredClusterTest {
                 .key(key)
                 .authority(cluster.folder().authorityCertificate())
                 .build()) {
-            Runnable read = () -> client.read("cell-0", "walk", Map.of(), Object.class);
+            Options patient = Options.DEFAULT.withDeadline(Duration.ofSeconds(10)); // Each begins with a handshake.
+            Runnable read = () -> client.read("cell-0", "walk", Map.of(), Object.class, patient);
             eventually("its reads share a connection", () -> {
                 Stream.generate(() -> CompletableFuture.runAsync(read, Thread::startVirtualThread))
                         .limit(128)

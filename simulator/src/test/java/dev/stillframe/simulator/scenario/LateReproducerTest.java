@@ -6,8 +6,14 @@ import dev.stillframe.core.app.TestJars;
 import dev.stillframe.core.base.cluster.Limit;
 import dev.stillframe.core.base.cluster.Limits;
 import dev.stillframe.core.base.cluster.Topology;
+import dev.stillframe.core.base.wire.Decoder;
+import dev.stillframe.core.runtime.link.Tag;
 import dev.stillframe.core.runtime.metrics.Counter;
+import dev.stillframe.simulator.Machine;
+import dev.stillframe.simulator.Observer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,14 +59,31 @@ class LateReproducerTest {
         IntStream.rangeClosed(1, 6)
                 .forEach(place ->
                         stage.cluster.machine(follower(place)).processor().slowJobsBy(170_000));
-        IntStream.range(0, 30).forEach(key -> stage.update(leader, "notes.put", key));
-        List<Long> before = reproduced();
+        playCrowd(8_000);
+        Set<Integer> asked = new HashSet<>();
+        stage.cluster.observe(new Observer() {
+            @Override
+            public void sent(Machine machine, int to, byte[] batch) {
+                Decoder in = new Decoder(batch, Long.BYTES, batch.length - Long.BYTES);
+                while (in.remaining() > 0) {
+                    if (in.oneOf(Tag.values()) == Tag.PROPOSAL) {
+                        asked.add(to);
+                    }
+                    in.bytes();
+                }
+            }
+        });
 
-        IntStream.range(0, 10).forEach(key -> stage.update(leader, "notes.put", key));
+        playCrowd(2_000);
 
-        List<Long> after = reproduced();
-        assertThat(IntStream.range(0, 7).filter(node -> after.get(node) > before.get(node)))
-                .hasSize(1);
+        assertThat(asked).hasSize(1);
+    }
+
+    private void playCrowd(int forMillis) {
+        for (int passed = 0; passed < forMillis; passed++) {
+            var _ = stage.startUpdate(leader, "notes.put", passed, null);
+            stage.runFor(1);
+        }
     }
 
     private void useUpTheSamples() {

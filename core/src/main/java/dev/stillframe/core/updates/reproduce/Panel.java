@@ -28,7 +28,7 @@ public final class Panel {
 
     /**
      * A slower finding counts as this slow, or as twice the usual. It may have waited for a lost message, which more patience would only
-     * prolong. But if all are slow, the machines are busy, and to ask more followers would make them busier.
+     * prolong. But if all are slow in a crowd, the machines are busy, and to ask more followers would make them busier.
      */
     private static final long SLOW_MICROS = 50_000;
 
@@ -111,6 +111,7 @@ public final class Panel {
     /** Blocks are given in order, and decided in order. */
     public void ask(Proposal proposal, boolean crowded) {
         var hearing = new Hearing(proposal, node.now());
+        usualMicros = crowded ? usualMicros : Math.min(usualMicros, SLOW_MICROS);
         hearing.askAgainAt = node.now() + patienceMicros(proposal);
         open.add(hearing);
         // Whoever is asked needs the blocks before, so a sample waits until those are in the log.
@@ -189,12 +190,13 @@ public final class Panel {
     private void record(Hearing hearing, int replica, Finding finding) {
         if (finding.kind() == Finding.Kind.SAME) {
             hearing.reproduced = true;
+            boolean slowAsUsual = replica == usual && usualMicros > SLOW_MICROS;
             usual = hearing.rounds > 0 || (isSpared(usual) && !isSpared(replica)) ? replica : usual;
             long mostMicros = Math.clamp(2 * usualMicros, SLOW_MICROS, SLOWEST_USUAL_MICROS);
             usualMicros += (Math.min(node.now() - hearing.openedAt, mostMicros) - usualMicros) / 8;
             // A follower that works through a queue is not silent, and every other would have the same queue.
             for (Hearing later : open) {
-                if (hearing.rounds == 0 && later.rounds == 0 && later.against.isEmpty()) {
+                if ((slowAsUsual || (hearing.rounds == 0 && later.rounds == 0)) && later.against.isEmpty()) {
                     later.askAgainAt = node.now() + patienceMicros(later.proposal);
                 }
             }

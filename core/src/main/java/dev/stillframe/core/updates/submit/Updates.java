@@ -272,6 +272,8 @@ public final class Updates {
             throw Overload.UPDATE_QUEUE.refusal(
                     "the cluster is short of processor time, and has more updates than it can commit promptly");
         }
+        // In HTTP/1.1 each update that waits holds a connection, of which a node has no more than it has room for
+        // updates.
         long share = mostOpen / 2 / node.topology().groupNumbers().size();
         if (submissions.count(group) >= share && submissions.isStalled(group)) {
             throw Overload.WAITING_CALLS.refusal(
