@@ -58,8 +58,7 @@ One run on eight cores of that Xeon, while the others were busy. It checked 8,78
 | No call fails in the warm-up | **Missed.** Calls failed for 45 of its 60 s, and the cluster then recovered by itself. Most were `no_connection`, up to 28,000 in 5 s |
 | 99% of updates within 100 ms | Missed, with 89.5% |
 
-Each update under way needs a TLS connection of its own, so slowness starts a storm of handshakes on cold JVMs. That is the next dearer path to remove. It is an inference from the failures, and sharing
-those connections has not been tried.
+[The next entry](full-cores.md) has the cause.
 
 ## Failures on the way
 
@@ -79,17 +78,27 @@ those connections has not been tried.
 
 ## The other heuristics for load
 
-Each was switched off by itself, in one seed of `simulate overload --groups 6 --replicas 3 --readers 2`. The figures are the mean share of good reads, from the cause to the run's end.
+Each was switched off by itself, in one seed of `simulate overload --groups 6 --replicas 3 --readers 2`. The figures are the mean share of good reads, in percent, from the cause to the run's end.
+Three causes were added for this alone, each of 5 s: readers that are *starved* by a pause of 180 ms in every 300, readers whose feeds are 600 ms *late*, and *one group* that is 600 ms late.
 
-| Switched off | `surge` | `paused_readers` | `lost_readers` | Verdict |
+| Switched off | `lost_readers` | Starved | Late | Verdict |
 |---|--:|--:|--:|---|
-| Nothing | 84.0% | 81.6% | 86.2% | |
-| The short queue after an overflow | 85.2% | 80.3% | 86.1% | Kept: the surge's median went from 21 to 200 ms |
-| Loyalty to one reader | 83.9% | 80.4% | 84.5% | Kept |
-| More patience with a reader after a false alarm | 84.0% | 81.6% | 86.2% | Not shown |
-| The credit for offers to other nodes | 84.0% | 81.6% | 86.2% | Not shown |
-| No offers to voters in a flood | 84.0% | 81.6% | 86.2% | Not shown |
-| A reader's rounds of fetches | 84.0% | 81.6% | 86.2% | Not shown |
-| The ration of fetches in a feed's stead | 84.0% | 81.6% | 86.2% | Kept: `LateFeedTest` bounds those fetches |
+| Nothing | 84.6 | 79.3 | 76.2 | |
+| Loyalty to one reader | 84.8 | 78.8 | 74.8 | Kept |
+| A crowded reader's pace of fetches | 85.5 | 79.2 | 74.1 | Kept |
+| The trickle of reads that fetch | 83.8 | 79.0 | 72.1 | Kept |
+| The ration of voters that are newly given pages | 85.7 | 80.8 | 75.4 | Kept: `FaultyReaderTest` bounds those voters |
+| A second try for a read that found no room | 85.3 | 79.4 | 76.8 | Kept: it is for [bursts at a light load](overload.md), which these runs lack |
 
-These runs have no starved, deaf or small reader, which is what the four that are not shown were made for. So they stay until such runs have judged them. Only the leader's ration of its own runs was deleted.
+The rest act only on reads that wait for a frame. So these runs had half the rate, and a tenth of the reads had the newest token.
+
+| Switched off | Starved | Late | One group | Verdict |
+|---|--:|--:|--:|---|
+| Nothing | 95.9 | 83.3 | 96.4 | |
+| The credit for offers to other nodes | 95.9 | 83.3 | 96.5 | **Deleted** |
+| The ration of those offers | 95.9 | 83.3 | 96.3 | Kept, since one bound is needed and this is the simpler |
+| No offers to voters in a flood | 95.9 | 83.4 | 96.4 | Kept: the voters' threads went from 11% to 13% with one group late, and [real ones did far worse](readers.md#a-flooded-reader) |
+| More patience with a reader after a false alarm | 87.8 | 89.5 | 96.4 | Kept, though it costs almost as much as it gains |
+
+In earlier runs, a surge's median went from 21 to 200 ms without the short queue after an overflow, and `LateFeedTest` bounds the fetches in a feed's stead. The leader's ration of its own runs was deleted then.
+`Crowding`, `Strain`, `Admission`, `Precedence` and `LeadShedding` were not switched off: these runs have too few updates to reach them, and scenarios of their own cover them.

@@ -84,5 +84,5 @@ No page was wrong. One run of 0.5.0 missed its rule for the worst second.
 - **A tick costs too much.** Halving it adds about 1.3 cores on four nodes, mostly in the node's thread and the log, for the same updates. That is work for each group's block, and hand-overs between threads.
   Trimming it gained nothing that these runs can show. Twelve groups on the same nodes would have to share one round, in place of twelve.
 - **The engine is at about 0.7,** with a flat profile. [Its entry](engine-instructions.md) says what is left.
-- **A rush still collapses the cluster.** One run of `surge.toml` at `82885733` served 17% of its pages during the rush, mostly for lack of connections, and its generator was late. Each slow update holds a TLS connection of its own, which is the
-  first suspect here, in a [late group](health.md), and in a [cold start](stalls.md). In one run of `writes.toml`, 98% of pages were good where 99% must be. The host took some of the cores' time in both. `flat.toml` passed.
+- **A rush still collapses the cluster.** One run of `surge.toml` at `82885733` served 17% of its pages during the rush, mostly for lack of connections, and its generator was late. [The cause](full-cores.md) was found later.
+  In one run of `writes.toml`, 98% of pages were good where 99% must be. The host took some of the cores' time in both. `flat.toml` passed.
