@@ -22,9 +22,11 @@ Each entry records one decision: the problem, the options with their figures, an
 - [A register in place of the hold](register.md)
 - [Pledges: a token page need not hear from a late group](pledges.md)
 - [Seals by way of hubs, and the end of the grid](hubs.md)
+- [Summaries in place of whole tables](summaries.md)
 - [Rounds before the tick, and none for messages](rounds-before-the-tick.md)
 - [Distant timekeepers (bugs 604 and 741)](distant-timekeepers.md)
 - [The time of day](time.md)
+- [Time zones that every replica agrees on](time-zones.md)
 - [Simulation: one order, proposed by the logs](simulation.md)
 
 ## Reads
@@ -40,6 +42,8 @@ Each entry records one decision: the problem, the options with their figures, an
 - [The readers' store](store.md)
 - [The feed, the fill, and serving rows](feed.md)
 - [Rows on a reader's disk](rows-on-a-readers-disk.md)
+- [Making the readers' memories add up](reader-keys.md)
+- [A reader keeps its rows over a restart](kept-rows.md)
 - [Lanes, and code that cannot be stopped](lanes.md)
 - [Shared connections, and reads that gather](shared-connections.md)
 - [Pools: fewer nodes run the pages](pools.md)
@@ -67,6 +71,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [A block's round, and a tick that follows the load](load-and-tick.md)
 - [Atomic updates by loans of rows](atomic-updates.md)
 - [Indexes as hidden tables and hidden methods](indexes.md)
+- [Indexes for tenants, and deployments that read no rows](tenant-indexes.md)
 - [Backfills](backfills.md)
 - [Matching retries, and sharing the room for keys](idempotency-keys.md)
 - [Settling a refusal behind a proxy](settling-refusals.md)
@@ -82,7 +87,9 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Consensus: a Raft core of our own](consensus.md)
 - [Quick failovers that starved machines can afford](failover.md)
 - [Judging health by comparison](health.md)
+- [Faults that overlap, and the compilers behind them](overlapping-faults.md)
 - [A group that may have forgotten waits](witnesses.md)
+- [A clean restart keeps its vote](clean-restarts.md)
 - [Tokens and ids after the whole cluster went back](forgotten-histories.md)
 - [Pacing, and the slowest replica](pacing.md)
 - [Many groups' replicas in one process](shared-nodes.md)
@@ -90,6 +97,7 @@ Each entry records one decision: the problem, the options with their figures, an
 - [One sync for all of a node's logs](one-sync.md)
 - [Cheap voters](cheap-voters.md)
 - [The voters at the peak](voters-at-the-peak.md)
+- [One round for all of a node's groups](lock-step.md)
 - [The state tree](state-tree.md)
 - [The state in page files](paged-state.md)
 - [Using rows that may lie on disk, and counting room there](rows-on-disk.md)
@@ -126,7 +134,10 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Backups, and replacing a machine](backup-and-replace.md)
 - [Growing by a final backup](final-backup.md)
 - [Restoring to a moment](continuous-backups.md)
+- [Letting an admin see and change rows](rows.md)
+- [Finding the slow call](slow-calls.md)
 - [Upgrading by one restart of the whole cluster](one-restart.md)
+- [Upgrades with no pause](upgrades-with-no-pause.md)
 - [One set of rules, and one package for old state](old-state.md)
 - [Rotating keys](rotation.md)
 - [A change of keys counts once the nodes have taken it](keys-are-confirmed.md)
@@ -137,6 +148,7 @@ Each entry records one decision: the problem, the options with their figures, an
 
 - [Overload: refusing in time](overload.md)
 - [A short stall must stay short](stalls.md)
+- [When the cores are full](full-cores.md)
 - [One ledger of memory](memory-ledger.md)
 - [Keeping one update from exhausting a group](memory-limits.md)
 - [The collector, and what these machines make expensive](collector.md)
@@ -159,5 +171,9 @@ Each entry records one decision: the problem, the options with their figures, an
 - [Checks that were loosened for 0.4.0, and tests that might be unsteady](loosened-checks.md)
 - [Running the checks side by side](checks-side-by-side.md)
 - [The manual's exceptions](exceptions.md)
+- [Bugs that no fix can end](no-fix.md)
+- [Every feature on one table](market-run.md)
+- [Checks that changed for 0.5.0](changed-checks-0.5.0.md)
+- [The record of clients' requests, after the fixes](promises-checked-0.5.0.md)
 - [Checking the promises on real processes](fault-checks.md)
 - [Six seeds that failed P8](six-seeds.md)

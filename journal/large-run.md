@@ -49,6 +49,8 @@ More and smaller readers would avoid that limit.
 
 ## A quarter of the size, with 0.6.0
 
+### The first machines
+
 Both runs were of `21e6305e` at scale 1, with 30 groups on 21 nodes, 8 readers, and 150,000 pages a second. No page was wrong, of 18.2 and 5.7 million. The machines were held for 17 minutes.
 
 | `tenfold.toml` | Product pages good | Pages' p50, p99, ms | Logins' p50, ms | Cores |
@@ -65,6 +67,25 @@ Both runs were of `21e6305e` at scale 1, with 30 groups on 21 nodes, 8 readers, 
 
 **A wrong guess.** An idle machine lost little time when it spun, so the second run kept every core spinning at the lowest priority, for 20 s at a time. The spinners took the nodes' time all the same, the cluster
 served almost nothing meanwhile, and the worst machine still lost one or two cores. It needed about 14 s to recover.
+
+### The second machines
+
+These runs were of `378d7c71`, with 13 readers. Of 40 machines, the 30 that lost least time in a probe of 15 s were kept, and held for 14 minutes. No page was wrong, of 18.7 and 9.4 million.
+
+| `tenfold.toml` | Product pages good | Pages' p50, p99, ms | Logins' p50, ms | Cores |
+|---|--:|--:|--:|--:|
+| Before the strike | 99.85% | 13, 143 | 79 | 30.1 |
+| After it, with five of 34 nodes killed and four slowed | 96.5% | 16, failed | 140 | 34.2 |
+
+**It breaks one rule, and is void,** since seven generators sent from 1.2 to 16% of their requests late. So the whole size was not run.
+
+- **The rule:** after the strike, 85% of the pages with a new token were good, where 95% must be. The slowed node again kept `auth`'s lead (bug 2820). There were 35 bad seconds, where three are the aim.
+- **The machines are a limit.** The second run had no strike, and two threads in each generator in place of four. Beside six generators ran a thread that only slept, at the highest priority. It was over 10 ms late for 0, 0, 0.3, 0.4, 2.7 and 2.9% of the time,
+  where a valid run allows 1%. The worst two machines had been among the steadiest in the probe, so choosing does not last.
+- **The generators need more room too.** Those six sent 0.3, 1.0, 3.5, 33, 47 and 50% late, so fewer threads are worse. Each took 1.5 cores for 16,500 calls a second, and its tunnel 0.6. Give each half of that load.
+- **A page cost 191 µs,** and readers took two thirds of it. Four times that would be 120 cores, where 95 is the aim. A reader with 12,000 pages a second took 1.7 cores, and its four lanes woke 5,300 times a second.
+  They waited for a core longer than they ran, though a third of the machine was idle. That was not traced.
+- **The ramp** still refused up to a quarter of its pages, for 40 s.
 
 ## The first collapse
 

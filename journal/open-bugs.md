@@ -1,7 +1,7 @@
 # Open bugs
 
 Worst first. Each that has been shown on real processes has a script in `system-tests/src/test/scripts`, and `expected-failures` there lists those that fail on it by default.
-A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 2800.
+A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New bugs are numbered from 3100.
 [The manual's exceptions](exceptions.md) says what became of each that 0.2.0 stated.
 
 ## Shown
@@ -9,7 +9,7 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | | What happens | Cause, and what was tried | Script |
 |--:|---|---|---|
 | 890 | **A loss, after consent.** A forced election loses one group's half of an atomic update, and the other half stays | [No fix is possible](no-fix.md). `torn` names the rows | `forced-election-tears-transfers` |
-| 251 | A leader whose links crawl stops its group's updates for some seconds, where the manual says 300 ms | [Judging health](health.md) ends it in the simulator. The script has not yet passed its set-up on quiet cores | `crawling-leader-stops-updates` |
+| 251 | A leader whose links crawl stops its group's updates for some seconds, where the manual says 300 ms | [Judging health](health.md) ends it in the simulator. On real processes the gaps are 1.1 to 3.0 s | `crawling-leader-stops-updates` |
 | 2152 | Jars that different nodes take at once do not count each other's constants, and can end nodes with smaller heaps | Only one node's deployments are added up. No fix was tried | `constants-add-up-at-two-nodes` |
 | 870 | A full group under heavy overwrites has every backup given up | A backup's pin outgrows its share of the heap. No fix was tried | `overwrites-outrun-every-backup` |
 | 320 | A queue that must grow before it shrinks stops at a sixteenth of the disk | No fix was tried | `swelling-queue-stops-on-small-disk` |
@@ -34,7 +34,6 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 24 | **A loss.** Old copies on most of a group's disks go unnoticed if they lack only the last half second before the witnesses stopped, if the witnesses that answer were away ever since, if the machines were put back with their memory, or at the first start after an upgrade from 0.5.0 or earlier. Such a group also vouches for the keys in its old files | [Nothing can tell](no-fix.md) |
 | 2480 | **A loss, after consent.** If a set of shared nodes restarts on old volumes, its groups that had changed nothing since the copy serve on them. When the latest volumes return, those groups wait, and consent gives up what they took meanwhile | Their old copies were complete, so nothing could tell |
 | 1164 | **Wrong answers.** After the whole cluster went back, a lost token is taken and an id may repeat if the wall clocks went back too, or the machines came back with their memory | [Nothing can tell](forgotten-histories.md#what-is-left) |
-| 2406 | **A loss, behind a broken proxy.** A cache that keeps replies to `POST` against `no-store`, and also strips `Stillframe-Obeyed`, confirms a repeated update that never ran | The clients take a reply without that header, since the nodes of 0.5.0 send none |
 | 2107 | A revoked key's deployment may stay half done | Another `deploy` finishes it |
 | 1413 | A revoked admin key can read the status of a node that waits for `upgrade` with an old disk and an old file | That node has no peer to ask. The key can change nothing there |
 | 2441 | A raw page of a table, sent with a newer token that did not come from that table's changes, does not notice that the table was made again | No documented use sends that |
@@ -49,13 +48,15 @@ A bug with a file `bugs/bug-NNN-*.md` is fixed, except for what stands here. New
 | 2300 | If the first group loses its majority between agreeing on an epoch and announcing it, two epochs can get one number. The nodes then refuse each other |
 | 2503 | A node that `replace` makes from an old copy of the folder runs with that copy's limits. `status` names the difference |
 | 2620 | From 32 to 64 Java threads that loop on trivial reads are a third to a half slower than before they shared connections. It was not traced |
-| 2641 | After a rehearsal, a reader's optimising compiler keeps its low priority, which slows a reader that is later both cold and saturated |
-| 2642 | A `drop`, or `--erase` with an unchanged jar, reaches a reader's sample of arguments only when that expires, after ten minutes of running |
+| 2641 | Once a reader has rehearsed, or a voter has been crowded, its optimising compiler keeps a low priority. That slows a node that is later both cold and saturated |
 | 2670 | A key's table that was added by hand at the very end of `cluster.toml` is revoked if a node's copy is cut just before it, since that text equals its deletion |
 | 2704 | A spare whose disk fills exits, and cannot start again. Another spare takes over |
-| 2721 | On saturated cores, the recorder saw another group's updates late or failed for about 3 s just after the fault `deaf_group`, which may break P8. It was not traced |
+| 2721 | On saturated cores, the recorder saw another group's updates late or failed for about 3 s just after the fault `deaf_group`, which may break P8. Sixty simulated runs did not show it |
 | 2741 | Market seed 1160 times out in a resharding's last step. It was not traced |
 | 2742 | While groups shrink, each new controller repeats the wait of 10 s for old reads |
+| 2821 | Three nodes that restart together on one machine saturate it, for 11 bad seconds |
+| 2822 | The successor of a crawling leader can overload five cores, for up to 12 bad seconds |
+| 2981 | With jq 1.6, `jq -e` passes on empty input, as from a node that is down. About 65 lines of the scripts use it so, and were not audited. The safe form is `jq -en 'input \| X'` |
 | 2420 | A true token gets `bad_token` if it is older than 1,024 outages of every group, or if only a removed group without shards ran at its frame |
 | 2401 | Paging from a stored nil or largest UUID is refused, with advice |
 | 2402 | The TypeScript client omits properties that are not enumerable or have symbols as keys, as JSON does |
