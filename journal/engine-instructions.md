@@ -97,3 +97,5 @@ Code generated from the calls that a method is seen to make was **not built**. B
 checks of each call (2,500) and those of sizes (3,300). That is 12%, which would give a little over 0.6, and each lane's plans would need compiling again whenever they were learnt
 again. Half needs the application's objects not to be built at all: decoding and printing are 47,500 of what is left, and most of those fields only pass through.
 That would take records whose fields are decoded at their first use, which the sandbox would have to write into the application's classes.
+
+[The next entry](readers-cost.md) accounts for the whole of a reader, and estimates both again.

@@ -266,3 +266,25 @@ So the comparison used one reader with 4 lanes, at 175, 182 and 183 µs against 
 - **The generator gave out before we found a limit.** It ended with `Too many open files` at 100,000 in all three turns, and at 60,000 in both
   trials on a cold cluster. One of those, with 10 lanes, was overloaded, and the other served 62,855 pages with a p99 of 7 ms in its last second. Its pools
   of connections grow with demand, which is the likely cause.
+
+## The sixth comparison, which is void
+
+It was made at about `c9856a056`, with shared connections for both systems, on 24 cores of a Xeon whose load average was 35 to 140. Each system had 16 to 19 of those cores, and the generator the rest.
+**The generator ran late in every run of Valkey, and in every run at 100,000,** so no ratio follows from it. Each figure is one run of 10 s, and a star marks a void one. No page was wrong.
+
+| System | Rate | Connections | Pages served a second | µs a page | p99, ms |
+|---|--:|---|--:|--:|--:|
+| Stillframe 3x3, one reader | 60,000 | Shared | 63,382\*, 63,163 | 82\*, 85 | 901\*, 10.2 |
+| | 60,000 | One call to each | 25,281\*, 63,164 | 121\*, 93 | Over 1% failed\*, 9.6 |
+| | 100,000 | Shared | 104,326\*, 105,520\* | 82\*, 88\* | 1,049\*, 864\* |
+| Valkey 4x3, with 9, 8 and 12 loops | 60,000 | Shared | 60,394\*, 59,388\*, 44,955\* | 170\*, 186\*, 171\* | Over 1% failed\* |
+| With 12 loops | 60,000 | One call to each | 18,108\* | 208\* | Over 1% failed\* |
+| With 9 and 8 loops | 100,000 | Shared | 80,446\*, 59,226\* | 147\*, 181\* | Over 1% failed\* |
+
+At 100,000, Stillframe's CPU for a page was 0.49 and 0.56 of the peer's, against an aim of 0.45. Run it again on a quiet machine of 32 cores:
+
+```sh
+same="--rate 60000,100000,140000 --cores 0-23 --generator-cores 24-31 --seconds 10 --warmup 4 --connections shared,unshared"
+peers/run stillframe --layout 3x3 --readers-apart --first-seconds 35 $same
+peers/run valkey --layout 4x3 --loops 12 --first-seconds 15 $same
+```

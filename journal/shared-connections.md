@@ -30,6 +30,8 @@ Callers that wait for each reply are slowed by any delay, and nothing in a reque
 | Half, and the lane tries the opposite for 40 ms in every 400 and compares the rates (**kept**) | 32, 64 and 128 such callers got 13,000 to 18,000, 19,000 to 22,000 and 39,000. On connections of their own, in another run, they got 24,000 to 31,000, 32,000 and 38,000 |
 | Notice that requests have dried up | Not built. It misses a client that is itself slow |
 
+Once its trials agree that the callers do not wait, a lane now [makes one in 1.6 s](readers-cost.md).
+
 ## One connection, many lanes
 
 A client with 16 dear reads under way used 16 lanes, and would now use one. So a lane passes a shared connection's read to the shortest queue in use, once its own holds more than a gathering's work. A connection still moves only at rest.
