@@ -71,6 +71,14 @@ final class RehearsalBugs {
                     "afterTheDeploymentTheOldVersionAnswersNoCallWithItsTokenAndRefusesNoneThatTheNewOneTakes"),
             new ScriptedBug(
                     new PlantedBug(
+                            "Rehearsal: a reader with no sample spins",
+                            "reads/read/ReleaseRehearsal.java",
+                            "turn. current.pace.giveWay(node.now());",
+                            "turn."),
+                    "ReleaseRehearsalTest",
+                    "aReaderRestsWhileItWaitsForASample"),
+            new ScriptedBug(
+                    new PlantedBug(
                             "Rehearsal: the switch finds no catalog ready",
                             "reads/read/ReleaseRehearsal.java",
                             "reads.catalogs.expect(current.release);",

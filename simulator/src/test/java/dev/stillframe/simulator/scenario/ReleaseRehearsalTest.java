@@ -166,6 +166,25 @@ class ReleaseRehearsalTest {
     }
 
     @Test
+    void aReaderRestsWhileItWaitsForASample() {
+        makeBusy();
+        secondsToDeploy(SECOND);
+        serveFor(1_000);
+        List<Response> third = deploy(version(3, ""));
+        serveFor(200);
+        long before = rehearsed();
+        int[] events = {0};
+
+        var _ = stage.cluster.timeline().runUntil(() -> ++events[0] < 0, 200_000);
+
+        assertThat(events[0]).isLessThan(2_000);
+        assertThat(rehearsed()).isEqualTo(before);
+        assertThat(third).isEmpty();
+        serveUntil(() -> !third.isEmpty());
+        assertThat(rehearsed()).isGreaterThan(before);
+    }
+
+    @Test
     void aDeadReaderIsNotWaitedFor() {
         stage.cluster.machine(OTHER_READER).kill();
 

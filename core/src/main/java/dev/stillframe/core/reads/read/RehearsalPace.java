@@ -48,7 +48,7 @@ final class RehearsalPace {
         return warm;
     }
 
-    /** Hears that clients' reads are waiting. */
+    /** Hears that clients' reads are waiting, or that there is nothing to rehearse yet. */
     void giveWay(long now) {
         nextAt = now + GIVING_WAY_MICROS;
     }

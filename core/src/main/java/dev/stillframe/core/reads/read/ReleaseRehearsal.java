@@ -193,7 +193,11 @@ public final class ReleaseRehearsal {
                     || (current.reads.isEmpty() && node.timers().isDue(sampledBy(current)))
                     || current.placements.values().stream().anyMatch(this::liesInRemovedGroup)) {
                 finish(current);
-            } else if (!current.reads.isEmpty()) {
+            } else if (current.reads.isEmpty()) {
+                // Otherwise each turn would begin a pass, which calls for another turn.
+                current.pace.giveWay(node.now());
+                node.timers().wakeAt(current.pace.nextAt());
+            } else {
                 play(current, lane);
             }
         }
