@@ -28,3 +28,23 @@ A check that is changed to pass may hide a bug. So a model that had written none
 | `ServicesManualTest`, `client.test.ts` | They check a further page and a further field |
 | `StudioTest`, `CommandsTest`, `ClientsTest`, `ForwarderTest`, `Bank`, `Dealers`, `RealTimeRules`, `ClusterCheck` | They follow new names, signatures and ports, and demand the same |
 | Edits in `ReadBugs`, `ReuseBugs`, `SettlementBugs` and `UpdateBugs` | Each follows a renaming, and plants the same bug. No planted bug was deleted |
+
+## The speed work after 0.5.0
+
+These were read against `8d180057`. No test and no planted bug was removed. The planted bugs of rehearsals, the journal and lock step were then run, and each is still caught.
+
+| Check | Verdict |
+|---|---|
+| `SharedConnectionsTest`, `shared.test.ts` | As strict. Updates still keep off the connections of reads. That they share none was the old design, and new cases pin receipts, refused tickets and broken connections |
+| `ReplyChecksTest`, `MockNode`, `SharingFront`, `mock.ts` | Stricter. Mocks now repeat what they obeyed, as nodes do, and a reply that repeats nothing is tested |
+| `ReleaseRehearsalTest`, the busy reader | As strict. The reader's reply to the deployer is delayed by 40 ms, since the release was warm before the test had looked. A deployer that did not wait would still fail it |
+| `ReleaseRehearsalTest`, the switch | As strict. It serves for 1.4 s after the deployment, where it served for 0.2 s, and allows no general read in that time. Its reads now need tokens to reach a frame amid the switch. No test covered the refusals of the old release, which hid bug 3020 |
+| `RehearsalSamplesTest` | Stricter. Reads go on after the deployment, and still no sample may be saved |
+| `LateReproducerTest` | As strict. Blocks that go to all followers are rarer, so that its counts show only what lateness causes |
+| `PoorLinksTest`, timekeepers that are slow for a moment | Stricter in effect: the first form passed with its bug planted. The moment lasts 130 ms, where it lasted 250, but slows the way to every node, and the era is watched three times as long |
+| `ColdDeploymentTest` | Stricter. Its baseline no longer read the table, so both deployments now change the row's constructor. The second must now read it too, and still under 1.5 times |
+| `ReaderOptionsTest`, `SteadyLoadTest` | Stricter. They also check the methods that must be inlined, and the bytes that a group sends |
+| `ResultRingTest` | As strict. It tests the ring of values. The ring of answers is the same class with a smaller index |
+| `NameSetTest`, `SealsTest`, `PledgeTest`, `InlineWorkerTest`, `HoldingBackTest`, `IdempotencyKeysTest` | They follow new signatures, and demand the same |
+| Edits in `JournalBugs`, `HistoryBugs`, `ReadBugs`, `FrameBugs`, `HealthBugs` and `WitnessBugs` | Each follows its code, and plants the same bug |
+| `MarketBills` | The old one was wrong (bug 3021): it took an errand with a bill's number for that bill's callback, and stopped waiting. In market seed 3101 the bill was between two tries, and its callback ran 2 s later. The new one waits no longer than was meant, and demands the same |
