@@ -163,11 +163,14 @@ final class FinalBackups {
     }
 
     private void restart(Machine machine) {
-        if (machine.isRunning()) {
-            noteHeight(machine);
-            if (stoppedAt.containsKey(machine.group())) {
-                // Afterwards it shows only the blocks since its checkpoint.
-                requireIdleSinceStop(machine);
+        // A shared node takes all of its replicas along.
+        for (Machine struck : old.machines()) {
+            if (struck.holder().equals(machine.holder()) && struck.isRunning()) {
+                noteHeight(struck);
+                if (stoppedAt.containsKey(struck.group())) {
+                    // Afterwards it shows only the blocks since its checkpoint.
+                    requireIdleSinceStop(struck);
+                }
             }
         }
         machine.kill();
