@@ -72,6 +72,27 @@ A first run with the default tick of the time had six elections, and went to 10 
 
 With `updates.toml --rate 200000` and default limits, the same build served 20,000 updates a second with a p99 of 58 ms, in 6.9 cores, and passed. Its leads had spread over two nodes.
 
+### With everything
+
+These ran in turn on another such machine, which was slower. Its host took much of its time in the first two.
+
+| | Waiting for the host, s | Voters' cores | A login's median, ms | Pages' p99, ms | The file's rules |
+|---|--:|--:|--:|--:|---|
+| `8d180057` | 324 | 6.14 | 45.1 | 52 | Missed |
+| `e5a2b5b3` | 193 | 4.53 | 23.8 | 31 | Missed |
+| `8d180057` | 18 | 6.20 | 13.8 | 12 | Kept |
+| `e5a2b5b3`, with 5 ms in place of 7.5, and counters. The tick went back and forth to 10 | 4 | 4.63 | 16.0 | 25 | One second missed |
+
+No page was wrong. So the voters cost about three quarters of what they did. **Both aims are missed, and the default tick has had no run on a quiet machine.** The last row's p99 is not explained: the first runs
+had 10 ms, so the later steps or other changes since may have lengthened the tail. `updates.toml` passed again at 20,000 a second, with a p99 of 58 ms in 7.5 cores.
+
+## What stands in the way
+
+- **A round takes 7 ms,** in the first runs: 0.5 until the cut, 1.0 to run, 2.3 to reproduce and 3.2 to log. The timekeepers' round adds 0.9, and the way to the leader and back 1.9. So a median of 10 ms leaves
+  no time to wait for a tick. A tick of 5 ms puts each round behind the last, and was no quicker.
+- **Twelve groups take each step one after another,** on the leading node's thread, which is 60% busy. Two leading nodes would halve those steps, and double every follower's syncs.
+- **Most of what is left is for each update.** Running twice takes 0.8 cores, applying five times 0.3, and the collector 0.4. About two messages go with each update, and they are over half of the tree's writes.
+
 ## Not built
 
 | Option | Why not |
