@@ -201,7 +201,7 @@ final class ConnectionPool {
             opening--;
             standing.unreachable(System.nanoTime());
             if (size() == opening) {
-                loseWaiting();
+                passOnWaiting();
             }
         } else if (opening < waiting.size()) {
             open();
@@ -228,6 +228,23 @@ final class ConnectionPool {
             ended(unsent);
             standing.withdrawn(unsent);
             unsent.lost(now);
+        }
+    }
+
+    /** The node takes no connection, so it never saw these. As in the clients they go to another, if any is in good standing. */
+    private void passOnWaiting() {
+        long now = System.nanoTime();
+        succeededAt = now - LATELY_NANOS;
+        List<Exchange> unsent = waiting.stream().map(Waiting::exchange).toList();
+        waiting.clear();
+        for (Exchange exchange : unsent) {
+            if (exchange instanceof Probe || !fleet.hasGoodNode()) {
+                lose(exchange);
+            } else {
+                ended(exchange);
+                standing.withdrawn(exchange);
+                fleet.send(exchange, now);
+            }
         }
     }
 

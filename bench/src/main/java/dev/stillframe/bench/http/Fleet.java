@@ -222,6 +222,10 @@ public final class Fleet {
                 + (node.hasRoomFor(exchange) ? 0 : 1);
     }
 
+    boolean hasGoodNode() {
+        return !closed && nodes.stream().anyMatch(node -> !node.standing().isShunned());
+    }
+
     boolean isReader(ConnectionPool node) {
         return prefersReaders && prefers(node);
     }

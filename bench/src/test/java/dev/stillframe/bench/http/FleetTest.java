@@ -11,9 +11,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -84,6 +87,44 @@ class FleetTest {
         } finally {
             var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
             full.stop(0);
+        }
+    }
+
+    @Test
+    void aPageThatFindsNoConnectionTriesEachOtherNodeOnce() throws IOException {
+        EventLoopGroup loops = Fleet.newLoops(1);
+        try (var reader = new Socket();
+                var voter = new Socket()) {
+            List<URI> urls = List.of(refusing(reader), refusing(voter));
+            EventLoop loop = loops.next();
+            var fleet = new Fleet(loop, 1, Target.plain(urls).preferring(Map.of(urls.getFirst(), 1)));
+            var page = new Traced();
+            loop.execute(() -> fleet.send(page, System.nanoTime()));
+
+            assertThat(page.ended).succeedsWithin(30, TimeUnit.SECONDS).isEqualTo(List.of(0, 1));
+        } finally {
+            var _ = loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    /** Holds a port on which nothing listens. */
+    private static URI refusing(Socket socket) throws IOException {
+        socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        return URI.create("http://127.0.0.1:" + socket.getLocalPort());
+    }
+
+    private final class Traced extends Unanswered {
+        final CompletableFuture<List<Integer>> ended = new CompletableFuture<>();
+        private final List<Integer> servers = new ArrayList<>();
+
+        @Override
+        public void routed(int server) {
+            servers.add(server);
+        }
+
+        @Override
+        public void lost(long now) {
+            ended.complete(servers);
         }
     }
 
