@@ -59,6 +59,17 @@ A tester (a model that wrote none of that work) read the lines that tests and pl
 | `HeapTargetTest` | A large heap has less slack | It follows the new sizes, as exactly as before |
 | `BackupTest`, `OtherCopiesTest`, `StoredMembershipTest`, `KeyChangeTest`, `KeyWatcherTest`, and the tests of edits to `cluster.toml` | A stale file is brought up to date where it was refused, and keys spread by themselves | They follow issue 72. A backup that lacks a group is still refused, and a revoked key is still refused as soon as the command returns |
 
+## Checks that changed with upgrades that have no pause
+
+Another tester, which wrote none of that work, judged these.
+
+| Check | The change | Verdict |
+|---|---|---|
+| `upgrade-with-no-pause` | It allowed the generator's `no_connection` | **Eased,** since it allowed any number, also if no node took a connection. It allows no failure again, and [passes](upgrades-with-no-pause.md#what-was-checked) |
+| `VersionGateTest.whateverStrikes…` | Its operator keeps restarting a node that has exited | As strict. An old node must exit when it hears of the version, however late. A refusal after any node had the version still fails, since all then go back and must have the old one |
+| `DisputeOfReleasesTest.theLeadersRelease…` | It delays the follower that agrees | Sound for the rule as built, but **that rule is weaker than issue 72's.** The update is refused only if the other release's finding comes first. The third test has the other order, in which it stands. Nobody is outvoted in either |
+| `RandomFaultsTest` | It has 240 steps for 200, and no 2 s before the calm. A clean stop that ends in the calm is followed by a start | As strict or stricter. Each kind is drawn 9.6 times, as before clean stops, and recovery gets no more time. Its earlier form passes its 100 seeds too, so the change hides no failure |
+
 ## Seeds
 
 | Code | Market seeds | Failed | Plain seeds | Failed |

@@ -42,11 +42,20 @@ The simulator's next release is this code under another name and number.
 `upgrade-with-no-pause` builds a real one by patching the sources, with one new row and one new message.
 It restarts three shared nodes, a reader and a spare 18 times in all.
 
-On 24 busy cores, at 100 pages and 10 updates a second, none of 20,136 pages was wrong and no update failed. `upgrade` took 3 s. Four pages found no connection at a stopping node,
-since the generator never tries another. So the script now judges failures by a Java client with its default options.
+It has passed once, on 24 busy cores, at 100 pages and 10 updates a second. None of 20,140 pages was wrong, and no call failed, nor any of a Java client's 9,652.
+`upgrade` took 4 s. In an earlier run four pages found no connection, and the reader had stopped four times. The generator learns of a stop only when a connection
+is refused, and it gave that page up. It now passes an unsent request to another node, as the clients do.
+
+On two starved cores, a proof after the first roll twice missed its deadline of 1 s. Its message shows that the voters had signed, and only the node's own signature
+was due. A JVM's first signature takes 87 ms of CPU, and later ones 4 ms, so cold code is the likely cause. That was not reproduced.
+
+A tester also ran `replace` by either release and `spare add` between the releases, under checked counters, with proofs throughout. All held. After a killed `upgrade` the cluster finished,
+but a second one left `cluster.toml` at the old version ([bug 3060](bugs/bug-3060-file-behind-after-killed-upgrade.md)).
 
 ## What remains
 
 1. **Nothing makes the next release gate its additions,** but the test of formats and that script. Once there is a next release, the script should run the two real ones.
 2. **A leader that is alone on its release, and whose blocks differ in no update but in their digest,** has nothing to refuse and nobody to confirm it. Its group takes no updates until that node is restarted on the others' release.
 3. **Random and market seeds raise no version.** The gate's own seeds have power cuts, nodes that go back, and a rival wish.
+4. **An update that the releases compute differently often stands.** Most blocks go to one follower, and if that one has the leader's release, no other finding comes in time.
+5. **An edit of the version in `cluster.toml` passes the gate if a node then starts on an empty disk,** by rule 4. The old nodes would exit.

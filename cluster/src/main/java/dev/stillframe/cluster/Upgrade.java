@@ -55,6 +55,10 @@ public final class Upgrade {
             } else if (upgrade.raisesVersion()) {
                 return true;
             } else if (upgrade.tellTheWaiting().isEmpty()) {
+                // An interrupted command has left the file behind the cluster.
+                if (folder.recordedVersion() < Version.NEWEST) {
+                    var _ = Refresh.save(folder);
+                }
                 return false;
             }
             watch.await("the nodes to go on, and be ready", upgrade::tellTheWaiting);

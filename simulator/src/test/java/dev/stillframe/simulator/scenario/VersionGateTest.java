@@ -13,6 +13,8 @@ import dev.stillframe.simulator.SimulatedCluster;
 import dev.stillframe.simulator.SimulatedCommand;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster's version rises at one gate, and only while every node runs a release that knows it. */
 class VersionGateTest {
@@ -73,6 +75,29 @@ class VersionGateTest {
         restart(spare, Software.THIS);
         assertVersion(OLD);
         it.succeeds(it.addReader());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSpareOfEitherReleaseRepairsAMachineThatIsLostDuringARoll(boolean spareIsNew) {
+        it = new ChangingCluster(SHAPE, 7, 5_000);
+        cluster = it.cluster;
+        restart(cluster.group(0).get(1).holder(), NEXT);
+        restart(cluster.machine(SHAPE.spares().getFirst()), spareIsNew ? NEXT : Software.THIS);
+        it.countOnEveryNode();
+        Machine lost = cluster.group(0).getFirst().holder();
+        lost.cutPower();
+
+        assertThat(it.refusalOf(upgrade())).contains(lost.name() + " does not answer");
+        cluster.await("the repair", () -> !it.now().processes().contains(lost.node()));
+        it.awaitIdleController();
+        it.countOnEveryNode();
+        assertVersion(OLD);
+
+        rollTo(NEXT);
+        it.succeeds(upgrade());
+        assertVersion(NEW);
+        it.countOnEveryNode();
     }
 
     @Test
